@@ -1,0 +1,55 @@
+package dev.tercet.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+
+/** The questions that analysts ask. Calls block, and fail with a TercetException. */
+public interface Answers {
+    int MAX_SUBSCRIBERS = 1_000;
+    int MAX_WINDOW_S = 900;
+    int MAX_LIMIT = 1_000;
+
+    record Count(long watermark, long triangles, long edges) {}
+
+    record Subscriber(long subscriber, long triangles, long contacts, double clustering) {}
+
+    record Subscribers(long watermark, List<Subscriber> subscribers) {}
+
+    /** @param members in ascending order */
+    record Triangle(List<Long> members) {}
+
+    /** @param next the cursor of the next page, which is at the same watermark; null after the last */
+    record TrianglePage(
+            long watermark,
+            List<Triangle> triangles,
+            @JsonInclude(JsonInclude.Include.ALWAYS) String next) {}
+
+    record Surge(long subscriber, long closed) {}
+
+    record Surges(long watermark, long since, List<Surge> subscribers) {}
+
+    /** @param closed how many triangles among the members closed in the window */
+    record Ring(List<Long> members, long closed) {}
+
+    record Rings(long watermark, long since, List<Ring> rings) {}
+
+    /** @param edges of the whole graph, or the subscriber's contacts */
+    record Point(long stamp, long triangles, long edges) {}
+
+    record History(long watermark, List<Point> points) {}
+
+    Count count(Moment moment);
+
+    /** One row for each number, in the order asked. */
+    Subscribers subscribers(List<Long> numbers, Moment moment);
+
+    /** @param cursor null for the first page */
+    TrianglePage triangles(long number, int limit, String cursor, Moment moment);
+
+    Surges surges(int windowS, int limit, Moment moment);
+
+    Rings rings(int windowS, int limit, Moment moment);
+
+    /** Evenly spaced past values, ending at the watermark, for one subscriber or (number 0) the whole graph. */
+    History history(long number, int windowS, int points, Moment moment);
+}

@@ -1,0 +1,19 @@
+package dev.tercet.api;
+
+import dev.tercet.model.Edges;
+
+/** The way in. Calls block, and fail with a TercetException. */
+public interface Ingest {
+    int MAX_RECORDS = 1_000_000;
+
+    /** @param producer null for a batch that is simply saved */
+    record Batch(String producer, long sequence, Edges records) {}
+
+    record Receipt(long stamp, int records) {}
+
+    /** The numbers must be valid. Fails with IN_DOUBT if the batch may have been saved; any other failure is a refusal. */
+    Receipt save(Batch batch);
+
+    /** Fails with NOT_FOUND if the batch is not saved. */
+    long stampOf(String site, String producer, long sequence);
+}

@@ -1,0 +1,62 @@
+package dev.tercet.api;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+
+/**
+ * The cluster as one node sees it.
+ *
+ * @param now the time that the sites agree on
+ * @param heldBackBy what keeps T from being fresh; empty when nothing does
+ * @param repairs what has fewer copies than it should; empty when redundancy is whole
+ * @param nextGeneration the one that is catching up, or null
+ */
+public record Status(
+        long watermark,
+        long now,
+        State state,
+        String node,
+        String site,
+        List<Cause> heldBackBy,
+        boolean redundant,
+        List<String> repairs,
+        int generation,
+        Integer nextGeneration,
+        List<Site> sites,
+        List<Node> nodes,
+        List<Buffer> buffers,
+        List<Link> links) {
+
+    public enum State {
+        @JsonProperty("fresh")
+        FRESH,
+        @JsonProperty("lagging")
+        LAGGING,
+        @JsonProperty("frozen")
+        FROZEN
+    }
+
+    /** @param kind site, link, node, lane, quorum or alarm */
+    public record Cause(String kind, String name, String detail) {}
+
+    public record Site(String name, boolean reachable, boolean retired, long sealed, long counted) {}
+
+    public record Node(
+            String name,
+            String site,
+            boolean up,
+            List<String> roles,
+            long lagMs,
+            long memoryBytes,
+            long memoryBudgetBytes,
+            long diskFreeBytes,
+            long clockSkewMs,
+            long work) {}
+
+    /** One lane. Its counters restart when it moves to another node. */
+    public record Buffer(
+            String lane, String node, String partner, long sealed, long bytes, long limitBytes, long records) {}
+
+    /** @param roundTripMs as measured; -1 while the link is down */
+    public record Link(String from, String to, long bytes, boolean up, long roundTripMs, double mbitS) {}
+}

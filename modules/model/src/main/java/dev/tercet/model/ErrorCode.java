@@ -1,0 +1,50 @@
+package dev.tercet.model;
+
+import java.util.Locale;
+
+/** Every way a request can fail. The wire, HTTP, the CLI and the metrics all use these codes, so they never change. */
+public enum ErrorCode {
+    BAD_REQUEST(400),
+    BAD_RECORD(400),
+    UNAUTHENTICATED(401),
+    FORBIDDEN(403),
+    NOT_FOUND(404),
+    CONFLICT(409),
+    HISTORY_GONE(410),
+    TOO_LARGE(413),
+    BUFFERS_FULL(429),
+    FALLING_BEHIND(429),
+    MEMORY_FULL(429),
+    DISK_FULL(429),
+    INTERNAL(500),
+    /** Stored bytes failed their checksum. */
+    CORRUPT(500),
+    NO_SECOND_SITE(503),
+    /** The node is starting, catching up, or does not run the role that was asked for. */
+    NOT_READY(503),
+    NO_QUORUM(503),
+    WATERMARK_BEHIND(503),
+    SITE_UNREACHABLE(503),
+    /** A wait ran out or a connection broke. The other side may have acted. */
+    NO_REPLY(503),
+    /** Another writer has taken the log over. */
+    FENCED(503),
+    /** The feed no longer holds the epochs asked for. */
+    TRIMMED(503),
+    /** The batch may have been saved. Any other code from ingest means that it was not and never will be. */
+    IN_DOUBT(503);
+
+    private final int httpStatus;
+
+    ErrorCode(int httpStatus) {
+        this.httpStatus = httpStatus;
+    }
+
+    public int httpStatus() {
+        return httpStatus;
+    }
+
+    public String id() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,43 @@
+package dev.tercet.model;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Objects;
+
+/**
+ * The cluster-wide settings of the configuration file. One that is left out takes its default.
+ *
+ * @param epochMs fixed for the cluster's life, as is {@code lanesPerSite}
+ * @param backlogMb how much a lane may save while T is frozen
+ * @param historyS how far back subscribers can be asked about
+ */
+public record Settings(Integer epochMs, Integer lanesPerSite, Long backlogMb, Integer historyS, Routing routing) {
+    public static final Settings DEFAULT = new Settings(null, null, null, null, null);
+
+    /** The last two exist to show what the plan saves. */
+    public enum Routing {
+        @JsonProperty("plan")
+        PLAN,
+        @JsonProperty("broadcast")
+        BROADCAST,
+        @JsonProperty("central")
+        CENTRAL
+    }
+
+    public Settings {
+        epochMs = Objects.requireNonNullElse(epochMs, 100);
+        lanesPerSite = Objects.requireNonNullElse(lanesPerSite, 2);
+        backlogMb = Objects.requireNonNullElse(backlogMb, 4096L);
+        historyS = Objects.requireNonNullElse(historyS, 960);
+        routing = Objects.requireNonNullElse(routing, Routing.PLAN);
+    }
+
+    /** An epoch's stamp is the moment it ends, so a sealed epoch never lies in the future. */
+    public long stampOf(long epoch) {
+        return epoch * epochMs;
+    }
+
+    /** The newest epoch whose stamp is not after the given time. */
+    public long epochAt(long millis) {
+        return Math.floorDiv(millis, epochMs);
+    }
+}

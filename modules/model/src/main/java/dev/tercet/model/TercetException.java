@@ -1,0 +1,16 @@
+package dev.tercet.model;
+
+
+/** An expected failure. It has no stack trace, because overload must be cheap to report. */
+public final class TercetException extends RuntimeException {
+    private final ErrorCode code;
+
+    public TercetException(ErrorCode code, String message) {
+        super(message, null, false, false);
+        this.code = code;
+    }
+
+    public ErrorCode code() {
+        return code;
+    }
+}

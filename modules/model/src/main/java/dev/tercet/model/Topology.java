@@ -1,0 +1,91 @@
+package dev.tercet.model;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+
+/** The configuration file: sites, their nodes, the links between them, and settings. A site's number is its position. */
+public record Topology(List<Site> sites, List<Link> links, Settings settings) {
+    public Topology {
+        settings = settings == null ? Settings.DEFAULT : settings;
+    }
+
+    /** @param slices how many parts the site's graph is split into; 0 gives as few as use every node evenly */
+    public record Site(String name, String prefix, long subscribers, long recordsPerS, int slices, List<Node> nodes) {
+        public Site {
+            nodes = nodes == null ? List.of() : nodes;
+        }
+    }
+
+    /** A node listens on five consecutive ports for other nodes, and on one for clients. */
+    public record Node(String name, String host, int port, int httpPort) {
+        public int bookiePort() {
+            return port + 1;
+        }
+
+        public int registryPort() {
+            return port + 2;
+        }
+
+        public int quorumPort() {
+            return port + 3;
+        }
+
+        public int electionPort() {
+            return port + 4;
+        }
+    }
+
+    public record Link(List<String> between, double roundTripMs, double mbitS) {}
+
+    public static Topology halvard() {
+        try (InputStream in = Topology.class.getResourceAsStream("halvard.json")) {
+            return Json.read(in.readAllBytes(), Topology.class);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    public String siteName(int site) {
+        return sites.get(site).name();
+    }
+
+    public int site(String name) {
+        for (int site = 0; site < sites.size(); site++) {
+            if (siteName(site).equals(name)) {
+                return site;
+            }
+        }
+        throw new TercetException(ErrorCode.NOT_FOUND, "there is no site named " + name);
+    }
+
+    public List<String> nodeNames(int site) {
+        return sites.get(site).nodes().stream().map(Node::name).toList();
+    }
+
+    public Optional<Node> node(String name) {
+        return sites.stream().flatMap(site -> site.nodes().stream()).filter(node -> node.name().equals(name)).findFirst();
+    }
+
+    public int siteOf(String node) {
+        for (int site = 0; site < sites.size(); site++) {
+            for (Node candidate : sites.get(site).nodes()) {
+                if (candidate.name().equals(node)) {
+                    return site;
+                }
+            }
+        }
+        throw new TercetException(ErrorCode.NOT_FOUND, "there is no node named " + node);
+    }
+
+    public Link link(int a, int b) {
+        List<String> ends = List.of(siteName(a), siteName(b));
+        return links.stream().filter(link -> link.between().containsAll(ends)).findFirst().orElseThrow();
+    }
+
+    public double roundTripMs(int a, int b) {
+        return a == b ? 0 : link(a, b).roundTripMs();
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tercet.runtime;
+
+import java.util.List;
+
+/**
+ * A node's own files, named by relative paths such as {@code parts/3-0/first-seen/17}. Calls block, so they belong inside
+ * {@link Scheduler#offload}. They fail with DISK_FULL, or with CORRUPT for any other I/O error. Thread-safe.
+ */
+public interface Disk {
+    /** A power cut may lose or tear whatever was appended after the last {@link #sync}. */
+    interface File extends AutoCloseable {
+        long size();
+
+        void append(byte[] bytes, int offset, int length);
+
+        /** Fails with CORRUPT if the file is shorter than that. */
+        byte[] read(long offset, int length);
+
+        void truncate(long size);
+
+        /** Makes the content and the name durable. */
+        void sync();
+
+        @Override
+        void close();
+    }
+
+    /** Creates the file and its folders if need be. An open file can still be read after it is deleted. */
+    File open(String path);
+
+    /** The names of the files and folders directly in a folder, sorted; none if it does not exist. */
+    List<String> list(String folder);
+
+    /** Atomic and durable. Replaces the target. */
+    void rename(String from, String to);
+
+    /** Deletes a file, or a folder with all in it, if it exists. */
+    void delete(String path);
+
+    long freeBytes();
+}

@@ -1,0 +1,22 @@
+package dev.tercet.runtime;
+
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * All that a node's protocol code may touch of the world.
+ *
+ * @param threads how many threads one computation may fan out to, on the common pool, inside an offload
+ * @param memoryBytes the budget for the graph and the tallies together
+ * @param bytesSent all bytes that this node has sent so far, by the name of the receiving site
+ */
+public record Platform(
+        Scheduler scheduler,
+        Scope scope,
+        Network network,
+        Registry registry,
+        Ledgers ledgers,
+        Disk disk,
+        int threads,
+        long memoryBytes,
+        Supplier<Map<String, Long>> bytesSent) {}
