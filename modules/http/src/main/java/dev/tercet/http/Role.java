@@ -1,0 +1,17 @@
+package dev.tercet.http;
+
+import java.util.Locale;
+
+/** What a token's holder may do. */
+public enum Role {
+    /** Sends batches and asks what became of them. */
+    INGEST,
+    /** Asks questions. */
+    ANALYST,
+    /** Does all that, and changes the cluster. */
+    OPERATOR;
+
+    public String id() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}
