@@ -1,6 +1,5 @@
 package dev.tercet.model;
 
-
 /**
  * What one slice adds to the counts in one epoch.
  *

@@ -22,7 +22,8 @@ public final class EdgeCodec {
             long low = Math.min(edges.first(i), edges.second(i));
             long high = Math.max(edges.first(i), edges.second(i));
             if (low != high) {
-                classes.computeIfAbsent(homes.edgeClass(low, high), _ -> new TreeSet<>(Arrays::compare)).add(new long[] {low, high});
+                classes.computeIfAbsent(homes.edgeClass(low, high), _ -> new TreeSet<>(Arrays::compare))
+                        .add(new long[] {low, high});
             }
         }
         List<byte[]> sections = new ArrayList<>();

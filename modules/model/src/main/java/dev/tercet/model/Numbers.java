@@ -1,6 +1,5 @@
 package dev.tercet.model;
 
-
 /** Subscriber numbers and their seeded hashes. */
 public final class Numbers {
     public static final long MAX = 999_999_999_999_999L;

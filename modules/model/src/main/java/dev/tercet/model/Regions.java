@@ -1,6 +1,5 @@
 package dev.tercet.model;
 
-
 /**
  * Numbers the pairs and triples of home regions. Region r is the numbers of site r.
  *

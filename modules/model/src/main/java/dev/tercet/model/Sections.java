@@ -25,7 +25,11 @@ public final class Sections {
     private Sections() {}
 
     public static byte[] of(int tag, byte[] body, int length) {
-        return ByteBuffer.allocate(HEADER_BYTES + length).put((byte) tag).putInt(length).put(body, 0, length).array();
+        return ByteBuffer.allocate(HEADER_BYTES + length)
+                .put((byte) tag)
+                .putInt(length)
+                .put(body, 0, length)
+                .array();
     }
 
     public static void forEach(byte[] payload, long tags, Visitor visitor) {
@@ -56,7 +60,10 @@ public final class Sections {
         }
         ByteBuffer out = ByteBuffer.allocate(size[0]);
         for (byte[] payload : payloads) {
-            forEach(payload, tags, (_, bytes, offset, length) -> out.put(bytes, offset - HEADER_BYTES, HEADER_BYTES + length));
+            forEach(
+                    payload,
+                    tags,
+                    (_, bytes, offset, length) -> out.put(bytes, offset - HEADER_BYTES, HEADER_BYTES + length));
         }
         return out.array();
     }

@@ -1,6 +1,5 @@
 package dev.tercet.model;
 
-
 /** An expected failure. It has no stack trace, because overload must be cheap to report. */
 public final class TercetException extends RuntimeException {
     private final ErrorCode code;

@@ -66,7 +66,10 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
     }
 
     public Optional<Node> node(String name) {
-        return sites.stream().flatMap(site -> site.nodes().stream()).filter(node -> node.name().equals(name)).findFirst();
+        return sites.stream()
+                .flatMap(site -> site.nodes().stream())
+                .filter(node -> node.name().equals(name))
+                .findFirst();
     }
 
     public int siteOf(String node) {
@@ -82,7 +85,10 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
 
     public Link link(int a, int b) {
         List<String> ends = List.of(siteName(a), siteName(b));
-        return links.stream().filter(link -> link.between().containsAll(ends)).findFirst().orElseThrow();
+        return links.stream()
+                .filter(link -> link.between().containsAll(ends))
+                .findFirst()
+                .orElseThrow();
     }
 
     public double roundTripMs(int a, int b) {

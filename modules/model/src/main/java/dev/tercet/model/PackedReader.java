@@ -1,0 +1,70 @@
+package dev.tercet.model;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/** Reads what {@link PackedWriter} wrote. Fails with CORRUPT rather than read past the end. */
+public final class PackedReader {
+    static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    private final byte[] bytes;
+    private final int end;
+    private int position;
+
+    public PackedReader(byte[] bytes) {
+        this(bytes, 0, bytes.length);
+    }
+
+    public PackedReader(byte[] bytes, int offset, int length) {
+        this.bytes = bytes;
+        this.position = offset;
+        this.end = offset + length;
+    }
+
+    public boolean hasMore() {
+        return position < end;
+    }
+
+    public long varint() {
+        long value = 0;
+        for (int shift = 0; shift < 63 && position < end; shift += 7) {
+            byte next = bytes[position++];
+            value |= (long) (next & 0x7f) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw damaged();
+    }
+
+    /** @param width from 0 to 7 */
+    public long fixed(int width) {
+        int start = skip(width);
+        if (start + Long.BYTES <= bytes.length) {
+            return (long) LONGS.get(bytes, start) & ((1L << 8 * width) - 1);
+        }
+        long value = 0;
+        for (int i = 0; i < width; i++) {
+            value |= (bytes[start + i] & 0xffL) << 8 * i;
+        }
+        return value;
+    }
+
+    /** Steps over the next bytes, and returns a reader of only those. */
+    public PackedReader slice(long length) {
+        return new PackedReader(bytes, skip(length), (int) length);
+    }
+
+    private int skip(long length) {
+        if (length > end - position) {
+            throw damaged();
+        }
+        position += (int) length;
+        return position - (int) length;
+    }
+
+    private static TercetException damaged() {
+        return new TercetException(ErrorCode.CORRUPT, "packed numbers are cut short or too long");
+    }
+}

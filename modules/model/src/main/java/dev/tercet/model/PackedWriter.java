@@ -1,0 +1,54 @@
+package dev.tercet.model;
+
+import java.util.Arrays;
+
+/** Appends small non-negative numbers to a growing array, for {@link PackedReader}. */
+public final class PackedWriter {
+    private byte[] bytes;
+    private int size;
+
+    public PackedWriter(int capacity) {
+        bytes = new byte[capacity];
+    }
+
+    /** Seven bits a byte, lowest first. */
+    public PackedWriter varint(long value) {
+        reserve(10);
+        long rest = value;
+        while (rest >>> 7 != 0) {
+            bytes[size++] = (byte) (rest | 0x80);
+            rest >>>= 7;
+        }
+        bytes[size++] = (byte) rest;
+        return this;
+    }
+
+    /** The lowest {@code width} bytes, lowest first. */
+    public PackedWriter fixed(long value, int width) {
+        reserve(Long.BYTES);
+        PackedReader.LONGS.set(bytes, size, value);
+        size += width;
+        return this;
+    }
+
+    public PackedWriter append(PackedWriter other) {
+        reserve(other.size);
+        System.arraycopy(other.bytes, 0, bytes, size, other.size);
+        size += other.size;
+        return this;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public byte[] toArray() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    private void reserve(int more) {
+        if (size + more > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+        }
+    }
+}
