@@ -1,0 +1,25 @@
+package dev.tercet.client;
+
+import dev.tercet.model.ErrorCode;
+import java.time.Duration;
+
+/** What became of sending a batch once, in the contract's three outcomes. */
+public sealed interface Attempt {
+    /** Fsynced at two sites. */
+    record Acknowledged(long stamp, int records) implements Attempt {}
+
+    /**
+     * This attempt stored nothing and never will.
+     *
+     * @param status the HTTP status, or 0 if no connection could be made
+     */
+    record Refused(int status, ErrorCode code, String detail, Duration retryAfter) implements Attempt {
+        /** Whether the same batch may be accepted later. */
+        public boolean isTemporary() {
+            return status == 0 || status == 429 || status >= 500;
+        }
+    }
+
+    /** It may have been saved. Send it again. */
+    record Unknown(String detail) implements Attempt {}
+}

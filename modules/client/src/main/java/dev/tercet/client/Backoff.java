@@ -1,0 +1,44 @@
+package dev.tercet.client;
+
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** The pauses between the tries of one request, up to a deadline. */
+final class Backoff {
+    private static final long FIRST_MS = 50;
+    private static final long LONGEST_MS = 1_000;
+
+    private final long startNanos = System.nanoTime();
+    private final Duration patience;
+    private long nextMs = FIRST_MS;
+
+    Backoff(Duration patience) {
+        this.patience = patience;
+    }
+
+    boolean hasTimeFor(Duration pause) {
+        return pause.plusNanos(System.nanoTime() - startNanos).compareTo(patience) < 0;
+    }
+
+    /** Waits at least {@code least}. Returns false, at once, if that would pass the deadline. */
+    boolean pause(Duration least) {
+        // Jitter keeps the producers that were refused together from coming back together.
+        Duration pause = least.plusMillis(ThreadLocalRandom.current().nextLong(nextMs / 2, nextMs));
+        nextMs = Math.min(2 * nextMs, LONGEST_MS);
+        if (!hasTimeFor(pause)) {
+            return false;
+        }
+        try {
+            Thread.sleep(pause);
+            return true;
+        } catch (InterruptedException e) {
+            throw interrupted();
+        }
+    }
+
+    static CancellationException interrupted() {
+        Thread.currentThread().interrupt();
+        return new CancellationException("interrupted");
+    }
+}

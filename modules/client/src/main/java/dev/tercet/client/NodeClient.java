@@ -1,0 +1,176 @@
+package dev.tercet.client;
+
+import dev.tercet.api.Moment;
+import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ConnectException;
+import java.net.URI;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * Asks one node, once, and adds nothing to the question: for load drivers and checkers, which must see what the cluster
+ * itself says. Applications want {@link TercetClient}. Thread-safe.
+ *
+ * <p>A question without an answer throws a TercetException with the node's code, or NO_REPLY.
+ */
+public final class NodeClient extends Requests {
+    private static final Duration SEND_TIMEOUT = Duration.ofSeconds(15);
+    private static final Duration OPERATION_TIMEOUT = Duration.ofSeconds(60);
+    /** On top of the time that the node may spend waiting for a watermark. */
+    private static final Duration REPLY_TIMEOUT = Duration.ofSeconds(4);
+
+    private final Transport transport;
+    private final URI url;
+    private final String site;
+
+    /** @param site null if not known */
+    public NodeClient(Transport transport, URI url, String site) {
+        this.transport = transport;
+        this.url = url;
+        this.site = site;
+    }
+
+    public URI url() {
+        return url;
+    }
+
+    public String site() {
+        return site;
+    }
+
+    /** The records as {@code application/octet-stream}. */
+    public static byte[] pack(Edges records) {
+        ByteBuffer out = ByteBuffer.allocate(2 * Long.BYTES * records.size()).order(ByteOrder.LITTLE_ENDIAN);
+        for (int i = 0; i < records.size(); i++) {
+            out.putLong(records.first(i)).putLong(records.second(i));
+        }
+        return out.array();
+    }
+
+    /** @param producer null for a batch that is simply saved */
+    public Attempt send(String producer, long sequence, byte[] packed) {
+        String target =
+                "/v1/edges" + (producer == null ? "" : "?producer=" + encoded(producer) + "&sequence=" + sequence);
+        HttpRequest.Builder request = request(target, SEND_TIMEOUT)
+                .header("Content-Type", "application/octet-stream")
+                .POST(BodyPublishers.ofByteArray(packed));
+        try {
+            return outcome(transport.send(request, BodyHandlers.ofByteArray()));
+        } catch (ConnectException | HttpConnectTimeoutException e) {
+            return new Attempt.Refused(0, ErrorCode.NO_REPLY, describe(e), Duration.ZERO);
+        } catch (IOException e) {
+            return new Attempt.Unknown(describe(e));
+        }
+    }
+
+    private static Attempt outcome(HttpResponse<byte[]> reply) throws IOException {
+        int status = reply.statusCode();
+        if (status == 200) {
+            return Json.MAPPER.readValue(reply.body(), Attempt.Acknowledged.class);
+        }
+        Problem problem = Problem.parse(status, reply.body());
+        if (!"refused".equals(problem.outcome())) {
+            return new Attempt.Unknown(problem.detail());
+        }
+        long retryAfterS = reply.headers()
+                .firstValue("Retry-After")
+                .filter(seconds -> seconds.matches("\\d{1,6}"))
+                .map(Long::parseLong)
+                .orElse(0L);
+        return new Attempt.Refused(
+                status, problem.errorCode(status), problem.detail(), Duration.ofSeconds(retryAfterS));
+    }
+
+    /** Whether the node has joined the cluster and caught up. */
+    public boolean isReady() {
+        try {
+            exchange(request("/readyz", REPLY_TIMEOUT));
+            return true;
+        } catch (TercetException e) {
+            return false;
+        }
+    }
+
+    @Override
+    <T> T ask(String target, Moment moment, Class<T> type, ToLongFunction<T> watermark) {
+        String parameters = (moment.local() ? "&consistency=local" : "")
+                + (moment.minWatermark() > 0 ? "&min_watermark=" + moment.minWatermark() : "")
+                + (moment.at() != null ? "&at=" + moment.at() : "")
+                + (moment.timeoutMs() != Moment.DEFAULT_TIMEOUT_MS ? "&timeout_ms=" + moment.timeoutMs() : "");
+        String whole = target + (target.contains("?") ? parameters : parameters.replaceFirst("&", "?"));
+        return parse(exchange(request(whole, REPLY_TIMEOUT.plusMillis(moment.timeoutMs()))), type);
+    }
+
+    @Override
+    <T> T get(String target, Class<T> type) {
+        return parse(exchange(request(target, REPLY_TIMEOUT.plusMillis(Moment.DEFAULT_TIMEOUT_MS))), type);
+    }
+
+    @Override
+    byte[] post(String target, byte[] json) {
+        return exchange(request(target, OPERATION_TIMEOUT)
+                .header("Content-Type", "application/json")
+                .POST(BodyPublishers.ofByteArray(json)));
+    }
+
+    /** @param lastEventId 0 to start at the present */
+    InputStream events(List<Long> numbers, long lastEventId) throws IOException {
+        HttpRequest.Builder request = request(
+                        "/v1/watch" + (numbers.isEmpty() ? "" : "?numbers=" + joined(numbers)),
+                        REPLY_TIMEOUT.plusMillis(Moment.DEFAULT_TIMEOUT_MS))
+                .header("Accept", "text/event-stream");
+        if (lastEventId > 0) {
+            request.header("Last-Event-ID", Long.toString(lastEventId));
+        }
+        HttpResponse<InputStream> reply = transport.send(request, BodyHandlers.ofInputStream());
+        if (reply.statusCode() == 200) {
+            return reply.body();
+        }
+        try (InputStream body = reply.body()) {
+            throw Problem.exception(reply.statusCode(), body.readAllBytes());
+        }
+    }
+
+    private HttpRequest.Builder request(String target, Duration timeout) {
+        return HttpRequest.newBuilder(url.resolve(target)).timeout(timeout);
+    }
+
+    private byte[] exchange(HttpRequest.Builder request) {
+        try {
+            HttpResponse<byte[]> reply = transport.send(request, BodyHandlers.ofByteArray());
+            if (reply.statusCode() / 100 != 2) {
+                throw Problem.exception(reply.statusCode(), reply.body());
+            }
+            return reply.body();
+        } catch (IOException e) {
+            throw new TercetException(ErrorCode.NO_REPLY, describe(e));
+        }
+    }
+
+    private <T> T parse(byte[] json, Class<T> type) {
+        try {
+            return Json.MAPPER.readValue(json, type);
+        } catch (IOException e) {
+            throw new TercetException(ErrorCode.NO_REPLY, url + " sent a reply that cannot be read: " + e.getMessage());
+        }
+    }
+
+    String describe(IOException e) {
+        return e instanceof ConnectException
+                ? "cannot connect to " + url
+                : "no reply from " + url + ": " + e.getMessage();
+    }
+}

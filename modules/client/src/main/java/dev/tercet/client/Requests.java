@@ -1,0 +1,118 @@
+package dev.tercet.client;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.api.Status;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/** Spells each question and operation as a request. Subclasses decide where it goes, and how often it is tried. */
+public abstract sealed class Requests implements Answers permits NodeClient, TercetClient {
+    private record Stamp(long stamp) {}
+
+    private record Replanned(int generation) {}
+
+    /** @param target a path with its own parameters, to which the moment's are added */
+    abstract <T> T ask(String target, Moment moment, Class<T> type, ToLongFunction<T> watermark);
+
+    abstract <T> T get(String target, Class<T> type);
+
+    abstract byte[] post(String target, byte[] json);
+
+    @Override
+    public Count count(Moment moment) {
+        return ask("/v1/count", moment, Count.class, Count::watermark);
+    }
+
+    /** Asks {@code /v1/subscribers/N}. The answer has one row. */
+    public Subscribers subscriber(long number, Moment moment) {
+        record Row(long watermark, long subscriber, long triangles, long contacts, double clustering) {}
+        Row row = ask("/v1/subscribers/" + number, moment, Row.class, Row::watermark);
+        return new Subscribers(
+                row.watermark, List.of(new Subscriber(row.subscriber, row.triangles, row.contacts, row.clustering)));
+    }
+
+    @Override
+    public Subscribers subscribers(List<Long> numbers, Moment moment) {
+        return ask("/v1/subscribers?numbers=" + joined(numbers), moment, Subscribers.class, Subscribers::watermark);
+    }
+
+    @Override
+    public TrianglePage triangles(long number, int limit, String cursor, Moment moment) {
+        String target = "/v1/subscribers/" + number + "/triangles?limit=" + limit
+                + (cursor == null ? "" : "&cursor=" + encoded(cursor));
+        return ask(target, moment, TrianglePage.class, TrianglePage::watermark);
+    }
+
+    @Override
+    public Surges surges(int windowS, int limit, Moment moment) {
+        return ask("/v1/surges?window_s=" + windowS + "&limit=" + limit, moment, Surges.class, Surges::watermark);
+    }
+
+    @Override
+    public Rings rings(int windowS, int limit, Moment moment) {
+        return ask("/v1/rings?window_s=" + windowS + "&limit=" + limit, moment, Rings.class, Rings::watermark);
+    }
+
+    @Override
+    public History history(long number, int windowS, int points, Moment moment) {
+        String target =
+                "/v1/history?window_s=" + windowS + "&points=" + points + (number == 0 ? "" : "&number=" + number);
+        return ask(target, moment, History.class, History::watermark);
+    }
+
+    public Status status() {
+        return get("/v1/status", Status.class);
+    }
+
+    /** The stamp of a saved batch; empty if it is not saved. */
+    public OptionalLong stampOf(String site, String producer, long sequence) {
+        try {
+            String target = "/v1/batches/" + encoded(site) + "/" + encoded(producer) + "/" + sequence;
+            return OptionalLong.of(get(target, Stamp.class).stamp);
+        } catch (TercetException e) {
+            if (e.code() == ErrorCode.NOT_FOUND) {
+                return OptionalLong.empty();
+            }
+            throw e;
+        }
+    }
+
+    public void retire(String site) {
+        post("/v1/sites/" + encoded(site) + "/retire", new byte[0]);
+    }
+
+    public void restore(String site) {
+        post("/v1/sites/" + encoded(site) + "/restore", new byte[0]);
+    }
+
+    /**
+     * Starts a new generation and returns its number.
+     *
+     * @param topology null to keep the present one
+     */
+    public int replan(Topology topology) {
+        byte[] reply = post("/v1/replan", topology == null ? new byte[0] : Json.write(topology));
+        return Json.read(reply, Replanned.class).generation;
+    }
+
+    public void revoke(String tokenId) {
+        post("/v1/tokens/" + encoded(tokenId) + "/revoke", new byte[0]);
+    }
+
+    static String joined(List<Long> numbers) {
+        return numbers.stream().map(String::valueOf).collect(Collectors.joining(","));
+    }
+
+    static String encoded(String text) {
+        return URLEncoder.encode(text, StandardCharsets.UTF_8).replace("+", "%20");
+    }
+}

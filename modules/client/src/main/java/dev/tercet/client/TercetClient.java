@@ -1,0 +1,205 @@
+package dev.tercet.client;
+
+import dev.tercet.api.Ingest.Receipt;
+import dev.tercet.api.Moment;
+import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/**
+ * A cluster, reached through any of its nodes. Thread-safe. Calls block, and fail with a TercetException.
+ *
+ * <p>A question goes to the next node when one cannot answer it. It carries the highest watermark seen so far, so this
+ * client never sees T go backward, even when no quorum is in reach and it falls back to {@code consistency=local}.
+ *
+ * <p>Batches go only to the site of the first node, because only the site that saved a batch recognises its retry.
+ * Nodes whose site is not given are taken to be of one site.
+ */
+public final class TercetClient extends Requests {
+    private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(20);
+
+    private final Rotation nodes;
+    private final Rotation homeNodes;
+    private final Duration patience;
+    private final AtomicLong highest;
+
+    public TercetClient(List<NodeClient> nodes) {
+        this(nodes, DEFAULT_PATIENCE, new AtomicLong());
+    }
+
+    private TercetClient(List<NodeClient> nodes, Duration patience, AtomicLong highest) {
+        this.nodes = new Rotation(nodes);
+        String home = nodes.getFirst().site();
+        this.homeNodes = new Rotation(
+                nodes.stream().filter(node -> Objects.equals(node.site(), home)).toList());
+        this.patience = patience;
+        this.highest = highest;
+    }
+
+    /** @param directory holds a cluster.json */
+    public static TercetClient of(Path directory) {
+        return new TercetClient(ClusterFile.read(directory).connect());
+    }
+
+    /** @param ca a PEM file of the certificates to trust, or null for the JDK's own */
+    public static TercetClient of(List<URI> urls, String token, Path ca) {
+        Transport transport = new Transport(token, ca);
+        return new TercetClient(
+                urls.stream().map(url -> new NodeClient(transport, url, null)).toList());
+    }
+
+    /** A client of one site's nodes alone. It shares this one's watermark. */
+    public TercetClient atSite(String site) {
+        List<NodeClient> there =
+                nodes().stream().filter(node -> site.equals(node.site())).toList();
+        if (there.isEmpty()) {
+            throw new TercetException(ErrorCode.NOT_FOUND, "no node is known at a site named " + site);
+        }
+        return new TercetClient(there, patience, highest);
+    }
+
+    /** A client that starts no new try of a call after this long. It shares this one's watermark. */
+    public TercetClient withPatience(Duration patience) {
+        return new TercetClient(nodes(), patience, highest);
+    }
+
+    public List<NodeClient> nodes() {
+        return nodes.all();
+    }
+
+    /** The highest watermark seen, or 0. */
+    public long watermark() {
+        return highest.get();
+    }
+
+    /** Makes later answers at least as new as a watermark seen elsewhere, or as a batch's stamp. */
+    public void advanceTo(long watermark) {
+        highest.accumulateAndGet(watermark, Math::max);
+    }
+
+    public Receipt save(String producer, long sequence, Edges records) {
+        return save(producer, sequence, records, _ -> {});
+    }
+
+    /**
+     * Sends a batch until it is acknowledged. Fails with IN_DOUBT if any try may have saved it, and otherwise with the
+     * last refusal.
+     *
+     * @param setbacks hears of each try that was not acknowledged
+     */
+    public Receipt save(String producer, long sequence, Edges records, Consumer<Attempt> setbacks) {
+        byte[] packed = NodeClient.pack(records);
+        Backoff backoff = new Backoff(patience);
+        boolean inDoubt = false;
+        while (true) {
+            NodeClient node = homeNodes.fromCurrent().getFirst();
+            Attempt attempt = node.send(producer, sequence, packed);
+            if (attempt instanceof Attempt.Acknowledged(long stamp, int saved)) {
+                return new Receipt(stamp, saved);
+            }
+            setbacks.accept(attempt);
+            homeNodes.moveOnFrom(node);
+            if (attempt instanceof Attempt.Unknown(String detail)) {
+                inDoubt = true;
+                if (!backoff.pause(Duration.ZERO)) {
+                    throw inDoubt(detail);
+                }
+            } else if (attempt instanceof Attempt.Refused refused
+                    && !(refused.isTemporary() && backoff.pause(refused.retryAfter()))) {
+                // A conflict shows that another batch holds the sequence, so no try of this one was saved.
+                throw inDoubt && refused.code() != ErrorCode.CONFLICT
+                        ? inDoubt(refused.detail())
+                        : new TercetException(refused.code(), refused.detail());
+            }
+        }
+    }
+
+    private static TercetException inDoubt(String detail) {
+        return new TercetException(ErrorCode.IN_DOUBT, "the batch may have been saved: " + detail);
+    }
+
+    /**
+     * Follows T, and the given subscribers, across nodes and without gaps.
+     *
+     * @param after the watermark of the last event already seen, or 0 to start at the present
+     */
+    public Watch watch(List<Long> numbers, long after) {
+        return new Watch(this, nodes, numbers, after, patience);
+    }
+
+    @Override
+    <T> T ask(String target, Moment moment, Class<T> type, ToLongFunction<T> watermark) {
+        long least = Math.max(moment.minWatermark(), highest.get());
+        Moment asked = new Moment(moment.local(), least, moment.at(), moment.timeoutMs());
+        Moment local = new Moment(true, least, moment.at(), moment.timeoutMs());
+        T answer = failingOver(
+                node -> node.ask(target, asked, type, watermark), node -> node.ask(target, local, type, watermark));
+        advanceTo(watermark.applyAsLong(answer));
+        return answer;
+    }
+
+    @Override
+    <T> T get(String target, Class<T> type) {
+        return failingOver(node -> node.get(target, type), null);
+    }
+
+    @Override
+    byte[] post(String target, byte[] json) {
+        return failingOver(node -> node.post(target, json), null);
+    }
+
+    /** @param fallback for the nodes that have no quorum, once the others have had their turn; may be null */
+    private <T> T failingOver(Function<NodeClient, T> call, Function<NodeClient, T> fallback) {
+        Backoff backoff = new Backoff(patience);
+        TercetException failure = null;
+        do {
+            List<NodeClient> cutOff = new ArrayList<>();
+            for (NodeClient node : nodes.fromCurrent()) {
+                if (failure != null && !backoff.hasTimeFor(Duration.ZERO)) {
+                    break;
+                }
+                try {
+                    if (cutOff.stream().noneMatch(other -> Objects.equals(other.site(), node.site()))) {
+                        return call.apply(node);
+                    }
+                } catch (TercetException e) {
+                    failure = moreTelling(failure, e);
+                    if (e.code() == ErrorCode.NO_QUORUM) {
+                        cutOff.add(node);
+                    }
+                }
+                nodes.moveOnFrom(node);
+            }
+            for (NodeClient node : fallback == null ? List.<NodeClient>of() : cutOff) {
+                try {
+                    return fallback.apply(node);
+                } catch (TercetException e) {
+                    failure = moreTelling(failure, e);
+                }
+            }
+        } while (backoff.pause(Duration.ZERO));
+        throw failure;
+    }
+
+    /** Throws what no other node would say differently. Otherwise a node's own words beat another's silence. */
+    private static TercetException moreTelling(TercetException earlier, TercetException latest) {
+        if (!isTemporary(latest)) {
+            throw latest;
+        }
+        return earlier != null && latest.code() == ErrorCode.NO_REPLY ? earlier : latest;
+    }
+
+    static boolean isTemporary(TercetException e) {
+        return e.code().httpStatus() == 429 || e.code().httpStatus() >= 500;
+    }
+}

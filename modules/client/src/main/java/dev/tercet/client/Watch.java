@@ -1,0 +1,151 @@
+package dev.tercet.client;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Status;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** A stream of advances of T. When a node fails or falls silent, it resumes at another. One thread reads it. */
+public final class Watch implements AutoCloseable {
+    /** A live node says something at least every two seconds. */
+    private static final long SILENCE_S = 8;
+
+    public sealed interface Event {
+        long watermark();
+    }
+
+    /** @param since the watermark of the event before */
+    public record Advance(long since, long watermark, long triangles, long edges, List<Answers.Subscriber> subscribers)
+            implements Event {
+        public Advance {
+            subscribers = subscribers == null ? List.of() : subscribers;
+        }
+    }
+
+    public record Frozen(long watermark, List<Status.Cause> heldBackBy) implements Event {
+        public Frozen {
+            heldBackBy = heldBackBy == null ? List.of() : heldBackBy;
+        }
+    }
+
+    private final TercetClient client;
+    private final Rotation nodes;
+    private final List<Long> numbers;
+    private final Duration patience;
+    private long last;
+    private NodeClient node;
+    private volatile InputStream stream;
+    private BufferedReader lines;
+
+    Watch(TercetClient client, Rotation nodes, List<Long> numbers, long after, Duration patience) {
+        this.client = client;
+        this.nodes = nodes;
+        this.numbers = List.copyOf(numbers);
+        this.last = after;
+        this.patience = patience;
+    }
+
+    /** Waits for the next event. Fails with HISTORY_GONE if the stream cannot be resumed without a gap. */
+    public Event next() {
+        Backoff backoff = new Backoff(patience);
+        while (true) {
+            TercetException failure;
+            try {
+                return nextFromNode();
+            } catch (IOException e) {
+                failure = new TercetException(ErrorCode.NO_REPLY, node.describe(e));
+            } catch (TercetException e) {
+                failure = e;
+            }
+            close();
+            nodes.moveOnFrom(node);
+            if (!TercetClient.isTemporary(failure) || !backoff.pause(Duration.ZERO)) {
+                throw failure;
+            }
+        }
+    }
+
+    private Event nextFromNode() throws IOException {
+        if (stream == null) {
+            node = nodes.fromCurrent().getFirst();
+            stream = node.events(numbers, last);
+            lines = new BufferedReader(new InputStreamReader(stream, StandardCharsets.UTF_8));
+        }
+        while (true) {
+            Event event = readEvent();
+            if (event instanceof Advance && event.watermark() > last) {
+                last = event.watermark();
+                client.advanceTo(last);
+                return event;
+            }
+            if (event instanceof Frozen(long watermark, List<Status.Cause> causes)) {
+                // The node that took over may not have heard of the latest T.
+                return new Frozen(Math.max(watermark, last), causes);
+            }
+        }
+    }
+
+    /** Returns null for a comment, or an event of a kind that this client does not know. */
+    private Event readEvent() throws IOException {
+        String kind = "";
+        StringBuilder data = new StringBuilder();
+        for (String line = readLine(); !line.isEmpty(); line = readLine()) {
+            if (line.startsWith("event:")) {
+                kind = line.substring("event:".length()).strip();
+            } else if (line.startsWith("data:")) {
+                data.append(line, "data:".length(), line.length());
+            }
+        }
+        return switch (kind) {
+            case "advance" -> Json.MAPPER.readValue(data.toString(), Advance.class);
+            case "frozen" -> Json.MAPPER.readValue(data.toString(), Frozen.class);
+            default -> null;
+        };
+    }
+
+    private String readLine() throws IOException {
+        // The JDK's client has no read timeout, but closing the stream wakes its reader.
+        InputStream reading = stream;
+        CompletableFuture<Void> read = new CompletableFuture<Void>().orTimeout(SILENCE_S, TimeUnit.SECONDS);
+        read.exceptionally(_ -> {
+            close(reading);
+            return null;
+        });
+        try {
+            String line = lines.readLine();
+            if (line == null) {
+                throw new IOException("the stream ended");
+            }
+            return line;
+        } finally {
+            read.complete(null);
+        }
+    }
+
+    @Override
+    public void close() {
+        if (stream != null) {
+            close(stream);
+            stream = null;
+        }
+    }
+
+    private static void close(InputStream stream) {
+        try {
+            stream.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
