@@ -1,0 +1,86 @@
+package dev.tercet.fakes;
+
+import dev.tercet.runtime.Ledgers;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** The ledger entries on one machine's disk. It trusts its memory of a ledger only until it restarts. */
+final class Bookie {
+    private static final class Held {
+        final TreeMap<Long, byte[]> entries = new TreeMap<>();
+        long confirmed = -1;
+        boolean fenced;
+    }
+
+    private final TreeMap<Long, Held> ledgers = new TreeMap<>();
+    private final Set<Long> createdSinceBoot = new HashSet<>();
+
+    void boot() {
+        createdSinceBoot.clear();
+    }
+
+    void create(long ledger) {
+        createdSinceBoot.add(ledger);
+        ledgers.put(ledger, new Held());
+    }
+
+    /** Returns whether the entry was stored. */
+    boolean append(long ledger, long entry, byte[] bytes, long confirmed) {
+        Held held = ledgers.get(ledger);
+        if (!createdSinceBoot.contains(ledger) || held.fenced) {
+            return false;
+        }
+        held.entries.put(entry, bytes);
+        held.confirmed = Math.max(held.confirmed, confirmed);
+        return true;
+    }
+
+    long fence(long ledger) {
+        Held held = ledgers.get(ledger);
+        if (held == null) {
+            return -1;
+        }
+        held.fenced = true;
+        return held.confirmed;
+    }
+
+    Ledgers.Entry read(long ledger, long entry) {
+        Held held = ledgers.get(ledger);
+        byte[] bytes = held == null ? null : held.entries.get(entry);
+        if (bytes != null) {
+            return new Ledgers.Entry(Ledgers.Presence.FOUND, bytes.clone());
+        }
+        return new Ledgers.Entry(
+                createdSinceBoot.contains(ledger) ? Ledgers.Presence.ABSENT : Ledgers.Presence.UNSURE, null);
+    }
+
+    void delete(long ledger) {
+        ledgers.remove(ledger);
+        createdSinceBoot.remove(ledger);
+    }
+
+    /** An entry that fails its checksum is as good as gone. */
+    void damage(RandomGenerator random) {
+        ledgers.values().forEach(held -> held.entries.keySet().removeIf(_ -> random.nextInt(8) == 0));
+    }
+
+    long usedBytes() {
+        return ledgers.values().stream()
+                .flatMap(held -> held.entries.values().stream())
+                .mapToLong(bytes -> bytes.length)
+                .sum();
+    }
+
+    Bookie copy() {
+        Bookie copy = new Bookie();
+        ledgers.forEach((id, held) -> {
+            Held same = new Held();
+            same.entries.putAll(held.entries);
+            same.confirmed = held.confirmed;
+            copy.ledgers.put(id, same);
+        });
+        return copy;
+    }
+}

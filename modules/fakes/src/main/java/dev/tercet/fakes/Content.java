@@ -1,0 +1,85 @@
+package dev.tercet.fakes;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/** One file's bytes, and how much of them a power cut would spare. */
+final class Content {
+    private byte[] bytes = new byte[0];
+    private int size;
+    private int syncedSize;
+    private boolean nameSynced;
+
+    /** What the disk still holds if a truncation has not reached it, or null. */
+    private byte[] beforeTruncation;
+
+    int size() {
+        return size;
+    }
+
+    void append(byte[] more, int offset, int length) {
+        if (size + length > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + length, 2 * size));
+        }
+        System.arraycopy(more, offset, bytes, size, length);
+        size += length;
+    }
+
+    byte[] read(long offset, int length) {
+        if (offset < 0 || length < 0 || offset > size - length) {
+            throw new TercetException(ErrorCode.CORRUPT, "the file ends before byte " + (offset + length));
+        }
+        return Arrays.copyOfRange(bytes, (int) offset, (int) offset + length);
+    }
+
+    void truncate(long newSize) {
+        if (newSize < syncedSize && beforeTruncation == null) {
+            beforeTruncation = Arrays.copyOf(bytes, syncedSize);
+        }
+        size = (int) Math.min(size, newSize);
+        syncedSize = Math.min(syncedSize, size);
+    }
+
+    void sync() {
+        syncedSize = size;
+        nameSynced = true;
+        beforeTruncation = null;
+    }
+
+    /** Returns whether the file is still there. */
+    boolean losePower(RandomGenerator random) {
+        if (!nameSynced && random.nextBoolean()) {
+            return false;
+        }
+        if (beforeTruncation != null && random.nextBoolean()) {
+            bytes = beforeTruncation;
+            size = bytes.length;
+        } else if (size > syncedSize) {
+            size = random.nextInt(syncedSize, size + 1);
+            if (size > syncedSize && random.nextBoolean()) {
+                int hole = random.nextInt(syncedSize, size);
+                Arrays.fill(bytes, hole, random.nextInt(hole, size) + 1, (byte) 0);
+            }
+        }
+        sync();
+        return true;
+    }
+
+    void damage(RandomGenerator random) {
+        if (size > 0 && random.nextInt(4) == 0) {
+            size = random.nextInt(size);
+        } else if (size > 0) {
+            bytes[random.nextInt(size)] ^= (byte) (1 << random.nextInt(8));
+        }
+        sync();
+    }
+
+    Content copy() {
+        Content copy = new Content();
+        copy.append(bytes, 0, size);
+        copy.sync();
+        return copy;
+    }
+}

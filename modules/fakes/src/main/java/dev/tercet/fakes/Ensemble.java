@@ -1,0 +1,141 @@
+package dev.tercet.fakes;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.runtime.Registry;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The registry's voters, one on each site's first node. It plays consensus as clients see it: there is one copy of the
+ * documents, which answers only while a leader reaches a majority, and not during an election.
+ */
+final class Ensemble {
+    private static final long TIMEOUT_MILLIS = 3_000;
+    private static final long RETRY_MICROS = 200_000;
+    private static final long MAX_ELECTION_MICROS = 2_000_000;
+    private static final long MAX_LATENESS_MICROS = 20_000_000;
+
+    private final Loop loop;
+    private final Links links;
+    private final List<Machine> voters;
+    private final Map<String, Registry.Document> documents = new TreeMap<>();
+    private Machine leader;
+    private int leaderBoots;
+    private long electedMicros;
+
+    Ensemble(Loop loop, Links links, List<Machine> voters) {
+        this.loop = loop;
+        this.links = links;
+        this.voters = voters;
+    }
+
+    Registry client(Machine machine, FakeScheduler process) {
+        return new Registry() {
+            @Override
+            public CompletableFuture<Document> read(String key) {
+                return agree(machine, process, () -> document(key));
+            }
+
+            @Override
+            public CompletableFuture<Boolean> write(String key, byte[] bytes, int expectedVersion) {
+                Document next = new Document(expectedVersion + 1, bytes.clone());
+                return agree(machine, process, () -> {
+                    boolean expected = document(key).version() == expectedVersion;
+                    if (expected) {
+                        documents.put(key, next);
+                    }
+                    return expected;
+                });
+            }
+        };
+    }
+
+    Registry.Document document(String key) {
+        return documents.getOrDefault(key, new Registry.Document(Registry.ABSENT, new byte[0]));
+    }
+
+    /** Does the operation at most once, at one instant, which may come after the caller has given up. */
+    <T> CompletableFuture<T> agree(Machine client, FakeScheduler process, Supplier<T> operation) {
+        CompletableFuture<T> result = Futures.within(process, TIMEOUT_MILLIS, ErrorCode.NO_QUORUM, "the registry");
+        submit(client, process, operation, result);
+        return result;
+    }
+
+    private <T> void submit(Machine client, FakeScheduler process, Supplier<T> operation, CompletableFuture<T> result) {
+        if (result.isDone() || !process.isAlive()) {
+            return;
+        }
+        Machine server = serverFor(client);
+        if (server == null) {
+            process.post(RETRY_MICROS, () -> submit(client, process, operation, result));
+            return;
+        }
+        long oneWayMicros = links.delayMicros(client, server) + links.delayMicros(server, leader);
+        long roundMicros = majorityRoundMicros();
+        loop.after(oneWayMicros + roundMicros, () -> {
+            if (serverFor(client) != null) {
+                T value = operation.get();
+                process.post(oneWayMicros, () -> {
+                    if (serverFor(client) != null) {
+                        result.complete(value);
+                    }
+                });
+            } else if (loop.oneIn(2)) {
+                loop.after(loop.random.nextLong(MAX_LATENESS_MICROS), operation::get);
+            }
+        });
+    }
+
+    /** The nearest voter that the client can reach and that follows the leader. */
+    private Machine serverFor(Machine client) {
+        if (leader == null || leader.boots != leaderBoots || !hasMajority(leader)) {
+            elect();
+        }
+        if (leader == null || loop.nowMicros() < electedMicros) {
+            return null;
+        }
+        for (int step = 0; step < voters.size(); step++) {
+            Machine voter = voters.get((client.site() + step) % voters.size());
+            if (follows(voter, leader) && links.isOpenBothWays(client, voter)) {
+                return voter;
+            }
+        }
+        return null;
+    }
+
+    private void elect() {
+        List<Machine> candidates = voters.stream().filter(this::hasMajority).toList();
+        leader = candidates.isEmpty() ? null : candidates.get(loop.random.nextInt(candidates.size()));
+        if (leader != null) {
+            leaderBoots = leader.boots;
+            boolean coldStart = documents.isEmpty();
+            electedMicros = loop.nowMicros() + (coldStart ? 0 : loop.random.nextLong(MAX_ELECTION_MICROS));
+        }
+    }
+
+    private boolean hasMajority(Machine candidate) {
+        int followers = 0;
+        for (Machine voter : voters) {
+            followers += follows(voter, candidate) ? 1 : 0;
+        }
+        return candidate.isRunning() && followers > voters.size() / 2;
+    }
+
+    private boolean follows(Machine voter, Machine candidate) {
+        return voter.isRunning() && links.isOpenBothWays(voter, candidate);
+    }
+
+    private long majorityRoundMicros() {
+        long[] rounds = new long[voters.size()];
+        for (int i = 0; i < rounds.length; i++) {
+            Machine voter = voters.get(i);
+            rounds[i] = follows(voter, leader) ? 2 * links.delayMicros(leader, voter) : Long.MAX_VALUE;
+        }
+        Arrays.sort(rounds);
+        return rounds[rounds.length / 2];
+    }
+}

@@ -1,0 +1,214 @@
+package dev.tercet.fakes;
+
+import dev.tercet.runtime.Platform;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** One node's computer: a disk, a clock, and at most one process at a time. Its faults are its methods. */
+public final class Machine {
+    /** The files and the ledger entries as they once were. */
+    public static final class Backup {
+        private final Drive drive;
+        private final Bookie bookie;
+
+        private Backup(Drive drive, Bookie bookie) {
+            this.drive = drive;
+            this.bookie = bookie;
+        }
+    }
+
+    private final World world;
+    private final String name;
+    private final int site;
+    private long memoryBytes = 256 << 20;
+    private long clockOffsetMillis;
+    private int writesUntilPowerLoss;
+    private Platform platform;
+
+    final long[] bytesSent;
+    Drive drive = new Drive();
+    Bookie bookie = new Bookie();
+    FakeScheduler process;
+    FakeNetwork network;
+    int boots;
+    boolean isolated;
+
+    /** A machine with power refuses connections when it has no process; one without says nothing. */
+    boolean powered = true;
+
+    Machine(World world, String name, int site) {
+        this.world = world;
+        this.name = name;
+        this.site = site;
+        this.bytesSent = new long[world.topology().sites().size()];
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public int site() {
+        return site;
+    }
+
+    /** Starts a new process, with its bookie and its voter, on whatever the disk holds. Any old one is killed. */
+    public Platform boot() {
+        kill();
+        powered = true;
+        boots++;
+        bookie.boot();
+        Arrays.fill(bytesSent, 0);
+        process = new FakeScheduler(world.loop, name, () -> world.nowMillis() + clockOffsetMillis);
+        network = new FakeNetwork(world, this, process);
+        platform = new Platform(
+                process,
+                process.root,
+                network,
+                world.ensemble.client(this, process),
+                new FakeLedgers(world, this, process),
+                new FakeDisk(this, process),
+                1,
+                memoryBytes,
+                this::bytesSentBySite);
+        return platform;
+    }
+
+    private Map<String, Long> bytesSentBySite() {
+        Map<String, Long> bySite = new TreeMap<>();
+        for (int to = 0; to < bytesSent.length; to++) {
+            bySite.put(world.topology().siteName(to), bytesSent[to]);
+        }
+        return bySite;
+    }
+
+    /** That of the latest process. */
+    public Platform platform() {
+        return platform;
+    }
+
+    /** Starts a task and returns without running the world. */
+    public <T> CompletableFuture<T> start(Supplier<T> task) {
+        return process.root.async(task);
+    }
+
+    /** Runs the world until the task has ended, and returns what it returned or throws what it threw. */
+    public <T> T call(Supplier<T> task) {
+        return world.await(start(task));
+    }
+
+    public void run(Runnable task) {
+        call(() -> {
+            task.run();
+            return null;
+        });
+    }
+
+    public boolean isUp() {
+        return process != null && process.isAlive();
+    }
+
+    /** Up, and not paused. */
+    public boolean isRunning() {
+        return isUp() && !process.isPaused();
+    }
+
+    /** As SIGKILL: peers see their connections break, and what was written stays written. */
+    public void kill() {
+        writesUntilPowerLoss = 0;
+        if (isUp()) {
+            network.resetConnections();
+            process.kill();
+        }
+    }
+
+    /** Peers hear nothing, and whatever was not synced may be lost or torn. */
+    public void losePower() {
+        writesUntilPowerLoss = 0;
+        powered = false;
+        if (isUp()) {
+            process.kill();
+        }
+        drive.losePower(world.loop.random);
+    }
+
+    /** Cuts the power just before that many more changes to the disk, which may be in the middle of an offload. */
+    public void losePowerAtWrite(int writes) {
+        writesUntilPowerLoss = writes;
+    }
+
+    void beforeWrite() {
+        if (writesUntilPowerLoss > 0 && --writesUntilPowerLoss == 0) {
+            losePower();
+        }
+    }
+
+    public void pause() {
+        process.pause();
+    }
+
+    public void resume() {
+        process.resume();
+    }
+
+    /** Pulls the cable, until {@link #reconnect} or {@link World#heal()}. */
+    public void isolate() {
+        isolated = true;
+    }
+
+    public void reconnect() {
+        isolated = false;
+    }
+
+    /** Steps the wall clock to that far ahead of true time. */
+    public void setClockOffset(long millis) {
+        clockOffsetMillis = millis;
+    }
+
+    /** Takes effect at the next boot. */
+    public void setMemoryBytes(long bytes) {
+        memoryBytes = bytes;
+    }
+
+    /** Leaves room for that many more bytes of files. The bookie refuses what would not fit either. */
+    public void fillDisk(long freeBytes) {
+        drive.capacityBytes = drive.usedBytes() + freeBytes;
+    }
+
+    public void freeDisk() {
+        drive.capacityBytes = Drive.DEFAULT_CAPACITY_BYTES;
+    }
+
+    public long fileBytes() {
+        return drive.usedBytes();
+    }
+
+    public long ledgerBytes() {
+        return bookie.usedBytes();
+    }
+
+    public Backup backUp() {
+        return new Backup(drive.copy(), bookie.copy());
+    }
+
+    /** Kills the process and puts an old disk in its place. */
+    public void rollBack(Backup backup) {
+        kill();
+        drive = backup.drive.copy();
+        bookie = backup.bookie.copy();
+    }
+
+    /** Kills the process and empties the disk. */
+    public void wipe() {
+        rollBack(new Backup(new Drive(), new Bookie()));
+    }
+
+    /** Kills the process, flips bits in files or cuts them short, and spoils some ledger entries. */
+    public void corrupt() {
+        kill();
+        drive.damage(world.loop.random);
+        bookie.damage(world.loop.random);
+    }
+}
