@@ -9,8 +9,17 @@ import java.util.Objects;
  * @param epochMs fixed for the cluster's life, as is {@code lanesPerSite}
  * @param backlogMb how much a lane may save while T is frozen
  * @param historyS how far back subscribers can be asked about
+ * @param delayWeight what 100 ms of round trip adds to the price of a byte, for the planner
+ * @param locality what the first plan expects: from 1, a carrier's mostly local traffic, to 0, none at all
  */
-public record Settings(Integer epochMs, Integer lanesPerSite, Long backlogMb, Integer historyS, Routing routing) {
+public record Settings(
+        Integer epochMs,
+        Integer lanesPerSite,
+        Long backlogMb,
+        Integer historyS,
+        Routing routing,
+        Double delayWeight,
+        Double locality) {
     public static final Settings DEFAULT = new Settings(null, null, null, null, null);
 
     /** The last two exist to show what the plan saves. */
@@ -29,6 +38,16 @@ public record Settings(Integer epochMs, Integer lanesPerSite, Long backlogMb, In
         backlogMb = Objects.requireNonNullElse(backlogMb, 4096L);
         historyS = Objects.requireNonNullElse(historyS, 960);
         routing = Objects.requireNonNullElse(routing, Routing.PLAN);
+        delayWeight = Objects.requireNonNullElse(delayWeight, 1.0);
+        locality = Objects.requireNonNullElse(locality, 1.0);
+    }
+
+    public Settings(Integer epochMs, Integer lanesPerSite, Long backlogMb, Integer historyS, Routing routing) {
+        this(epochMs, lanesPerSite, backlogMb, historyS, routing, null, null);
+    }
+
+    public Settings withRouting(Routing other) {
+        return new Settings(epochMs, lanesPerSite, backlogMb, historyS, other, delayWeight, locality);
     }
 
     /** An epoch's stamp is the moment it ends, so a sealed epoch never lies in the future. */

@@ -12,10 +12,28 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
         settings = settings == null ? Settings.DEFAULT : settings;
     }
 
-    /** @param slices how many parts the site's graph is split into; 0 gives as few as use every node evenly */
-    public record Site(String name, String prefix, long subscribers, long recordsPerS, int slices, List<Node> nodes) {
+    /**
+     * @param slices how many parts the site's graph is split into; 0 gives as few as use every node evenly
+     * @param maxShare the largest share of the whole graph that the site can hold, from 0 to 1; null for no limit
+     */
+    public record Site(
+            String name,
+            String prefix,
+            long subscribers,
+            long recordsPerS,
+            int slices,
+            List<Node> nodes,
+            Double maxShare) {
         public Site {
             nodes = nodes == null ? List.of() : nodes;
+        }
+
+        public Site(String name, String prefix, long subscribers, long recordsPerS, int slices, List<Node> nodes) {
+            this(name, prefix, subscribers, recordsPerS, slices, nodes, null);
+        }
+
+        public Site withNodes(List<Node> others) {
+            return new Site(name, prefix, subscribers, recordsPerS, slices, others, maxShare);
         }
     }
 
@@ -38,7 +56,12 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
         }
     }
 
-    public record Link(List<String> between, double roundTripMs, double mbitS) {}
+    /** @param price of a byte on this link, in any unit that all links share; null for 1 */
+    public record Link(List<String> between, double roundTripMs, double mbitS, Double price) {
+        public Link(List<String> between, double roundTripMs, double mbitS) {
+            this(between, roundTripMs, mbitS, null);
+        }
+    }
 
     public static Topology halvard() {
         try (InputStream in = Topology.class.getResourceAsStream("halvard.json")) {

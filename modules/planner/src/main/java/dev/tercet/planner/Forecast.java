@@ -1,0 +1,28 @@
+package dev.tercet.planner;
+
+import dev.tercet.model.Plan;
+import dev.tercet.model.Topology;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What a plan is predicted to cost.
+ *
+ * @param copies how many times a record crosses between sites
+ * @param bytesPerRecord between sites, for edges and credits
+ * @param cost those bytes, each times its link's price and weighted delay
+ * @param mbitS by sender, then receiver
+ * @param shares by site: its memory and counting work, where 1 is counting the whole graph
+ * @param excesses the capacities that the plan exceeds
+ */
+public record Forecast(
+        double copies,
+        double bytesPerRecord,
+        double cost,
+        List<List<Double>> mbitS,
+        List<Double> shares,
+        List<String> excesses) {
+    public static Forecast of(Topology topology, Set<Integer> retired, Traffic traffic, Plan plan) {
+        return new CostModel(topology, retired, traffic).forecast(Placement.of(plan));
+    }
+}
