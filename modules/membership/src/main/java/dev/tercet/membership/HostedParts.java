@@ -1,0 +1,122 @@
+package dev.tercet.membership;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Disk;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Scope;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps one replica of a role running for each part that this node hosts, and deletes the files of all other parts. */
+public final class HostedParts<R extends HostedParts.Replica> {
+    private static final Logger LOG = LoggerFactory.getLogger(HostedParts.class);
+    private static final long RESTART_MILLIS = 1_000;
+
+    public interface Replica {
+        /** The replica's main task. If it returns or throws a TercetException, a new replica is started. */
+        void run();
+
+        /** Frees memory and files, once all tasks of the replica's scope have unwound. Must not wait. */
+        void release();
+    }
+
+    public interface Factory<R> {
+        /** Must not wait. */
+        R create(Part part, Scope scope, String folder);
+    }
+
+    private final Platform platform;
+    private final Membership membership;
+    private final String role;
+    private final Factory<R> factory;
+    private final Map<Part, R> replicas = new LinkedHashMap<>();
+    private final Map<String, Part> supervised = new LinkedHashMap<>();
+
+    /** @param role names the folder that holds the replicas' folders */
+    public HostedParts(Platform platform, Membership membership, String role, Factory<R> factory) {
+        this.platform = platform;
+        this.membership = membership;
+        this.role = role;
+        this.factory = factory;
+    }
+
+    public void start() {
+        platform.scope().spawn(role, () -> {
+            while (true) {
+                ClusterRecord record = membership.record();
+                for (Part part : record.partsOf(membership.self())) {
+                    if (supervised.putIfAbsent(folder(part), part) == null) {
+                        platform.scope().spawn(folder(part), () -> supervise(part));
+                    }
+                }
+                int running = supervised.size();
+                deleteUnused();
+                membership.changed().await(() -> membership.record() != record || supervised.size() != running);
+            }
+        });
+    }
+
+    /** Fails with NOT_READY if the part is not running here. */
+    public R get(Part part) {
+        R replica = replicas.get(part);
+        if (replica == null) {
+            throw new TercetException(ErrorCode.NOT_READY, membership.self() + " is not running " + folder(part));
+        }
+        return replica;
+    }
+
+    public List<R> all() {
+        return List.copyOf(replicas.values());
+    }
+
+    private void supervise(Part part) {
+        while (isWanted(part)) {
+            Scope scope = platform.scope().child();
+            R replica = factory.create(part, scope, folder(part));
+            replicas.put(part, replica);
+            scope.spawn(folder(part), () -> {
+                try {
+                    replica.run();
+                } catch (TercetException e) {
+                    LOG.warn("Restarting {}: {}", folder(part), e.getMessage());
+                }
+                scope.close();
+            });
+            scope.ended().thenRun(replica::release);
+            membership.changed().await(() -> scope.isClosed() || !isWanted(part));
+            replicas.remove(part);
+            scope.close();
+            platform.scheduler().await(scope.ended());
+            platform.scheduler().sleep(RESTART_MILLIS);
+        }
+        supervised.remove(folder(part));
+    }
+
+    private boolean isWanted(Part part) {
+        return membership.record().generation(part.generation()).isPresent();
+    }
+
+    private void deleteUnused() {
+        Set<String> used = Set.copyOf(supervised.keySet());
+        Disk disk = platform.disk();
+        try {
+            platform.scheduler()
+                    .offload(() -> disk.list(role).stream()
+                            .map(name -> role + "/" + name)
+                            .filter(folder -> !used.contains(folder))
+                            .forEach(disk::delete));
+        } catch (TercetException e) {
+            LOG.warn("Could not delete old {}: {}", role, e.getMessage());
+        }
+    }
+
+    private String folder(Part part) {
+        return role + "/" + part.generation() + "-" + part.index();
+    }
+}

@@ -1,0 +1,32 @@
+package dev.tercet.membership;
+
+import dev.tercet.model.Json;
+import dev.tercet.runtime.Registry;
+import java.util.Map;
+
+/**
+ * How far the cluster has got. Every field only grows.
+ *
+ * @param version the registry's version of this document
+ * @param watermark T, as an epoch
+ * @param generation the one that answers
+ * @param archived every holder has its first sights on disk through this epoch, so lanes may be trimmed through it
+ * @param tallied by generation: every tally is on disk through this epoch, so credits may be dropped through it
+ */
+public record Progress(int version, long watermark, int generation, long archived, Map<Integer, Long> tallied) {
+    public static final String KEY = "progress";
+
+    /** What holds before anything was published. */
+    public static Progress initial(ClusterRecord record) {
+        return new Progress(Registry.ABSENT, record.firstEpoch(), 0, record.firstEpoch(), Map.of());
+    }
+
+    public static Progress of(Registry.Document document, ClusterRecord record) {
+        return document.version() == Registry.ABSENT ? initial(record) : Json.read(document.bytes(), Progress.class);
+    }
+
+    /** Zero until the generation's tallies have reported. */
+    public long talliedThrough(int generationId) {
+        return tallied.getOrDefault(generationId, 0L);
+    }
+}

@@ -1,0 +1,38 @@
+package dev.tercet.membership;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.List;
+
+/**
+ * What a node says of itself, several times a second.
+ *
+ * @param boot grows with every start of the node
+ * @param lookout only from the node that speaks for its site
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+public record Report(
+        String node,
+        int boot,
+        long sequence,
+        List<LaneReport> lanes,
+        List<SliceReport> slices,
+        List<TallyReport> tallies,
+        long memoryBudgetBytes,
+        long diskFreeBytes,
+        long clockSkewMillis,
+        List<Long> bytesSentBySite,
+        Lookout lookout) {
+
+    /** @param roundTripsMillis by site; negative while the direct link is down */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    public record Lookout(List<String> downNodes, List<Integer> roundTripsMillis) {}
+
+    public long memoryBytes() {
+        return slices.stream().mapToLong(SliceReport::memoryBytes).sum()
+                + tallies.stream().mapToLong(TallyReport::memoryBytes).sum();
+    }
+
+    boolean isNewerThan(Report other) {
+        return boot != other.boot ? boot > other.boot : sequence > other.sequence;
+    }
+}

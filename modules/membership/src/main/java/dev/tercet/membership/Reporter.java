@@ -1,0 +1,66 @@
+package dev.tercet.membership;
+
+import dev.tercet.model.Topology;
+import dev.tercet.runtime.Platform;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Composes this node's {@link Report} from what its roles say. */
+public final class Reporter {
+    private static final long DISK_CHECK_MILLIS = 500;
+
+    private final Platform platform;
+    private final String node;
+    private final int boot;
+    private Supplier<List<LaneReport>> lanes = List::of;
+    private Supplier<List<SliceReport>> slices = List::of;
+    private Supplier<List<TallyReport>> tallies = List::of;
+    private long sequence;
+    private long diskFreeBytes = Long.MAX_VALUE;
+
+    Reporter(Platform platform, String node, int boot) {
+        this.platform = platform;
+        this.node = node;
+        this.boot = boot;
+    }
+
+    /** The supplier, like the other two, must not wait. */
+    public void lanes(Supplier<List<LaneReport>> supplier) {
+        lanes = supplier;
+    }
+
+    public void slices(Supplier<List<SliceReport>> supplier) {
+        slices = supplier;
+    }
+
+    public void tallies(Supplier<List<TallyReport>> supplier) {
+        tallies = supplier;
+    }
+
+    void watchDisk() {
+        while (true) {
+            diskFreeBytes = platform.scheduler().offload(() -> platform.disk().freeBytes());
+            platform.scheduler().sleep(DISK_CHECK_MILLIS);
+        }
+    }
+
+    Report next(Topology topology, long clockSkewMillis, Report.Lookout lookout) {
+        Map<String, Long> sent = platform.bytesSent().get();
+        List<Long> sentBySite = topology.sites().stream()
+                .map(site -> sent.getOrDefault(site.name(), 0L))
+                .toList();
+        return new Report(
+                node,
+                boot,
+                ++sequence,
+                lanes.get(),
+                slices.get(),
+                tallies.get(),
+                platform.memoryBytes(),
+                diskFreeBytes,
+                clockSkewMillis,
+                sentBySite,
+                lookout);
+    }
+}

@@ -1,0 +1,16 @@
+package dev.tercet.membership;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tercet.model.Part;
+
+/**
+ * One replica of a slice.
+ *
+ * @param sifted its first-seen log reaches this epoch
+ * @param durable and is on disk through this one
+ * @param applied its graph, and its credits, reach this epoch
+ * @param loading it is reading its graph back, rather than counting
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+public record SliceReport(
+        Part part, long sifted, long durable, long applied, boolean loading, long memoryBytes, long work) {}

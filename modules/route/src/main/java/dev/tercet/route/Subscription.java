@@ -1,0 +1,154 @@
+package dev.tercet.route;
+
+import dev.tercet.membership.ClusterRecord;
+import dev.tercet.membership.Membership;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Network;
+import dev.tercet.runtime.Scheduler;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows one feed from a cursor, changing route whenever the present one breaks, falls silent or loses ground. The
+ * cursor is its only state, so a change of route can neither skip nor repeat an epoch.
+ */
+final class Subscription {
+    private static final Logger LOG = LoggerFactory.getLogger(Subscription.class);
+    private static final long SITE_SILENCE_MILLIS = 1_500;
+    private static final long WAN_SILENCE_MILLIS = 2_500;
+    private static final int MAX_PATIENCE = 16;
+    private static final long REVIEW_MILLIS = 300;
+    private static final long PACE_MILLIS = 1_500;
+    private static final long INLINE_MILLIS = 5_000;
+
+    private final Feeds feeds;
+    private final Scheduler scheduler;
+    private final Membership membership;
+    private final FeedId feed;
+    private final long tags;
+    private final Routes routes;
+    private final Consumer<Chunk> sink;
+    private long cursor;
+    private int patience = 1;
+    private long inlineUntilMillis = Long.MIN_VALUE;
+
+    /** @param sink may wait, to hold the feed back */
+    Subscription(Feeds feeds, FeedId feed, long tags, long after, Pull.Role servesAs, Consumer<Chunk> sink) {
+        this.feeds = feeds;
+        this.scheduler = feeds.scheduler();
+        this.membership = feeds.membership();
+        this.feed = feed;
+        this.tags = tags;
+        this.cursor = after;
+        this.routes = new Routes(scheduler, membership, feed, servesAs);
+        this.sink = sink;
+    }
+
+    /** Returns only with the news that the next epochs are trimmed. */
+    TercetException run() {
+        while (true) {
+            Routes.Route route = routes.best().orElse(null);
+            if (route == null) {
+                scheduler.sleep(100);
+                continue;
+            }
+            try {
+                follow(route);
+            } catch (TercetException e) {
+                if (e.code() == ErrorCode.TRIMMED) {
+                    return e;
+                }
+                LOG.debug("Lost {} from {}: {}", feed, route.node(), e.getMessage());
+                routes.shunNode(route, e.code() == ErrorCode.NO_REPLY ? 2_000 : 500);
+                scheduler.sleep(50);
+            }
+        }
+    }
+
+    private void follow(Routes.Route route) {
+        boolean crossesWan = route.site() != membership.site();
+        boolean byReference =
+                crossesWan && feed.kind() == FeedId.Kind.LANE && scheduler.monotonicMillis() >= inlineUntilMillis;
+        Pull pull = new Pull(feed, tags, cursor, route.role(), byReference ? membership.site() : FeedSource.NO_SITE);
+        long reviewedMillis = scheduler.monotonicMillis();
+        Pace pace = new Pace();
+        try (Network.Inbound<Chunk> stream = feeds.connect(route.node(), pull)) {
+            while (true) {
+                long askedMillis = scheduler.monotonicMillis();
+                Chunk chunk = next(stream, route, crossesWan);
+                long waitedMillis = scheduler.monotonicMillis() - askedMillis;
+                if (chunk.through() > cursor) {
+                    sink.accept(byReference ? resolve(chunk) : chunk);
+                    cursor = chunk.through();
+                }
+                if (crossesWan && pace.isLosingGround(waitedMillis)) {
+                    LOG.info("{} is too slow from {}; trying another path", feed, route.node());
+                    routes.shunPath(route);
+                }
+                long now = scheduler.monotonicMillis();
+                if (now - reviewedMillis >= REVIEW_MILLIS) {
+                    reviewedMillis = now;
+                    boolean mayReferAgain =
+                            crossesWan && feed.kind() == FeedId.Kind.LANE && !byReference && now >= inlineUntilMillis;
+                    if (mayReferAgain || !routes.best().orElse(route).equals(route)) {
+                        return;
+                    }
+                }
+            }
+        }
+    }
+
+    /** Patience grows with each silence, so that a chunk gets through in the end even if every path is narrow. */
+    private Chunk next(Network.Inbound<Chunk> stream, Routes.Route route, boolean crossesWan) {
+        long limitMillis = patience * (crossesWan ? WAN_SILENCE_MILLIS : SITE_SILENCE_MILLIS);
+        long askedMillis = scheduler.monotonicMillis();
+        try {
+            Chunk chunk = stream.next(limitMillis);
+            if (chunk.through() > cursor && scheduler.monotonicMillis() - askedMillis < limitMillis / 4) {
+                patience = Math.max(1, patience / 2);
+            }
+            return chunk;
+        } catch (TercetException e) {
+            // Only a live node's silence says anything about the path.
+            if (scheduler.monotonicMillis() - askedMillis >= limitMillis && membership.isAlive(route.node())) {
+                patience = Math.min(2 * patience, MAX_PATIENCE);
+                if (crossesWan) {
+                    routes.shunPath(route);
+                }
+            }
+            throw e;
+        }
+    }
+
+    private Chunk resolve(Chunk chunk) {
+        try {
+            return feeds.references().resolve(chunk, tags);
+        } catch (TercetException e) {
+            inlineUntilMillis = scheduler.monotonicMillis() + INLINE_MILLIS;
+            throw new TercetException(ErrorCode.NOT_READY, "the local copy failed: " + e.getMessage());
+        }
+    }
+
+    /** Compares the epochs gained with the time spent waiting for them. Time spent in the sink is not the path's fault. */
+    private final class Pace {
+        private long startCursor = cursor;
+        private boolean wasBehind;
+        private long waitedMillis;
+
+        boolean isLosingGround(long justWaitedMillis) {
+            waitedMillis += justWaitedMillis;
+            if (waitedMillis < PACE_MILLIS) {
+                return false;
+            }
+            ClusterRecord record = membership.record();
+            boolean isBehind = routes.head() - cursor > record.epochs(1_000);
+            boolean losing = wasBehind && isBehind && cursor - startCursor < record.epochs(waitedMillis * 5 / 4);
+            wasBehind = isBehind && !losing;
+            startCursor = cursor;
+            waitedMillis = 0;
+            return losing;
+        }
+    }
+}
