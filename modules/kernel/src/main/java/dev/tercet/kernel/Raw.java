@@ -1,0 +1,59 @@
+package dev.tercet.kernel;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+
+/** Unchecked little-endian access to native memory by address. */
+final class Raw {
+    @SuppressWarnings("restricted")
+    private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+    private Raw() {}
+
+    static long getLong(long address) {
+        return ALL.get(LONG, address);
+    }
+
+    static void putLong(long address, long value) {
+        ALL.set(LONG, address, value);
+    }
+
+    static int getInt(long address) {
+        return ALL.get(INT, address);
+    }
+
+    static void putInt(long address, int value) {
+        ALL.set(INT, address, value);
+    }
+
+    static byte getByte(long address) {
+        return ALL.get(ValueLayout.JAVA_BYTE, address);
+    }
+
+    static void putByte(long address, byte value) {
+        ALL.set(ValueLayout.JAVA_BYTE, address, value);
+    }
+
+    /** Selects the low {@code width} bytes of a word, for a width of 1 to 8. */
+    static long mask(int width) {
+        return -1L >>> (Long.SIZE - Byte.SIZE * width);
+    }
+
+    /** Reads a whole word to get {@code width} bytes, so every block ends in a word of padding. */
+    static long get(long address, int width) {
+        return getLong(address) & mask(width);
+    }
+
+    static void put(long address, int width, long value) {
+        putLong(address, getLong(address) & ~mask(width) | value);
+    }
+
+    /** The ranges may overlap. */
+    static void move(long from, long to, long bytes) {
+        MemorySegment.copy(ALL, from, ALL, to, bytes);
+    }
+}

@@ -1,0 +1,227 @@
+package dev.tercet.kernel;
+
+/**
+ * The rows of one range of keys, packed in key order into a single block. One writer at a time.
+ *
+ * <pre>
+ * | (start: 4, end: 4) for each bucket, and a last start | rows, gap | rows, gap | ... | tail gap | padding: 8 |
+ * </pre>
+ *
+ * A row grows into its bucket's gap, and when that is used up, pushes the next buckets into theirs. When the block is
+ * nearly full it is copied to a slightly bigger one with even gaps. So there are no pointers to short rows, no empty
+ * slots and no free lists, and a look-up is two dependent cache misses.
+ */
+final class Shard {
+    private static final int BUCKET_BYTES = 192;
+    private static final int INDEX_BYTES = 8;
+    private static final int LINE_BYTES = 64;
+    /** More than one put can add, so a put always fits after a rebuild. */
+    private static final int TAIL_BYTES = 512;
+
+    private static final double GROWTH = 1.18;
+    private static final double MAX_LOAD = 0.9;
+
+    /** Where a writer leaves what {@link #touch} returned. */
+    long touched;
+
+    private final Memory memory;
+    private final BigRows bigRows;
+    /** Shards fill at the same pace. Each has its own ladder of sizes, or they would all be copied in one epoch. */
+    private double rungBytes;
+
+    private long base;
+    private int capacityBytes;
+    private int buckets;
+    private int rowBytes;
+    private int maxRowBytes;
+
+    Shard(Memory memory, BigRows bigRows, int index) {
+        this.memory = memory;
+        this.bigRows = bigRows;
+        rungBytes = BUCKET_BYTES * Math.pow(GROWTH, (double) index / Keys.SHARDS);
+        rebuild();
+    }
+
+    /** The key's bucket, as start and end offsets in one word. The first cache miss of a look-up. */
+    long bucket(long key) {
+        return Raw.getLong(index(Keys.place(key, buckets)));
+    }
+
+    /** Starts the second miss. Java has no prefetch, so the caller must use the meaningless result. */
+    long touch(long bucket) {
+        long start = base + (int) bucket;
+        long end = base + (bucket >>> Integer.SIZE);
+        return Raw.getByte(start)
+                + Raw.getByte(Math.min(start + LINE_BYTES, end))
+                + Raw.getByte(Math.min(start + 2 * LINE_BYTES, end))
+                + Raw.getByte(Math.min(start + 3 * LINE_BYTES, end))
+                + Raw.getByte(end);
+    }
+
+    /** The address of the key's row, or 0. */
+    long find(long bucket, long key) {
+        long end = base + (bucket >>> Integer.SIZE);
+        long row = seek(base + (int) bucket, end, key);
+        return row < end && Row.rest(Raw.getLong(row)) == Row.rest(key) ? row : 0;
+    }
+
+    /** Adds the entry to the key's row, or lowers the state of the one with its number. Returns the state before. */
+    int put(long key, long entry) {
+        int bucket = Keys.place(key, buckets);
+        long end = base + end(bucket);
+        long row = seek(base + start(bucket), end, key);
+        long header = Raw.getLong(row);
+        boolean exists = row < end && Row.rest(header) == Row.rest(key);
+        int count = exists ? Row.count(header) : 0;
+        int width = exists ? Row.width(header) : Entry.width(entry);
+        long cells = row + Row.HEADER_BYTES;
+        if (width == Row.POINTER_WIDTH) {
+            return bigRows.put(cells, entry);
+        }
+        long cell = Row.scan(cells, count, width, entry);
+        if (cell != 0) {
+            return Entry.lower(cell, entry);
+        }
+        if (count == Row.MAX_SHORT) {
+            long block = bigRows.copyOf(cells, count, width, count, entry);
+            long pointing = Row.header(key, 1, Row.POINTER_WIDTH);
+            resize(bucket, row + Row.bytes(header), Row.bytes(pointing) - Row.bytes(header));
+            Raw.put(row, Row.HEADER_BYTES, pointing);
+            Raw.putLong(cells, block);
+            return bigRows.put(cells, entry);
+        }
+        int newWidth = Math.max(width, Entry.width(entry));
+        long grown = Row.header(key, count + 1, newWidth);
+        int oldBytes = exists ? Row.bytes(header) : 0;
+        if (!makeRoom(bucket, Row.bytes(grown) - oldBytes)) {
+            rebuild();
+            return put(key, entry);
+        }
+        resize(bucket, row + oldBytes, Row.bytes(grown) - oldBytes);
+        Raw.put(row, Row.HEADER_BYTES, grown);
+        if (newWidth > width) {
+            for (int i = count - 1; i >= 0; i--) {
+                Raw.put(cells + i * newWidth, newWidth, Raw.get(cells + i * width, width));
+            }
+        }
+        Raw.put(cells + count * newWidth, newWidth, entry);
+        return Entry.ABSENT;
+    }
+
+    void free() {
+        for (int bucket = 0; bucket < buckets; bucket++) {
+            for (long row = base + start(bucket); row < base + end(bucket); row += Row.bytes(Raw.getLong(row))) {
+                if (Row.block(row) != 0) {
+                    bigRows.free(Row.block(row));
+                }
+            }
+        }
+        memory.free(base, capacityBytes);
+    }
+
+    private static long seek(long row, long end, long key) {
+        for (long header; row < end && Row.rest(header = Raw.getLong(row)) < Row.rest(key); ) {
+            row += Row.bytes(header);
+        }
+        return row;
+    }
+
+    /** Moves what the bucket has from this address on. */
+    private void resize(int bucket, long from, int byBytes) {
+        int end = end(bucket);
+        Raw.move(from, from + byBytes, base + end - from);
+        setBounds(bucket, start(bucket), end + byBytes);
+        rowBytes += byBytes;
+    }
+
+    /** Widens the bucket's gap to this many bytes, unless it is time to rebuild. The bucket itself stays put. */
+    private boolean makeRoom(int bucket, int bytes) {
+        if (rowBytes > maxRowBytes) {
+            return false;
+        }
+        int last = bucket;
+        int missing = bytes;
+        while (missing > gap(last)) {
+            missing -= gap(last);
+            if (++last == buckets) {
+                return false;
+            }
+        }
+        for (; last > bucket; last--) {
+            int gapBefore = gap(last - 1);
+            int start = start(last);
+            int end = end(last);
+            Raw.move(base + start, base + start + missing, end - start);
+            setBounds(last, start + missing, end + missing);
+            missing += gapBefore;
+        }
+        return true;
+    }
+
+    private void rebuild() {
+        while (rowBytes > MAX_LOAD * rungBytes) {
+            rungBytes *= rungBytes < 1 << 16 ? GROWTH * GROWTH : GROWTH;
+        }
+        long oldBase = base;
+        int oldBuckets = buckets;
+        int oldCapacityBytes = capacityBytes;
+        int roomBytes = Math.toIntExact((long) rungBytes);
+        int newBuckets = Math.max(1, rowBytes / BUCKET_BYTES);
+        int indexBytes = (newBuckets + 1) * INDEX_BYTES;
+        int newCapacityBytes =
+                Math.toIntExact((long) indexBytes + roomBytes + TAIL_BYTES + roomBytes / 512 + Long.BYTES);
+        base = memory.allocate(newCapacityBytes);
+        capacityBytes = newCapacityBytes;
+        buckets = newBuckets;
+        maxRowBytes = (int) Math.ceil(MAX_LOAD * rungBytes);
+        spread(oldBase, oldBuckets, indexBytes, (roomBytes - rowBytes) / buckets);
+        Raw.putInt(index(buckets), capacityBytes - Long.BYTES);
+        if (oldBase != 0) {
+            memory.free(oldBase, oldCapacityBytes);
+        }
+    }
+
+    /** Rows keep their order whatever the number of buckets, so this is one pass from front to back. */
+    private void spread(long oldBase, int oldBuckets, int start, int gapBytes) {
+        int bucket = 0;
+        int end = start;
+        for (long index = oldBase; index < oldBase + (long) oldBuckets * INDEX_BYTES; index += INDEX_BYTES) {
+            long oldEnd = oldBase + Raw.getInt(index + Integer.BYTES);
+            for (long row = oldBase + Raw.getInt(index); row < oldEnd; ) {
+                long header = Raw.getLong(row);
+                for (int place = Keys.place(header, buckets); bucket < place; bucket++) {
+                    setBounds(bucket, start, end);
+                    start = end += gapBytes;
+                }
+                int bytes = Row.bytes(header);
+                Raw.move(row, base + end, bytes);
+                row += bytes;
+                end += bytes;
+            }
+        }
+        for (; bucket < buckets; bucket++) {
+            setBounds(bucket, start, end);
+            start = end += gapBytes;
+        }
+    }
+
+    private long index(int bucket) {
+        return base + (long) bucket * INDEX_BYTES;
+    }
+
+    private int start(int bucket) {
+        return Raw.getInt(index(bucket));
+    }
+
+    private int end(int bucket) {
+        return Raw.getInt(index(bucket) + Integer.BYTES);
+    }
+
+    private int gap(int bucket) {
+        return start(bucket + 1) - end(bucket);
+    }
+
+    private void setBounds(int bucket, int start, int end) {
+        Raw.putLong(index(bucket), (long) end << Integer.SIZE | start);
+    }
+}
