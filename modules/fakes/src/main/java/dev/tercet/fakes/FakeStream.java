@@ -88,6 +88,10 @@ final class FakeStream<R> implements Network.Inbound<R> {
     }
 
     private void send(byte[] message) {
+        if (server.process.loop.oneIn(8)) {
+            // The real network gives way while it encodes.
+            server.process.sleep(0);
+        }
         writable.await(this::hasRoom);
         if (handlerScope.isClosed()) {
             throw new Cancelled();
