@@ -1,14 +1,30 @@
 package dev.tercet.model;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.TreeSet;
 
-/** Packs edges into {@link Sections}, one for each class. Thread-safe. */
+/**
+ * Packs edges into {@link Sections}, one for each class. Thread-safe.
+ *
+ * <p>Within a class the edges are sorted, so the smaller numbers shrink to gaps, and the larger ones mostly lie in one
+ * region's range. Numbers from elsewhere become a column's exceptions. {@link Bits} defines number and column.
+ *
+ * <pre>
+ * body  = version (4 bits) | number: edges | number: the first smaller | block*
+ * block = column: gaps between smallers | number: least larger - first smaller | column: larger - least larger
+ * </pre>
+ */
 public final class EdgeCodec {
+    private static final int VERSION = 1;
+    private static final int VERSION_BITS = 4;
+    private static final int BLOCK_EDGES = Bits.MAX_COLUMN;
+    /** Every edge takes a byte or more, so a payload cannot claim more edges than it has bytes. */
+    private static final int MIN_LARGER_WIDTH = 8;
+
+    private static final int MAX_EDGE_BYTES = 13;
+    private static final int MAX_HEADER_BYTES = 32;
+    private static final long SMALLER_MASK = (1L << Bits.MAX_WIDTH) - 1;
+
     private final Homes homes;
 
     public EdgeCodec(Homes homes) {
@@ -17,38 +33,132 @@ public final class EdgeCodec {
 
     /** Drops loops and repeats. The bytes depend only on the set of edges, not on their order or direction. */
     public byte[] encode(Edges edges) {
-        TreeMap<Integer, TreeSet<long[]>> classes = new TreeMap<>();
-        for (int i = 0; i < edges.size(); i++) {
-            long low = Math.min(edges.first(i), edges.second(i));
-            long high = Math.max(edges.first(i), edges.second(i));
-            if (low != high) {
-                classes.computeIfAbsent(homes.edgeClass(low, high), _ -> new TreeSet<>(Arrays::compare))
-                        .add(new long[] {low, high});
-            }
-        }
+        // Each pair is (class and smaller, larger), so one sort also groups the classes.
+        long[] pairs = new long[2 * edges.size()];
+        int count = classify(edges, pairs);
+        PairSort.sort(pairs, count);
+        count = dropRepeats(pairs, count);
+        Bits.Writer out = new Bits.Writer(MAX_HEADER_BYTES + MAX_EDGE_BYTES * count);
+        long[] column = new long[Math.min(count, BLOCK_EDGES)];
         List<byte[]> sections = new ArrayList<>();
-        classes.forEach((tag, pairs) -> {
-            ByteBuffer body = ByteBuffer.allocate(16 * pairs.size());
-            pairs.forEach(pair -> body.putLong(pair[0]).putLong(pair[1]));
-            sections.add(Sections.of(tag, body.array(), body.position()));
-        });
+        for (int from = 0, to = 0; from < count; from = to) {
+            long edgeClass = pairs[2 * from] >>> Bits.MAX_WIDTH;
+            while (to < count && pairs[2 * to] >>> Bits.MAX_WIDTH == edgeClass) {
+                to++;
+            }
+            out.write(VERSION, VERSION_BITS);
+            out.writeNumber(to - from);
+            out.writeNumber(pairs[2 * from] & SMALLER_MASK);
+            for (int block = from; block < to; block += BLOCK_EDGES) {
+                long previous = pairs[2 * Math.max(from, block - 1)];
+                writeBlock(out, pairs, block, Math.min(BLOCK_EDGES, to - block), previous, column);
+            }
+            sections.add(out.takeSection((int) edgeClass));
+        }
         return Sections.select(sections, Sections.ALL);
     }
 
-    /** Appends the edges of the given classes, smaller number first. */
+    /** Appends the edges of the given classes, smaller number first. Each section's come in ascending order. */
     public static void decode(byte[] payload, long classes, Edges into) {
+        int count = count(payload, classes);
+        into.reserve(count);
+        long[] gaps = new long[Math.min(count, BLOCK_EDGES)];
+        long[] offsets = new long[gaps.length];
         Sections.forEach(payload, classes, (_, bytes, offset, length) -> {
-            ByteBuffer body = ByteBuffer.wrap(bytes, offset, length);
-            while (body.hasRemaining()) {
-                into.add(body.getLong(), body.getLong());
-            }
+            Bits.Reader in = new Bits.Reader(bytes, offset, length);
+            readBlocks(in, readCount(in, length), gaps, offsets, into);
         });
     }
 
-    /** How many edges {@link #decode} would append. */
+    /** How many edges {@link #decode} would append; never more than the payload has bytes. */
     public static int count(byte[] payload, long classes) {
         int[] count = {0};
-        Sections.forEach(payload, classes, (_, _, _, length) -> count[0] += length / 16);
+        Sections.forEach(
+                payload,
+                classes,
+                (_, bytes, offset, length) -> count[0] += readCount(new Bits.Reader(bytes, offset, length), length));
         return count[0];
+    }
+
+    private int classify(Edges edges, long[] pairs) {
+        int count = 0;
+        for (int i = 0; i < edges.size(); i++) {
+            // Without branches, since either end is as likely to be the smaller.
+            long difference = edges.second(i) - edges.first(i);
+            long smaller = edges.first(i) + (difference & difference >> 63);
+            long larger = edges.second(i) - (difference & difference >> 63);
+            if (!Numbers.isValid(smaller) || !Numbers.isValid(larger)) {
+                throw new TercetException(ErrorCode.BAD_RECORD, "record " + (i + 1) + " has a number out of range");
+            }
+            if (smaller != larger) {
+                pairs[2 * count] = (long) homes.edgeClass(smaller, larger) << Bits.MAX_WIDTH | smaller;
+                pairs[2 * count++ + 1] = larger;
+            }
+        }
+        return count;
+    }
+
+    private static int dropRepeats(long[] pairs, int count) {
+        int kept = Math.min(1, count);
+        for (int i = 1; i < count; i++) {
+            if (pairs[2 * i] != pairs[2 * kept - 2] || pairs[2 * i + 1] != pairs[2 * kept - 1]) {
+                pairs[2 * kept] = pairs[2 * i];
+                pairs[2 * kept++ + 1] = pairs[2 * i + 1];
+            }
+        }
+        return kept;
+    }
+
+    private static void writeBlock(Bits.Writer out, long[] pairs, int from, int count, long previous, long[] column) {
+        long leastLarger = Long.MAX_VALUE;
+        for (int i = 0; i < count; i++) {
+            column[i] = pairs[2 * (from + i)] - previous;
+            previous += column[i];
+            leastLarger = Math.min(leastLarger, pairs[2 * (from + i) + 1]);
+        }
+        out.writeColumn(column, count, 0);
+        out.writeNumber(leastLarger - (pairs[2 * from] & SMALLER_MASK));
+        for (int i = 0; i < count; i++) {
+            column[i] = pairs[2 * (from + i) + 1] - leastLarger;
+        }
+        out.writeColumn(column, count, MIN_LARGER_WIDTH);
+    }
+
+    private static int readCount(Bits.Reader in, int lengthBytes) {
+        long version = in.read(VERSION_BITS);
+        if (version != VERSION) {
+            throw Bits.corrupt("version " + version + " is unknown");
+        }
+        long count = in.readNumber();
+        if (count > lengthBytes) {
+            throw Bits.corrupt("they claim more edges than fit");
+        }
+        return (int) count;
+    }
+
+    private static void readBlocks(Bits.Reader in, int count, long[] gaps, long[] offsets, Edges into) {
+        long smaller = in.readNumber();
+        long previousLarger = 0;
+        for (int left = count; left > 0; left -= BLOCK_EDGES) {
+            int size = Math.min(left, BLOCK_EDGES);
+            in.readColumn(gaps, size);
+            long leastLarger = smaller + gaps[0] + in.readNumber();
+            in.readColumn(offsets, size);
+            for (int i = 0; i < size; i++) {
+                smaller += gaps[i];
+                long larger = leastLarger + offsets[i];
+                if (smaller < 1
+                        || larger <= smaller
+                        || larger > Numbers.MAX
+                        || gaps[i] == 0 && larger <= previousLarger) {
+                    throw Bits.corrupt("an edge is out of range or out of order");
+                }
+                into.add(smaller, larger);
+                previousLarger = larger;
+            }
+        }
+        if (!in.isAtEnd()) {
+            throw Bits.corrupt("bytes follow the last edge");
+        }
     }
 }

@@ -1,0 +1,58 @@
+package dev.tercet.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class HomesTest {
+    static final List<String> PREFIXES = List.of("1", "20", "470", "4710", "47111", "65", "999999999999999", "800");
+
+    static Homes homes(long seed) {
+        return new Homes(
+                new Topology(
+                        PREFIXES.stream()
+                                .map(prefix -> new Topology.Site(prefix, prefix, 0, 0, 0, null))
+                                .toList(),
+                        List.of(),
+                        null),
+                seed);
+    }
+
+    @Property
+    void agreesWithComparingDigitsAsText(@ForAll long seed) {
+        Random random = new Random(seed);
+        Homes homes = homes(seed);
+        String prefix = PREFIXES.get(random.nextInt(PREFIXES.size()));
+        for (String rest :
+                List.of("0".repeat(15), "9".repeat(15), Long.toString(random.nextLong(1L << 60, 1L << 62)))) {
+            for (int digits = 1; digits <= 15; digits++) {
+                long near = Long.parseLong((prefix + rest).substring(0, digits));
+                for (long number = Math.max(1, near - 1); number <= Math.min(Numbers.MAX, near + 1); number++) {
+                    assertThat(homes.of(number)).isEqualTo(byText(number, seed));
+                }
+            }
+        }
+    }
+
+    @Test
+    void spreadsUnmatchedNumbersEvenly() {
+        Homes homes = homes(7);
+        int[] counts = new int[homes.regions()];
+        LongStream.range(0, 80_000).forEach(i -> counts[homes.of(3_000_000_000L + 8 * i)]++);
+        assertThat(Arrays.stream(counts).boxed()).allMatch(count -> Math.abs(count - 10_000) < 500);
+    }
+
+    private static int byText(long number, long seed) {
+        return IntStream.range(0, PREFIXES.size())
+                .filter(region -> Long.toString(number).startsWith(PREFIXES.get(region)))
+                .findFirst()
+                .orElse((int) (Numbers.hash(number, seed + 2) >>> 61));
+    }
+}
