@@ -94,10 +94,18 @@ public final class NodeClient extends Requests {
                 status, problem.errorCode(status), problem.detail(), Duration.ofSeconds(retryAfterS));
     }
 
+    public boolean isLive() {
+        return probe("/livez");
+    }
+
     /** Whether the node has joined the cluster and caught up. */
     public boolean isReady() {
+        return probe("/readyz");
+    }
+
+    private boolean probe(String target) {
         try {
-            exchange(request("/readyz", REPLY_TIMEOUT));
+            exchange(request(target, REPLY_TIMEOUT));
             return true;
         } catch (TercetException e) {
             return false;

@@ -1,0 +1,81 @@
+package dev.tercet.local;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/**
+ * One cluster's share of loopback: the addresses 127.B.*.* and a run of ports on 127.0.0.1 below the ephemeral range.
+ *
+ * <p>Nodes are numbered from 1. Node n listens for its peers on 127.B.n.n, and for clients on the block's port n. Node
+ * m reaches it at 127.B.m.n, where the link emulator listens, so the emulator knows both ends of every connection. The
+ * emulator also holds the block's port 0, which marks the block as taken.
+ */
+record Block(int number) {
+    static final int MAX_NODES = 79;
+    static final int PEER_PORT = 9470;
+    private static final int BLOCKS = 250;
+    private static final int FIRST_PORT = 10_000;
+    private static final int PORTS = MAX_NODES + 1;
+
+    static Block of(Topology topology) {
+        return new Block((topology.sites().getFirst().nodes().getFirst().httpPort() - FIRST_PORT) / PORTS);
+    }
+
+    static int numberOf(Topology.Node node) {
+        return (node.httpPort() - FIRST_PORT) % PORTS;
+    }
+
+    static Block anyFree() {
+        int start = new Random().nextInt(BLOCKS);
+        return IntStream.range(0, BLOCKS)
+                .mapToObj(step -> new Block(1 + (start + step) % BLOCKS))
+                .filter(Block::isFree)
+                .findFirst()
+                .orElseThrow(() -> new TercetException(ErrorCode.CONFLICT, "no block of local ports is free"));
+    }
+
+    boolean isFree() {
+        for (int node = 0; node < PORTS; node++) {
+            try {
+                listen(node).close();
+            } catch (IOException e) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    ServerSocket claim() throws IOException {
+        return listen(0);
+    }
+
+    private ServerSocket listen(int node) throws IOException {
+        return new ServerSocket(port(node), 1, InetAddress.ofLiteral("127.0.0.1"));
+    }
+
+    private int port(int node) {
+        return FIRST_PORT + number * PORTS + node;
+    }
+
+    /** The host is a name, which each node's own hosts file resolves. */
+    Topology.Node node(String name, int node) {
+        if (node > MAX_NODES) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "a local cluster has at most " + MAX_NODES + " nodes");
+        }
+        return new Topology.Node(name, name, PEER_PORT, port(node));
+    }
+
+    InetAddress address(Topology.Node node) {
+        return route(node, node);
+    }
+
+    InetAddress route(Topology.Node from, Topology.Node to) {
+        return InetAddress.ofLiteral("127." + number + "." + numberOf(from) + "." + numberOf(to));
+    }
+}

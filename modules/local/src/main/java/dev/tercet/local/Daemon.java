@@ -1,0 +1,134 @@
+package dev.tercet.local;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A JVM in the background, known by its pid file. It outlives its starter, and holds none of that one's streams. */
+record Daemon(Folder folder, String name) {
+    private static final List<String> FLAGS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "--add-opens=java.base/java.io=ALL-UNNAMED",
+            "--add-opens=java.base/java.nio=ALL-UNNAMED",
+            "-XX:+ExitOnOutOfMemoryError");
+    private static final Duration DEATH_TIMEOUT = Duration.ofSeconds(60);
+    private static final int LOG_TAIL_LINES = 15;
+
+    /** @param flags TERCET_JAVA_OPTS overrides them */
+    void start(List<String> flags, String mainClass, List<String> arguments) throws IOException {
+        // In a session of its own, the process is spared the terminal's Ctrl-C and hang-up.
+        List<String> command = new ArrayList<>(List.of(
+                "setsid",
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                marker()));
+        command.addAll(FLAGS);
+        command.addAll(flags);
+        Stream.of(System.getenv().getOrDefault("TERCET_JAVA_OPTS", "").split("\\s+"))
+                .filter(flag -> !flag.isEmpty())
+                .forEach(command::add);
+        command.add(mainClass);
+        command.addAll(arguments);
+        ProcessBuilder builder = new ProcessBuilder(command)
+                .directory(folder.logs().toFile())
+                .redirectInput(new File("/dev/null"))
+                .redirectOutput(Redirect.appendTo(folder.log(name).toFile()))
+                .redirectErrorStream(true);
+        builder.environment().put("CLASSPATH", absoluteClassPath());
+        // glibc would keep up to eight heaps for each of the machine's cores, in every process.
+        builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+        Folder.replace(folder.pid(name), Long.toString(builder.start().pid()));
+    }
+
+    private static String absoluteClassPath() {
+        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+                .map(entry -> Path.of(entry).toAbsolutePath().toString())
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    /** Tells our process from a stranger that has been given its id since. */
+    private String marker() throws IOException {
+        return "-Dtercet.process=" + folder.root().toRealPath().resolve(name);
+    }
+
+    /** Of the latest process, or null if there has been none. */
+    Long pid() throws IOException {
+        return Files.exists(folder.pid(name)) ? Long.valueOf(Files.readString(folder.pid(name))) : null;
+    }
+
+    boolean isRunning() throws IOException {
+        String marker = marker() + "\0";
+        // A process has no command line for a moment while it starts, and again while it dies.
+        Waiting.atMost(DEATH_TIMEOUT, () -> hasEnded() || !proc("cmdline").isEmpty());
+        return proc("cmdline").contains(marker);
+    }
+
+    /** A zombie counts once its last thread has gone, and its ports and file locks with that. */
+    private boolean hasEnded() throws IOException {
+        String status = proc("status");
+        return status.isEmpty() || status.contains("State:\tZ") && status.contains("Threads:\t1\n");
+    }
+
+    private String proc(String file) throws IOException {
+        Long pid = pid();
+        try {
+            return pid == null
+                    ? ""
+                    : new String(Files.readAllBytes(Path.of("/proc/" + pid, file)), StandardCharsets.UTF_8);
+        } catch (IOException gone) {
+            return "";
+        }
+    }
+
+    void signal(String signal) throws IOException {
+        if (isRunning()) {
+            new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid())
+                    .redirectError(Redirect.DISCARD)
+                    .start()
+                    .onExit()
+                    .join();
+        }
+    }
+
+    /** Kills them all at once, and waits until they are gone. */
+    static void kill(List<Daemon> daemons) throws IOException {
+        List<Daemon> killed = new ArrayList<>();
+        for (Daemon daemon : daemons) {
+            if (daemon.isRunning()) {
+                ProcessHandle.of(daemon.pid()).ifPresent(ProcessHandle::destroyForcibly);
+                killed.add(daemon);
+            }
+        }
+        for (Daemon daemon : killed) {
+            if (!Waiting.atMost(DEATH_TIMEOUT, daemon::hasEnded)) {
+                throw new IOException(daemon.name + " is still there after SIGKILL");
+            }
+        }
+    }
+
+    /** Fails, with the end of the log, if the process has stopped. */
+    void requireRunning() throws IOException {
+        if (!isRunning()) {
+            List<String> lines = Files.exists(folder.log(name))
+                    ? new String(Files.readAllBytes(folder.log(name)), StandardCharsets.UTF_8)
+                            .lines()
+                            .toList()
+                    : List.of();
+            throw new TercetException(
+                    ErrorCode.NOT_READY,
+                    name + " is not running. " + folder.log(name) + " ends:\n"
+                            + String.join(
+                                    "\n", lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINES), lines.size())));
+        }
+    }
+}

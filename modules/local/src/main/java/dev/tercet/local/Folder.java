@@ -1,0 +1,94 @@
+package dev.tercet.local;
+
+import dev.tercet.model.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+
+/**
+ * The files of a local cluster. A node's data folder holds nothing else, so that tests may empty or replace it.
+ *
+ * <pre>
+ * cluster.json    for clients          NODE/      a node's data
+ * topology.json   for nodes            logs/      one file for each process
+ * options.json    as given to "up"     secrets/   the token key and certificates
+ * run/            process ids, hosts files, clock offsets, and the link emulator's orders and counters
+ * </pre>
+ */
+record Folder(Path root) {
+    Folder {
+        root = root.toAbsolutePath().normalize();
+    }
+
+    Path topology() {
+        return root.resolve("topology.json");
+    }
+
+    Path options() {
+        return root.resolve("options.json");
+    }
+
+    Path secrets() {
+        return root.resolve("secrets");
+    }
+
+    Path data(String node) {
+        return root.resolve(node);
+    }
+
+    Path logs() {
+        return root.resolve("logs");
+    }
+
+    Path log(String process) {
+        return logs().resolve(process + ".log");
+    }
+
+    Path run() {
+        return root.resolve("run");
+    }
+
+    Path pid(String process) {
+        return run().resolve(process + ".pid");
+    }
+
+    Path hosts(String node) {
+        return run().resolve(node + ".hosts");
+    }
+
+    Path clockOffset(String site) {
+        return run().resolve(site + ".clock");
+    }
+
+    Path orders() {
+        return run().resolve("orders.json");
+    }
+
+    /** A copy of the orders that the emulator has last carried out. */
+    Path obeyed() {
+        return run().resolve("obeyed.json");
+    }
+
+    Path counters() {
+        return run().resolve("counters.json");
+    }
+
+    Path lock() {
+        return run().resolve("lock");
+    }
+
+    static <T> T read(Path file, Class<T> type) throws IOException {
+        return Json.read(Files.readAllBytes(file), type);
+    }
+
+    static void write(Path file, Object value) throws IOException {
+        replace(file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(value));
+    }
+
+    /** Other processes read these files at any moment, and must never see half of one. */
+    static void replace(Path file, String text) throws IOException {
+        Path next = Files.writeString(file.resolveSibling(file.getFileName() + ".next"), text);
+        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

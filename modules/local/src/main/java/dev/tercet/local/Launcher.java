@@ -1,0 +1,150 @@
+package dev.tercet.local;
+
+import dev.tercet.client.ClusterFile;
+import dev.tercet.http.Role;
+import dev.tercet.http.Tokens;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Starts a cluster's processes, and keeps the files that they and their clients read in step with a layout. */
+record Launcher(Folder folder, ClusterOptions options, Layout layout) {
+    /** By name, because the command depends on this module. */
+    private static final String NODE_MAIN = "dev.tercet.cli.Main";
+
+    private static final String HTTP_HOST = "127.0.0.1";
+    private static final Duration EMULATOR_TIMEOUT = Duration.ofSeconds(60);
+
+    static Launcher read(Folder folder) throws IOException {
+        ClusterOptions options = Folder.read(folder.options(), ClusterOptions.class);
+        return new Launcher(
+                folder, options, new Layout(Folder.read(folder.topology(), Topology.class), options.isolatable()));
+    }
+
+    Launcher with(Layout changed) {
+        return new Launcher(folder, options, changed);
+    }
+
+    Daemon emulator() {
+        return new Daemon(folder, Emulator.NAME);
+    }
+
+    Daemon node(String name) {
+        layout.siteOf(name);
+        return new Daemon(folder, name);
+    }
+
+    List<Daemon> nodes() {
+        return layout.nodes().stream().map(node -> node(node.name())).toList();
+    }
+
+    void writeConfiguration() throws IOException {
+        Tokens.loadOrCreate(folder.secrets());
+        String machineName = machineName();
+        for (Topology.Node node : layout.nodes()) {
+            Folder.replace(folder.hosts(node.name()), layout.hostsFile(node, machineName));
+        }
+        Folder.write(folder.topology(), layout.topology());
+        Folder.write(folder.options(), options);
+    }
+
+    /** Libraries look it up, and a node's hosts file must know it. */
+    private static String machineName() throws IOException {
+        return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
+    }
+
+    void resetClocks() throws IOException {
+        for (Topology.Site site : layout.topology().sites()) {
+            Folder.replace(folder.clockOffset(site.name()), "0");
+        }
+    }
+
+    Orders orders() throws IOException {
+        return Folder.read(folder.orders(), Orders.class);
+    }
+
+    /** Returns once the orders are in force. Starts the emulator if need be. */
+    void order(Faults faults, Long ownerPid) throws IOException {
+        Folder.write(folder.orders(), new Orders(layout, faults, ownerPid));
+        if (!emulator().isRunning()) {
+            Files.deleteIfExists(folder.obeyed());
+            emulator()
+                    .start(
+                            sizing().emulatorFlags(),
+                            Emulator.class.getName(),
+                            List.of(folder.root().toString()));
+        }
+        boolean obeyed = Waiting.atMost(EMULATOR_TIMEOUT, () -> {
+            emulator().requireRunning();
+            return Files.exists(folder.obeyed()) && Files.mismatch(folder.orders(), folder.obeyed()) < 0;
+        });
+        if (!obeyed) {
+            throw new TercetException(ErrorCode.NO_REPLY, "the link emulator does not respond");
+        }
+    }
+
+    /** Starts those that are not running, and brings cluster.json up to date. */
+    void start(List<Daemon> nodes) throws IOException {
+        try {
+            for (Daemon node : nodes) {
+                if (!node.isRunning()) {
+                    start(node);
+                }
+            }
+        } finally {
+            describe();
+        }
+    }
+
+    private void start(Daemon node) throws IOException {
+        Sizing sizing = sizing();
+        long budgetMb = options.memoryMb() > 0 ? options.memoryMb() : sizing.budgetMb();
+        List<String> flags = new ArrayList<>(sizing.nodeFlags(budgetMb));
+        flags.add("-Djdk.net.hosts.file=" + folder.hosts(node.name()));
+        List<String> arguments = Stream.of(
+                        "node",
+                        "--config=" + folder.topology(),
+                        "--name=" + node.name(),
+                        "--data=" + Files.createDirectories(folder.data(node.name())),
+                        "--secrets=" + folder.secrets(),
+                        "--http-host=" + HTTP_HOST,
+                        "--memory-mb=" + budgetMb,
+                        "--threads=" + sizing.threads(),
+                        "--link-counters=" + folder.counters(),
+                        "--clock-offset-file=" + folder.clockOffset(layout.siteOf(node.name())))
+                .toList();
+        node.start(flags, NODE_MAIN, arguments);
+    }
+
+    private Sizing sizing() {
+        return Sizing.ofThisMachine(layout.nodes().size());
+    }
+
+    private void describe() throws IOException {
+        String token = Files.exists(folder.root().resolve(ClusterFile.NAME))
+                ? ClusterFile.read(folder.root()).token()
+                : Tokens.load(folder.secrets())
+                        .issue("local", Role.OPERATOR, null)
+                        .token();
+        List<ClusterFile.Node> described = new ArrayList<>();
+        for (Topology.Node node : layout.nodes()) {
+            String name = node.name();
+            String url = (options.tls() ? "https" : "http") + "://" + HTTP_HOST + ":" + node.httpPort();
+            described.add(new ClusterFile.Node(
+                    name,
+                    layout.siteOf(name),
+                    node(name).pid(),
+                    url,
+                    folder.data(name).toString()));
+        }
+        String ca = options.tls() ? folder.secrets().resolve("ca.pem").toString() : null;
+        new ClusterFile(token, ca, described).write(folder.root());
+    }
+}

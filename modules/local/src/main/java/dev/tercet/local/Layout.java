@@ -1,0 +1,95 @@
+package dev.tercet.local;
+
+import dev.tercet.model.Topology;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Which nodes a local cluster has, and how each reaches the others.
+ *
+ * @param isolatable whether traffic inside a site passes through the emulator too
+ */
+record Layout(Topology topology, boolean isolatable) {
+    /** Keeps the names of nodes that the topology lists, unless a number of nodes is asked for. */
+    static Layout plan(Topology given, ClusterOptions options, Block block) {
+        List<Topology.Site> sites = new ArrayList<>();
+        int numbered = 0;
+        for (Topology.Site site : given.sites()) {
+            List<String> names = site.nodes().stream().map(Topology.Node::name).toList();
+            if (names.isEmpty() || options.nodesPerSite() > 0) {
+                int count = options.nodesPerSite() > 0 ? options.nodesPerSite() : Sizing.defaultNodesPerSite();
+                names = IntStream.rangeClosed(1, count)
+                        .mapToObj(n -> site.name() + "-" + n)
+                        .toList();
+            }
+            List<Topology.Node> nodes = new ArrayList<>();
+            for (String name : names) {
+                nodes.add(block.node(name, ++numbered));
+            }
+            sites.add(with(site, options.slices() > 0 ? options.slices() : site.slices(), nodes));
+        }
+        return new Layout(new Topology(sites, given.links(), given.settings()), options.isolatable());
+    }
+
+    Layout movedTo(Block block) {
+        return withNodes(site -> site.nodes().stream()
+                .map(node -> block.node(node.name(), Block.numberOf(node)))
+                .toList());
+    }
+
+    String nextName(String site) {
+        return IntStream.iterate(topology.nodeNames(topology.site(site)).size() + 1, n -> n + 1)
+                .mapToObj(n -> site + "-" + n)
+                .filter(name -> topology.node(name).isEmpty())
+                .findFirst()
+                .orElseThrow();
+    }
+
+    Layout withNode(String siteName, String name) {
+        Topology.Node added = block().node(name, nodes().size() + 1);
+        return withNodes(site -> site.name().equals(siteName)
+                ? Stream.concat(site.nodes().stream(), Stream.of(added)).toList()
+                : site.nodes());
+    }
+
+    private Layout withNodes(Function<Topology.Site, List<Topology.Node>> nodes) {
+        List<Topology.Site> sites = topology.sites().stream()
+                .map(site -> with(site, site.slices(), nodes.apply(site)))
+                .toList();
+        return new Layout(new Topology(sites, topology.links(), topology.settings()), isolatable);
+    }
+
+    private static Topology.Site with(Topology.Site site, int slices, List<Topology.Node> nodes) {
+        return new Topology.Site(site.name(), site.prefix(), site.subscribers(), site.recordsPerS(), slices, nodes);
+    }
+
+    Block block() {
+        return Block.of(topology);
+    }
+
+    List<Topology.Node> nodes() {
+        return topology.sites().stream().flatMap(site -> site.nodes().stream()).toList();
+    }
+
+    String siteOf(String node) {
+        return topology.siteName(topology.siteOf(node));
+    }
+
+    boolean isEmulated(Topology.Node from, Topology.Node to) {
+        return !from.equals(to) && (isolatable || !siteOf(from.name()).equals(siteOf(to.name())));
+    }
+
+    /** For {@code -Djdk.net.hosts.file}, which replaces every other source of names. */
+    String hostsFile(Topology.Node from, String machineName) {
+        StringBuilder text = new StringBuilder("127.0.0.1 localhost " + machineName + "\n");
+        for (Topology.Node to : nodes()) {
+            InetAddress address = isEmulated(from, to) ? block().route(from, to) : block().address(to);
+            text.append(address.getHostAddress()).append(' ').append(to.host()).append('\n');
+        }
+        return text.toString();
+    }
+}

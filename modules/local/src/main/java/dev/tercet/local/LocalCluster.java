@@ -1,0 +1,307 @@
+package dev.tercet.local;
+
+import dev.tercet.client.ClusterFile;
+import dev.tercet.client.TercetClient;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * A cluster of real processes on this (Linux) machine, behind emulated links. All its state is in its folder, so any
+ * number of threads and processes may act on it at once. A fault is in force when its method returns.
+ *
+ * <p>Nodes run from this JVM's class path, which must hold the {@code tercet-cli} module.
+ */
+public final class LocalCluster implements AutoCloseable {
+    /** A file lock keeps other processes out, but not this one's other threads. */
+    private static final Map<Path, Lock> LOCKS = new ConcurrentHashMap<>();
+
+    private interface Action {
+        void run(Launcher launcher) throws IOException;
+    }
+
+    private interface Step {
+        void run() throws IOException;
+    }
+
+    private final Folder folder;
+
+    private LocalCluster(Path directory) {
+        this.folder = new Folder(directory);
+    }
+
+    public static boolean exists(Path directory) {
+        return Files.exists(new Folder(directory).options());
+    }
+
+    public static LocalCluster open(Path directory) {
+        if (!exists(directory)) {
+            throw new TercetException(ErrorCode.NOT_FOUND, "there is no local cluster in " + directory);
+        }
+        return new LocalCluster(directory);
+    }
+
+    /**
+     * Starts whatever is not running, heals the links, and returns once every node is ready and T moves. A cluster that
+     * exists keeps its data, topology and layout. If it fails, it leaves nothing running that it found stopped.
+     */
+    public static LocalCluster up(Path directory, Topology topology, ClusterOptions options) {
+        LocalCluster cluster = new LocalCluster(directory);
+        boolean wasRunning = exists(directory) && cluster.isRunning();
+        try {
+            cluster.locked(() -> cluster.launch(topology, options));
+            cluster.awaitReady();
+            return cluster;
+        } catch (RuntimeException e) {
+            if (!wasRunning && exists(directory)) {
+                cluster.down();
+            }
+            throw e;
+        }
+    }
+
+    private void launch(Topology topology, ClusterOptions options) throws IOException {
+        Files.createDirectories(folder.logs());
+        Launcher launcher = exists(folder.root())
+                ? reopened(options)
+                : new Launcher(folder, options, Layout.plan(topology, options, Block.anyFree()));
+        if (!launcher.emulator().isRunning()) {
+            Daemon.kill(launcher.nodes());
+            if (!launcher.layout().block().isFree()) {
+                launcher = launcher.with(launcher.layout().movedTo(Block.anyFree()));
+            }
+        }
+        launcher.writeConfiguration();
+        launcher.resetClocks();
+        launcher.order(Faults.NONE, options.owned() ? ProcessHandle.current().pid() : null);
+        for (Daemon node : launcher.nodes()) {
+            node.signal("CONT");
+        }
+        launcher.start(launcher.nodes());
+    }
+
+    private Launcher reopened(ClusterOptions options) throws IOException {
+        Launcher old = Launcher.read(folder);
+        return options.memoryMb() == 0
+                ? old
+                : new Launcher(folder, old.options().withMemoryMb(options.memoryMb()), old.layout());
+    }
+
+    /** Kills every process. Nodes have no other way to stop, so that recovery is the path that is always tested. */
+    public void down() {
+        act(launcher -> {
+            Daemon.kill(launcher.nodes());
+            Daemon.kill(List.of(launcher.emulator()));
+        });
+    }
+
+    @Override
+    public void close() {
+        down();
+    }
+
+    /** Sends SIGKILL to all of them at once. */
+    public void kill(String... nodes) {
+        act(launcher -> Daemon.kill(Stream.of(nodes).map(launcher::node).toList()));
+    }
+
+    /** Starts nodes on whatever their data folders hold. Returns once they listen, which may be before they are ready. */
+    public void start(String... nodes) {
+        act(launcher -> {
+            List<Daemon> daemons = Stream.of(nodes).map(launcher::node).toList();
+            launcher.order(launcher.orders().faults(), launcher.orders().ownerPid());
+            launcher.start(daemons);
+        });
+        unchecked(() -> {
+            Readiness readiness = new Readiness(launcher());
+            for (String node : nodes) {
+                readiness.awaitListening(node);
+            }
+        });
+    }
+
+    public void pause(String node) {
+        act(launcher -> {
+            launcher.node(node).requireRunning();
+            launcher.node(node).signal("STOP");
+        });
+    }
+
+    public void resume(String node) {
+        act(launcher -> launcher.node(node).signal("CONT"));
+    }
+
+    /** Cuts a site off from all the others. */
+    public void cut(String site) {
+        change(faults -> {
+            for (String other : otherSites(site)) {
+                faults = faults.cut(site, other).cut(other, site);
+            }
+            return faults;
+        });
+    }
+
+    public void cut(String a, String b) {
+        requireLink(a, b);
+        change(faults -> faults.cut(a, b).cut(b, a));
+    }
+
+    /** Open connections still carry data the other way. No new one can be made in either direction. */
+    public void cutOneWay(String from, String to) {
+        requireLink(from, to);
+        change(faults -> faults.cut(from, to));
+    }
+
+    /** Caps both directions of a link. */
+    public void slow(String a, String b, double mbitS) {
+        requireLink(a, b);
+        if (!(mbitS > 0) || Double.isInfinite(mbitS)) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "a cap must be above 0 Mbit/s");
+        }
+        change(faults -> faults.slow(a, b, mbitS).slow(b, a, mbitS));
+    }
+
+    /** Cuts a node off from every other, in its own site too. Clients still reach it. */
+    public void isolate(String node) {
+        topology().siteOf(node);
+        if (!launcher().options().isolatable()) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "to isolate a node, create the cluster with --isolatable");
+        }
+        change(faults -> faults.isolate(node));
+    }
+
+    /** Ends every cut, cap and isolation. */
+    public void heal() {
+        change(_ -> Faults.NONE);
+    }
+
+    /** Sets a site's clocks this far from true. Nodes notice within a second. */
+    public void skew(String site, long offsetMs) {
+        topology().site(site);
+        act(_ -> Folder.replace(folder.clockOffset(site), Long.toString(offsetMs)));
+    }
+
+    /** Starts a new node and a generation that uses it, and returns the node's name. */
+    public String add(String site) {
+        AtomicReference<String> added = new AtomicReference<>();
+        act(launcher -> {
+            launcher.emulator().requireRunning();
+            added.set(launcher.layout().nextName(site));
+            Launcher grown = launcher.with(launcher.layout().withNode(site, added.get()));
+            grown.writeConfiguration();
+            grown.order(launcher.orders().faults(), launcher.orders().ownerPid());
+            grown.start(List.of(grown.node(added.get())));
+        });
+        unchecked(() -> new Readiness(launcher()).awaitListening(added.get()));
+        client().replan(topology());
+        return added.get();
+    }
+
+    /** Until every node outside retired sites is ready and T is fresh. */
+    public void awaitReady() {
+        unchecked(() -> new Readiness(launcher()).awaitCluster());
+    }
+
+    public void awaitReady(String node) {
+        topology().siteOf(node);
+        unchecked(() -> new Readiness(launcher()).awaitReady(node));
+    }
+
+    public Path directory() {
+        return folder.root();
+    }
+
+    public Topology topology() {
+        return launcher().layout().topology();
+    }
+
+    public ClusterFile describe() {
+        return ClusterFile.read(folder.root());
+    }
+
+    public TercetClient client() {
+        return TercetClient.of(folder.root());
+    }
+
+    public List<String> otherSites(String site) {
+        Topology topology = topology();
+        topology.site(site);
+        return topology.sites().stream()
+                .map(Topology.Site::name)
+                .filter(other -> !other.equals(site))
+                .toList();
+    }
+
+    private boolean isRunning() {
+        try {
+            return launcher().emulator().isRunning();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void requireLink(String a, String b) {
+        if (!otherSites(a).contains(b)) {
+            throw new TercetException(ErrorCode.NOT_FOUND, "there is no link between " + a + " and " + b);
+        }
+    }
+
+    private void change(UnaryOperator<Faults> change) {
+        act(launcher -> {
+            launcher.emulator().requireRunning();
+            launcher.order(
+                    change.apply(launcher.orders().faults()), launcher.orders().ownerPid());
+        });
+    }
+
+    private Launcher launcher() {
+        try {
+            return Launcher.read(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void act(Action action) {
+        locked(() -> action.run(launcher()));
+    }
+
+    private void locked(Step step) {
+        Lock lock = LOCKS.computeIfAbsent(folder.root(), _ -> new ReentrantLock());
+        lock.lock();
+        try {
+            unchecked(() -> {
+                Files.createDirectories(folder.run());
+                try (FileChannel file =
+                        FileChannel.open(folder.lock(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+                    file.lock();
+                    step.run();
+                }
+            });
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private static void unchecked(Step step) {
+        try {
+            step.run();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+package dev.tercet.local;
+
+import dev.tercet.api.Moment;
+import dev.tercet.api.Status;
+import dev.tercet.client.ClusterFile;
+import dev.tercet.client.NodeClient;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Waits for a cluster's nodes, and fails as soon as one of them has stopped. */
+final class Readiness {
+    /** Ten JVMs start slowly on two cores, and a large graph takes a while to load. */
+    private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+    private static final long FRESH_MS = 3_000;
+
+    private final Launcher launcher;
+    private final Map<String, NodeClient> clients = new LinkedHashMap<>();
+
+    Readiness(Launcher launcher) {
+        this.launcher = launcher;
+        ClusterFile file = ClusterFile.read(launcher.folder().root());
+        Iterator<NodeClient> connected = file.connect().iterator();
+        file.nodes().forEach(node -> clients.put(node.name(), connected.next()));
+    }
+
+    void awaitListening(String node) throws IOException {
+        await(node + " does not listen", List.of(node), clients.get(node)::isLive);
+    }
+
+    void awaitReady(String node) throws IOException {
+        await(node + " is not ready", List.of(node), clients.get(node)::isReady);
+    }
+
+    /** Until every node outside retired sites is ready, and T is fresh and has moved. */
+    void awaitCluster() throws IOException {
+        Set<String> needed = new LinkedHashSet<>(clients.keySet());
+        for (String node : clients.keySet()) {
+            await(node + " is not ready", needed, () -> {
+                if (!needed.contains(node) || clients.get(node).isReady()) {
+                    return true;
+                }
+                needed.removeAll(retiredNodes(needed));
+                return false;
+            });
+        }
+        long least = System.currentTimeMillis();
+        for (String node : needed) {
+            await(
+                    "T does not advance at " + node,
+                    needed,
+                    () -> watermark(node) >= Math.max(least, System.currentTimeMillis() - FRESH_MS));
+        }
+    }
+
+    private long watermark(String node) {
+        try {
+            // Local first: it is quick, where twenty default answers in a row would each wait for the quorum.
+            return clients.get(node)
+                    .count(new Moment(true, 0, null, Moment.DEFAULT_TIMEOUT_MS))
+                    .watermark();
+        } catch (TercetException e) {
+            return 0;
+        }
+    }
+
+    private List<String> retiredNodes(Set<String> candidates) {
+        Topology topology = launcher.layout().topology();
+        return status(candidates).stream()
+                .flatMap(status -> status.sites().stream())
+                .filter(Status.Site::retired)
+                .flatMap(site -> topology.nodeNames(topology.site(site.name())).stream())
+                .toList();
+    }
+
+    /** From one node chosen at random, since asking all of them at every poll would slow their start. */
+    private Optional<Status> status(Collection<String> nodes) {
+        try {
+            return Optional.of(clients.get(List.copyOf(nodes).get(new Random().nextInt(nodes.size())))
+                    .status());
+        } catch (TercetException e) {
+            return Optional.empty();
+        }
+    }
+
+    private void await(String failure, Collection<String> mustRun, Waiting.Condition condition) throws IOException {
+        boolean held = Waiting.atMost(TIMEOUT, () -> {
+            for (String node : mustRun) {
+                launcher.node(node).requireRunning();
+            }
+            return condition.holds();
+        });
+        if (!held) {
+            String causes = status(mustRun).stream()
+                    .flatMap(status -> status.heldBackBy().stream())
+                    .map(cause -> "; " + cause.name() + ": " + cause.detail())
+                    .collect(Collectors.joining());
+            throw new TercetException(
+                    ErrorCode.NOT_READY,
+                    failure + " after " + TIMEOUT.toSeconds() + " s" + causes + "; see "
+                            + launcher.folder().logs());
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tercet.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Shares one machine among many JVMs, each of which would otherwise size itself as if it had all of it. */
+record Sizing(int cores, long machineMb, int nodes) {
+    private static final int LARGE_MACHINE_CORES = 16;
+    private static final int SMALL_MACHINE_CORES = 4;
+
+    static Sizing ofThisMachine(int nodes) {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        return new Sizing(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, nodes);
+    }
+
+    static int defaultNodesPerSite() {
+        return Runtime.getRuntime().availableProcessors() >= LARGE_MACHINE_CORES ? 4 : 2;
+    }
+
+    /** Twice a fair share, since nodes work in bursts. */
+    int threads() {
+        return Math.clamp(Math.ceilDiv(2 * cores, nodes), 2, Math.max(2, cores));
+    }
+
+    /** The graph lies off the heap. */
+    long budgetMb() {
+        return Math.max(256, shareMb() / 2);
+    }
+
+    List<String> nodeFlags(long budgetMb) {
+        long heapMb = Math.clamp(shareMb() * 3 / 10, 512, 4096);
+        List<String> flags = new ArrayList<>(List.of(
+                "-Xms" + heapMb / 2 + "m",
+                "-Xmx" + heapMb + "m",
+                "-XX:MaxDirectMemorySize=" + (budgetMb + 1024) + "m",
+                // Sizes the threads of the collector, the compiler, the common pool and Netty.
+                "-XX:ActiveProcessorCount=" + threads()));
+        flags.addAll(
+                cores <= SMALL_MACHINE_CORES
+                        ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
+                        : List.of("-XX:+UseG1GC"));
+        return flags;
+    }
+
+    List<String> emulatorFlags() {
+        return List.of(
+                "-Xmx256m",
+                "-XX:MaxDirectMemorySize=2g",
+                "-XX:+UseSerialGC",
+                "-XX:ActiveProcessorCount=" + Math.clamp(cores / 5, 1, 10));
+    }
+
+    /** A fifth of the machine is left for clients and the page cache. */
+    private long shareMb() {
+        return machineMb * 4 / 5 / nodes;
+    }
+}
