@@ -27,16 +27,17 @@ public final class Producer implements AutoCloseable {
      * @param records acknowledged so far
      * @param stamp the highest acknowledged: an answer at this watermark includes them all
      * @param retries tries that were refused or went unanswered
+     * @param lastSetback why the latest of those failed, or null
      */
-    public record Progress(long records, long batches, long stamp, long retries) {}
+    public record Progress(long records, long batches, long stamp, long retries, String lastSetback) {}
 
     private final TercetClient client;
     private final Options options;
     // A fresh name, because batches are cut by timing and would differ under an old name's sequences.
     private final String name = "producer-" + UUID.randomUUID();
     private final Semaphore slots;
-    private final AtomicReference<Progress> progress = new AtomicReference<>(new Progress(0, 0, 0, 0));
-    private volatile RuntimeException failure;
+    private final AtomicReference<Progress> progress = new AtomicReference<>(new Progress(0, 0, 0, 0, null));
+    private volatile TercetException failure;
     private Edges pending = new Edges(0);
     private long sequence;
 
@@ -103,23 +104,26 @@ public final class Producer implements AutoCloseable {
     private void deliver(long batchSequence, Edges batch) {
         try {
             long stamp =
-                    client.save(name, batchSequence, batch, _ -> countRetry()).stamp();
-            progress.updateAndGet(
-                    p -> new Progress(p.records + batch.size(), p.batches + 1, Math.max(p.stamp, stamp), p.retries));
-        } catch (RuntimeException e) {
+                    client.save(name, batchSequence, batch, this::countRetry).stamp();
+            progress.updateAndGet(p -> new Progress(
+                    p.records + batch.size(), p.batches + 1, Math.max(p.stamp, stamp), p.retries, p.lastSetback));
+        } catch (TercetException e) {
             failure = e;
+        } catch (RuntimeException e) {
+            failure = new TercetException(ErrorCode.IN_DOUBT, "the batch may have been saved: " + e);
         } finally {
             slots.release();
         }
     }
 
-    private void countRetry() {
-        progress.updateAndGet(p -> new Progress(p.records, p.batches, p.stamp, p.retries + 1));
+    private void countRetry(String setback) {
+        progress.updateAndGet(p -> new Progress(p.records, p.batches, p.stamp, p.retries + 1, setback));
     }
 
     private void throwIfFailed() {
         if (failure != null) {
-            throw failure;
+            // A copy, because try-with-resources cannot add an exception to itself as suppressed.
+            throw new TercetException(failure.code(), failure.getMessage());
         }
     }
 }

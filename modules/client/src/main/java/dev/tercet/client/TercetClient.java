@@ -95,9 +95,9 @@ public final class TercetClient extends Requests {
      * Sends a batch until it is acknowledged. Fails with IN_DOUBT if any try may have saved it, and otherwise with the
      * last refusal.
      *
-     * @param setbacks hears of each try that was not acknowledged
+     * @param setbacks hears why, whenever a try is not acknowledged
      */
-    public Receipt save(String producer, long sequence, Edges records, Consumer<Attempt> setbacks) {
+    public Receipt save(String producer, long sequence, Edges records, Consumer<String> setbacks) {
         byte[] packed = NodeClient.pack(records);
         Backoff backoff = new Backoff(patience);
         boolean inDoubt = false;
@@ -107,7 +107,10 @@ public final class TercetClient extends Requests {
             if (attempt instanceof Attempt.Acknowledged(long stamp, int saved)) {
                 return new Receipt(stamp, saved);
             }
-            setbacks.accept(attempt);
+            setbacks.accept(
+                    attempt instanceof Attempt.Refused refused
+                            ? refused.detail()
+                            : ((Attempt.Unknown) attempt).detail());
             homeNodes.moveOnFrom(node);
             if (attempt instanceof Attempt.Unknown(String detail)) {
                 inDoubt = true;

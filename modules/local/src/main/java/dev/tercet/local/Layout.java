@@ -64,7 +64,8 @@ record Layout(Topology topology, boolean isolatable) {
     }
 
     private static Topology.Site with(Topology.Site site, int slices, List<Topology.Node> nodes) {
-        return new Topology.Site(site.name(), site.prefix(), site.subscribers(), site.recordsPerS(), slices, nodes);
+        return new Topology.Site(
+                site.name(), site.prefix(), site.subscribers(), site.recordsPerS(), slices, nodes, site.maxShare());
     }
 
     Block block() {

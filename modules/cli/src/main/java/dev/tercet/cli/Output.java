@@ -1,0 +1,35 @@
+package dev.tercet.cli;
+
+import dev.tercet.model.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.function.Supplier;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Results go to standard output, for people or as JSON. Everything else goes to standard error. */
+final class Output {
+    @Spec
+    private CommandSpec spec;
+
+    @Option(names = "--json", description = "Print JSON, one object on each line.")
+    private boolean json;
+
+    void print(Object result, Supplier<String> forPeople) {
+        PrintWriter out = spec.commandLine().getOut();
+        out.println(
+                json
+                        ? new String(Json.write(result), StandardCharsets.UTF_8)
+                        : forPeople.get().stripTrailing());
+        if (out.checkError() || System.out.checkError()) {
+            throw new UncheckedIOException(new IOException("standard output is closed"));
+        }
+    }
+
+    void note(String text) {
+        spec.commandLine().getErr().println(text);
+    }
+}

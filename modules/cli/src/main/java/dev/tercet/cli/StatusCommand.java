@@ -1,0 +1,144 @@
+package dev.tercet.cli;
+
+import dev.tercet.api.Status;
+import dev.tercet.client.TercetClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "status", description = "Show T, what holds it back, and whether redundancy is whole.")
+final class StatusCommand implements Callable<Integer> {
+    private static final Duration WAIT = Duration.ofMinutes(10);
+    private static final long POLL_MS = 500;
+
+    @Option(
+            names = {"-a", "--all"},
+            description = "Also list every node, lane and link.")
+    private boolean all;
+
+    @Option(names = "--check", description = "Exit with 1 unless T is fresh and redundancy is whole.")
+    private boolean check;
+
+    @Option(names = "--wait", description = "Like --check, but wait for it: 10 minutes, or --timeout.")
+    private boolean wait;
+
+    @Mixin
+    private Target target;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        TercetClient client = wait ? target.client(WAIT) : target.client();
+        Instant deadline = Instant.now().plus(target.patience(WAIT));
+        Status status = client.status();
+        while (wait && !isWell(status) && Instant.now().isBefore(deadline)) {
+            Thread.sleep(POLL_MS);
+            status = client.status();
+        }
+        Status last = status;
+        output.print(
+                last,
+                () -> summary(last) + "\n" + sites(last)
+                        + (all ? "\n" + nodes(last) + "\n" + lanes(last) + "\n" + links(last) : ""));
+        return ((check || wait) && !isWell(last) ? Exit.FAILED : Exit.DONE).code();
+    }
+
+    private static boolean isWell(Status status) {
+        return status.state() == Status.State.FRESH && status.redundant() && status.nextGeneration() == null;
+    }
+
+    private static String summary(Status status) {
+        List<String> lines = new ArrayList<>();
+        lines.add(status.state() + "  " + Words.watermark(status.watermark(), status.now()) + ", as " + status.node()
+                + " sees it");
+        status.heldBackBy().forEach(cause -> lines.add("  held back by " + Words.cause(cause)));
+        lines.add(status.redundant() ? "Redundancy is whole." : "Redundancy is NOT whole:");
+        status.repairs().forEach(repair -> lines.add("  " + repair));
+        if (status.nextGeneration() != null) {
+            lines.add(
+                    "Generation " + status.generation() + " answers while " + status.nextGeneration() + " catches up.");
+        }
+        status.links().stream()
+                .filter(link -> !link.up())
+                .collect(Collectors.groupingBy(
+                        Status.Link::from,
+                        LinkedHashMap::new,
+                        Collectors.mapping(Status.Link::to, Collectors.joining(", "))))
+                .forEach((from, to) -> lines.add("Link down from " + from + " to " + to));
+        return String.join("\n", lines) + "\n";
+    }
+
+    private static Table sites(Status status) {
+        Table table = new Table("SITE", "STATE", ">SEALED", ">COUNTED", ">NODES UP", "DOWN");
+        for (Status.Site site : status.sites()) {
+            List<Status.Node> nodes = status.nodes().stream()
+                    .filter(node -> node.site().equals(site.name()))
+                    .toList();
+            List<String> down = nodes.stream()
+                    .filter(node -> !node.up())
+                    .map(Status.Node::name)
+                    .toList();
+            table.row(
+                    site.name(),
+                    site.retired() ? "retired" : site.reachable() ? "up" : "UNREACHABLE",
+                    age(status, site.sealed()),
+                    age(status, site.counted()),
+                    nodes.size() - down.size() + " of " + nodes.size(),
+                    String.join(" ", down));
+        }
+        return table;
+    }
+
+    private static Table nodes(Status status) {
+        Table table = new Table("NODE", "STATE", ">LAG", ">MEMORY", ">BUDGET", ">DISK FREE", ">SKEW", "ROLES");
+        for (Status.Node node : status.nodes()) {
+            table.row(
+                    node.name(),
+                    node.up() ? "up" : "DOWN",
+                    Words.span(node.lagMs()),
+                    Words.bytes(node.memoryBytes()),
+                    Words.bytes(node.memoryBudgetBytes()),
+                    Words.bytes(node.diskFreeBytes()),
+                    Words.span(node.clockSkewMs()),
+                    String.join(", ", node.roles()));
+        }
+        return table;
+    }
+
+    private static Table lanes(Status status) {
+        Table table = new Table("LANE", "NODE", "PARTNER", ">SEALED", ">BACKLOG", ">LIMIT", ">RECORDS");
+        for (Status.Buffer lane : status.buffers()) {
+            table.row(
+                    lane.lane(),
+                    lane.node(),
+                    lane.partner(),
+                    age(status, lane.sealed()),
+                    Words.bytes(lane.bytes()),
+                    Words.bytes(lane.limitBytes()),
+                    Words.number(lane.records()));
+        }
+        return table;
+    }
+
+    private static Table links(Status status) {
+        Table table = new Table("FROM", "TO", ">ROUND TRIP", ">SENT");
+        for (Status.Link link : status.links()) {
+            table.row(
+                    link.from(), link.to(), link.up() ? link.roundTripMs() + " ms" : "DOWN", Words.bytes(link.bytes()));
+        }
+        return table;
+    }
+
+    private static String age(Status status, long stamp) {
+        return stamp <= 0 ? null : Words.span(Math.max(0, status.now() - stamp)) + " ago";
+    }
+}

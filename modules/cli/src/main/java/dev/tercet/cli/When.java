@@ -1,0 +1,45 @@
+package dev.tercet.cli;
+
+import dev.tercet.api.Moment;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
+
+/** Which watermark a question is asked at. */
+final class When {
+    static final class Stamp implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            try {
+                return text.matches("\\d{1,18}")
+                        ? Long.parseLong(text)
+                        : Instant.parse(text).toEpochMilli();
+            } catch (DateTimeParseException e) {
+                throw new TypeConversionException("give milliseconds since 1970, or a time like 2027-01-04T12:00:00Z");
+            }
+        }
+    }
+
+    @Option(
+            names = "--at",
+            paramLabel = "STAMP",
+            converter = Stamp.class,
+            description = "Answer as of a past stamp or time.")
+    private Long at;
+
+    @Option(
+            names = "--min-watermark",
+            paramLabel = "STAMP",
+            converter = Stamp.class,
+            description = "Wait until T has reached this stamp.")
+    private long minWatermark;
+
+    @Option(names = "--local", description = "Answer from what the site knows, without asking a quorum.")
+    private boolean local;
+
+    Moment moment() {
+        return new Moment(local, minWatermark, at, Moment.DEFAULT_TIMEOUT_MS);
+    }
+}

@@ -1,0 +1,19 @@
+package dev.tercet.cli;
+
+import picocli.CommandLine.Option;
+
+/** The stretch of time that a ranking covers, and its length. */
+final class Window {
+    @Option(
+            names = {"-w", "--window", "--window-s"},
+            paramLabel = "SECONDS",
+            description = "How far back from T, up to 900. Default: ${DEFAULT-VALUE}.")
+    int seconds = 60;
+
+    @Option(names = "--limit", paramLabel = "N", description = "How many at most. Default: ${DEFAULT-VALUE}.")
+    int limit = 20;
+
+    static String describe(long since, long watermark) {
+        return "in the " + Words.span(watermark - since) + " up to " + Words.watermark(watermark);
+    }
+}
