@@ -7,13 +7,15 @@ import dev.tercet.model.Topology;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What the sites have agreed about the cluster itself. It changes rarely.
  *
  * @param version the registry's version of this document
  * @param firstEpoch every feed starts after this epoch
- * @param lives by site: how often it has been retired. A data folder from an earlier life is never used again.
+ * @param lives by site: how often it has been retired. A process that joined in an earlier life must stop.
  * @param generations oldest first
  */
 public record ClusterRecord(
@@ -33,6 +35,30 @@ public record ClusterRecord(
         List<Integer> lives = Collections.nCopies(topology.sites().size(), 0);
         return new ClusterRecord(
                 FORMAT, 0, seed, firstEpoch, topology, lives, List.of(), List.of(generation), List.of());
+    }
+
+    /** The next version, with one more generation. */
+    public ClusterRecord with(Topology newTopology, List<Integer> nowRetired, Generation generation) {
+        List<Integer> newLives = IntStream.range(0, sites())
+                .mapToObj(site -> lives.get(site) + (nowRetired.contains(site) && !isRetired(site) ? 1 : 0))
+                .toList();
+        List<Generation> all =
+                Stream.concat(generations.stream(), Stream.of(generation)).toList();
+        return new ClusterRecord(
+                format, version + 1, seed, firstEpoch, newTopology, newLives, nowRetired, all, revokedTokens);
+    }
+
+    public ClusterRecord withoutGenerationsBefore(int id) {
+        List<Generation> kept =
+                generations.stream().filter(generation -> generation.id() >= id).toList();
+        return new ClusterRecord(format, version + 1, seed, firstEpoch, topology, lives, retired, kept, revokedTokens);
+    }
+
+    public ClusterRecord revoking(String tokenId) {
+        List<String> all = Stream.concat(revokedTokens.stream(), Stream.of(tokenId))
+                .distinct()
+                .toList();
+        return new ClusterRecord(format, version + 1, seed, firstEpoch, topology, lives, retired, generations, all);
     }
 
     public Settings settings() {

@@ -30,7 +30,7 @@ final class Gossip {
 
     /** @param agreedMillis null while the time is not known */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record Echo(String spokesman, long wallMillis, long siteMillis, Long agreedMillis) {}
+    record Echo(String spokesman, int recordVersion, long wallMillis, long siteMillis, Long agreedMillis) {}
 
     private static final Rpc<News, Echo> TELL = new Rpc<>("gossip", News.class, Echo.class);
 
@@ -144,6 +144,7 @@ final class Gossip {
             long start = scheduler.monotonicMillis();
             try {
                 Echo echo = scheduler.await(platform.network().call(node, TELL, news, CALL_TIMEOUT_MILLIS));
+                newestRecordVersion = Math.max(newestRecordVersion, echo.recordVersion);
                 onEcho.accept(echo, (int) (scheduler.monotonicMillis() - start));
             } catch (TercetException silence) {
                 // Silence is the signal: the node's report and the line both grow old.
@@ -161,6 +162,7 @@ final class Gossip {
         AgreedClock clock = membership.clock();
         return new Echo(
                 membership.spokesman(),
+                membership.record().version(),
                 scheduler.wallMillis(),
                 clock.siteMillis(),
                 clock.isKnown() ? clock.nowMillis() : null);
@@ -185,7 +187,7 @@ final class Gossip {
                         .toList());
     }
 
-    /** Nobody gossips with a retired site, so it also looks for itself now and then. */
+    /** Reads the record when somebody has a newer one, and now and then anyway. */
     private void followRecord() {
         while (true) {
             membership

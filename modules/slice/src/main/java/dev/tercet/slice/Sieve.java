@@ -1,0 +1,104 @@
+package dev.tercet.slice;
+
+import dev.tercet.membership.ClusterRecord;
+import dev.tercet.membership.Membership;
+import dev.tercet.model.EdgeCodec;
+import dev.tercet.model.Edges;
+import dev.tercet.model.TercetException;
+import dev.tercet.route.Chunk;
+import dev.tercet.route.FeedId;
+import dev.tercet.route.Merge;
+import dev.tercet.runtime.Scheduler;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Merges the lanes by epoch and appends the edges never seen before to the first-seen log. Repeats end here. */
+final class Sieve {
+    private static final long STEP_BYTES = 2 << 20;
+    private static final long AHEAD_BYTES = 4 << 20;
+    private static final long ARCHIVE_SILENCE_MILLIS = 8_000;
+    private static final long RETRY_MILLIS = 200;
+
+    private final Slice slice;
+    private final Scheduler scheduler;
+    private final Membership membership;
+    private final long held;
+    private final EdgeCodec codec;
+
+    Sieve(Slice slice) {
+        this.slice = slice;
+        this.scheduler = slice.scheduler();
+        this.membership = slice.membership();
+        this.held = slice.plan().held().get(slice.part().site());
+        this.codec = new EdgeCodec(membership.homes());
+    }
+
+    void run() {
+        // The graph is the sieve's memory, so it must first hold all that the log does.
+        slice.advanced().await(() -> slice.applied() >= slice.log().through());
+        while (true) {
+            try (Merge merge = slice.merge(slice.log().through())) {
+                if (lanesAreGone()) {
+                    siftArchives(merge);
+                } else {
+                    siftLanes(merge);
+                }
+            } catch (TercetException trimmed) {
+                scheduler.sleep(RETRY_MILLIS);
+            }
+        }
+    }
+
+    private boolean lanesAreGone() {
+        return slice.log().through() < membership.progress().archived();
+    }
+
+    private void siftLanes(Merge merge) {
+        ClusterRecord record = membership.record();
+        for (int site = 0; site < record.sites(); site++) {
+            for (int lane = 0; lane < record.settings().lanesPerSite(); lane++) {
+                merge.add(FeedId.lane(site, lane), held);
+            }
+        }
+        while (!lanesAreGone()) {
+            sift(merge.next(STEP_BYTES, 1_000));
+        }
+    }
+
+    private void siftArchives(Merge merge) {
+        Map<FeedId, Long> sources =
+                new Archives(membership, slice.part(), held).after(slice.log().through());
+        if (sources.isEmpty()) {
+            scheduler.sleep(RETRY_MILLIS);
+            return;
+        }
+        sources.forEach(merge::add);
+        boolean moving = true;
+        while (moving && lanesAreGone()) {
+            moving = sift(merge.next(STEP_BYTES, ARCHIVE_SILENCE_MILLIS));
+        }
+    }
+
+    private boolean sift(Merge.Step step) {
+        FirstSeenLog log = slice.log();
+        if (step.through() == log.through()) {
+            return false;
+        }
+        List<Chunk.Item> items = List.of();
+        if (!step.epochs().isEmpty()) {
+            List<Edges> records = scheduler.offload(() -> step.epochs().stream()
+                    .map(epoch -> Slice.decode(epoch, held))
+                    .toList());
+            List<Edges> fresh =
+                    slice.graph().use(graph -> records.stream().map(graph::sift).toList());
+            items = scheduler.offload(() -> IntStream.range(0, fresh.size())
+                    .filter(i -> fresh.get(i).size() > 0)
+                    .mapToObj(i -> new Chunk.Item(step.epochs().get(i).epoch(), codec.encode(fresh.get(i))))
+                    .toList());
+        }
+        log.append(new Chunk(step.through(), items), slice.applied());
+        slice.advanced().await(() -> log.bytesAfter(slice.applied()) < AHEAD_BYTES);
+        return true;
+    }
+}
