@@ -1,0 +1,72 @@
+package dev.tercet.workload;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+
+/**
+ * A graph whose counts are known at any size: n subscribers in a circle, each joined to the next k, have n k edges and
+ * n k (k - 1) / 2 triangles. The whole stream brings every edge, in random order and at random sites.
+ */
+final class Lattice implements Workload {
+    private static final int REACH = 11;
+    /** This many neighbours in the circle share a home, which puts about 15% of the edges across homes. */
+    private static final int RUN = 40;
+
+    private static final int WATCHED = 40;
+
+    private final Numbering numbering;
+    private final long[] firstSlots;
+    private final int sites;
+    private final long subscribers;
+    private final long key;
+
+    Lattice(Spec spec) {
+        numbering = new Numbering(spec);
+        sites = spec.sites().size();
+        firstSlots = new long[sites + 1];
+        for (int site = 0; site < sites; site++) {
+            firstSlots[site + 1] = firstSlots[site] + spec.partOf(site, spec.records());
+        }
+        subscribers = spec.subscribers() > 0 ? spec.subscribers() : firstSlots[sites] / REACH;
+        key = Dice.key(spec.seed(), "lattice");
+        // In a smaller circle, three edges can close a triangle by going all the way round.
+        if (subscribers <= 3 * REACH || subscribers * REACH > firstSlots[sites]) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "a lattice needs over %d subscribers, and %d records for each".formatted(3 * REACH, REACH));
+        }
+    }
+
+    @Override
+    public void fill(int site, long firstRecord, long[] ends) {
+        long edges = subscribers * REACH;
+        for (int at = 0; at < ends.length; at += 2) {
+            long edge = Dice.shuffle(key, (firstSlots[site] + firstRecord + at / 2) % edges, edges);
+            ends[at] = number(edge / REACH);
+            ends[at + 1] = number((edge / REACH + 1 + edge % REACH) % subscribers);
+        }
+    }
+
+    @Override
+    public List<Long> watch() {
+        return LongStream.range(0, WATCHED)
+                .map(i -> number(i * subscribers / WATCHED))
+                .distinct()
+                .sorted()
+                .boxed()
+                .toList();
+    }
+
+    @Override
+    public Optional<Totals> closedForm() {
+        return Optional.of(new Totals(subscribers * REACH * (REACH - 1) / 2, subscribers * REACH));
+    }
+
+    private long number(long index) {
+        long run = index / RUN;
+        return numbering.at((int) (run % sites), run / sites * RUN + index % RUN);
+    }
+}

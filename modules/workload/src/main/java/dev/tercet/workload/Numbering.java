@@ -1,0 +1,53 @@
+package dev.tercet.workload;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Homes;
+import dev.tercet.model.Numbers;
+import dev.tercet.model.TercetException;
+
+/** Gives subscribers, known by home and index, numbers that are scattered over the home's range. */
+final class Numbering {
+    private static final int MAX_DIGITS = 15;
+    private static final int USUAL_SUFFIX_DIGITS = 9;
+
+    private final long[] firstNumbers;
+    private final long range;
+    private final long key;
+    private final Homes homes;
+
+    Numbering(Spec spec) {
+        int longestPrefix = spec.sites().stream()
+                .mapToInt(site -> site.prefix().length())
+                .max()
+                .orElseThrow();
+        range = Math.powExact(10L, Math.min(USUAL_SUFFIX_DIGITS, MAX_DIGITS - longestPrefix));
+        firstNumbers = spec.sites().stream()
+                .mapToLong(site -> Long.parseLong(site.prefix()) * range)
+                .toArray();
+        key = Dice.key(spec.seed(), "numbers");
+        homes = spec.homes();
+    }
+
+    long at(int home, long index) {
+        if (index >= range) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "a prefix has room for only " + range + " subscribers");
+        }
+        return firstNumbers[home] + Dice.shuffle(key * (2 * home + 1), index, range);
+    }
+
+    /** One index over all homes, which says nothing about the home. */
+    long anywhere(long index) {
+        int sites = firstNumbers.length;
+        long row = index / sites;
+        return at((int) ((index + (Dice.roll(key, row) >>> 8)) % sites), row);
+    }
+
+    /** A number of any length that matches no prefix. */
+    long outside(long index) {
+        long roll = Dice.roll(~key, index);
+        while (homes.hasPrefix(1 + Dice.below(roll, Numbers.MAX))) {
+            roll = Dice.roll(key, roll);
+        }
+        return 1 + Dice.below(roll, Numbers.MAX);
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tercet.workload;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Homes;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import java.util.List;
+
+/**
+ * Everything that decides a stream of records. A site's n-th record depends on this and n alone, so any machine can
+ * generate any part of the stream, and a checker can generate it again.
+ *
+ * @param records of the whole stream, over all sites
+ * @param subscribers the population; 0 for the one that the whole stream leaves loaded
+ * @param paceRecordsPerS the rate that turns the seconds between planted events into records
+ * @param newShare of a carrier's records that bring an edge for the first time
+ * @param local false scatters a carrier's people over all homes, whichever site has their records
+ * @param density how many times larger a carrier's circles and degrees are than usual
+ */
+public record Spec(
+        Kind kind,
+        long seed,
+        List<Site> sites,
+        long records,
+        long subscribers,
+        long paceRecordsPerS,
+        double newShare,
+        boolean local,
+        int density) {
+    /** A little over half, since a few edges are drawn twice. */
+    public static final double DEFAULT_NEW_SHARE = 0.515;
+
+    public static final long DEFAULT_PACE = 100_000;
+
+    public enum Kind {
+        @JsonProperty("carrier")
+        CARRIER,
+        @JsonProperty("kronecker")
+        KRONECKER,
+        @JsonProperty("hubs")
+        HUBS,
+        @JsonProperty("lattice")
+        LATTICE
+    }
+
+    /** @param weight its records and subscribers, relative to the other sites' */
+    public record Site(String name, String prefix, double weight) {}
+
+    public Spec {
+        if (records < 1 || subscribers < 0 || paceRecordsPerS < 1 || density < 1 || !(newShare > 0 && newShare <= 1)) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "records, pace and density must be positive, and the new share above 0 and at most 1");
+        }
+        if (sites.size() < 2 || !sites.stream().allMatch(site -> site.weight() > 0)) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, "a workload needs two sites or more, each with a positive weight");
+        }
+    }
+
+    /** The reference form of a workload. */
+    public static Spec of(Kind kind, Topology topology, long records, long seed) {
+        return new Spec(kind, seed, sitesOf(topology), records, 0, DEFAULT_PACE, DEFAULT_NEW_SHARE, true, 1);
+    }
+
+    public static List<Site> sitesOf(Topology topology) {
+        return topology.sites().stream()
+                .map(site -> new Site(site.name(), site.prefix(), Math.max(1, site.recordsPerS())))
+                .toList();
+    }
+
+    public Workload workload() {
+        return switch (kind) {
+            case CARRIER -> new Carrier(this);
+            case KRONECKER -> new Kronecker(this);
+            case HUBS -> new Hubs(this);
+            case LATTICE -> new Lattice(this);
+        };
+    }
+
+    /** The site's part of an amount that is over all sites, such as a position in the stream. */
+    public long partOf(int site, long amount) {
+        return Math.round(amount
+                * sites.get(site).weight()
+                / sites.stream().mapToDouble(Site::weight).sum());
+    }
+
+    /** Numbers without a prefix get other homes than in a cluster, whose seed differs. */
+    Homes homes() {
+        List<Topology.Site> regions = sites.stream()
+                .map(site -> new Topology.Site(site.name(), site.prefix(), 0, 0, 0, null))
+                .toList();
+        return new Homes(new Topology(regions, List.of(), null), seed);
+    }
+}
