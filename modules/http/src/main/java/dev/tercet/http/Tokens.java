@@ -3,7 +3,6 @@ package dev.tercet.http;
 import com.auth0.jwt.JWT;
 import com.auth0.jwt.JWTVerifier;
 import com.auth0.jwt.algorithms.Algorithm;
-import com.auth0.jwt.exceptions.JWTVerificationException;
 import com.auth0.jwt.exceptions.TokenExpiredException;
 import com.auth0.jwt.interfaces.DecodedJWT;
 import dev.tercet.model.ErrorCode;
@@ -83,7 +82,8 @@ public final class Tokens {
                     Role.valueOf(jwt.getClaim("role").asString()));
         } catch (TokenExpiredException e) {
             throw new TercetException(ErrorCode.UNAUTHENTICATED, "the token expired at " + e.getExpiredOn());
-        } catch (JWTVerificationException | IllegalArgumentException e) {
+        } catch (RuntimeException e) {
+            // Not only the library's own exception: a header that is JSON null makes it throw a NullPointerException.
             throw new TercetException(ErrorCode.UNAUTHENTICATED, "the token is not one of this cluster's");
         }
     }

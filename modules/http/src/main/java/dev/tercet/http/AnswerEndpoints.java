@@ -1,0 +1,116 @@
+package dev.tercet.http;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.model.Numbers;
+import java.util.List;
+
+/** The analysts' questions. */
+final class AnswerEndpoints {
+    private static final int WINDOW_S = 60;
+    private static final int RANKED = 20;
+    private static final int PAGE = 100;
+    private static final int POINTS = 60;
+
+    private record OneSubscriber(
+            long watermark, @JsonUnwrapped Answers.Subscriber subscriber) {}
+
+    private interface Question {
+        Object ask(Exchange exchange, Parameters given, Moment moment);
+    }
+
+    private final Answers answers;
+    private final AuditLog audit;
+    private final Quota questions;
+    private final Quota waits;
+
+    AnswerEndpoints(Answers answers, AuditLog audit, Metrics metrics, Limits limits) {
+        this.answers = answers;
+        this.audit = audit;
+        this.questions = metrics.quota("questions", limits.questions());
+        this.waits = metrics.quota("waits", limits.questions());
+    }
+
+    List<Route> routes() {
+        return List.of(
+                route("/v1/count", (_, _, moment) -> answers.count(moment)),
+                route("/v1/subscribers", this::subscribers),
+                route("/v1/subscribers/{number}", this::subscriber),
+                route("/v1/subscribers/{number}/triangles", this::triangles),
+                route("/v1/surges", this::surges),
+                route("/v1/rings", this::rings),
+                route("/v1/history", this::history));
+    }
+
+    private Route route(String template, Question question) {
+        return Route.get(template, exchange -> exchange.reply(ask(exchange, question)), Role.ANALYST);
+    }
+
+    private Object ask(Exchange exchange, Question question) {
+        Moment moment = exchange.parameters().moment();
+        // Those that are sure to wait are kept apart, so that they cannot crowd out the ones that need not.
+        Quota quota = moment.minWatermark() > System.currentTimeMillis() ? waits : questions;
+        try (Quota.Share _ = quota.take(exchange.holder().id(), 1)) {
+            return question.ask(exchange, exchange.parameters(), moment);
+        }
+    }
+
+    private Object subscribers(Exchange exchange, Parameters given, Moment moment) {
+        List<Long> numbers = given.subscribers("numbers");
+        if (numbers.isEmpty()) {
+            throw Parameters.bad("numbers is missing");
+        }
+        audit.record(exchange, "subscribers", numbers);
+        return answers.subscribers(numbers, moment);
+    }
+
+    private Object subscriber(Exchange exchange, Parameters given, Moment moment) {
+        List<Long> numbers = List.of(given.subscriber("number"));
+        audit.record(exchange, "subscribers", numbers);
+        Answers.Subscribers answer = answers.subscribers(numbers, moment);
+        return new OneSubscriber(answer.watermark(), answer.subscribers().getFirst());
+    }
+
+    private Object triangles(Exchange exchange, Parameters given, Moment moment) {
+        long number = given.subscriber("number");
+        // A shorter page than was asked for loses nothing: the cursor leads on.
+        int limit = Math.min(given.count("limit", PAGE, Integer.MAX_VALUE), Answers.MAX_LIMIT);
+        String cursor = given.text("cursor");
+        audit.record(exchange, "triangles", List.of(number));
+        return answers.triangles(number, limit, cursor == null || cursor.isEmpty() ? null : cursor, moment);
+    }
+
+    private Object surges(Exchange exchange, Parameters given, Moment moment) {
+        Answers.Surges surges = answers.surges(windowS(given), given.count("limit", RANKED, Answers.MAX_LIMIT), moment);
+        audit.record(
+                exchange,
+                "surges",
+                surges.subscribers().stream().map(Answers.Surge::subscriber).toList());
+        return surges;
+    }
+
+    private Object rings(Exchange exchange, Parameters given, Moment moment) {
+        Answers.Rings rings = answers.rings(windowS(given), given.count("limit", RANKED, Answers.MAX_LIMIT), moment);
+        audit.record(
+                exchange,
+                "rings",
+                rings.rings().stream().flatMap(ring -> ring.members().stream()).toList());
+        return rings;
+    }
+
+    private Object history(Exchange exchange, Parameters given, Moment moment) {
+        long number = given.has("number") ? given.integer("number", 0, Numbers.MAX) : 0;
+        // How far back there is history is for the answers to say: the global count has all of it.
+        int windowS = given.count("window_s", WINDOW_S, Integer.MAX_VALUE);
+        int points = given.count("points", POINTS, Answers.MAX_LIMIT);
+        if (number != 0) {
+            audit.record(exchange, "history", List.of(number));
+        }
+        return answers.history(number, windowS, points, moment);
+    }
+
+    private static int windowS(Parameters given) {
+        return given.count("window_s", WINDOW_S, Answers.MAX_WINDOW_S);
+    }
+}

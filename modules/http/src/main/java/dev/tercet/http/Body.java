@@ -1,0 +1,107 @@
+package dev.tercet.http;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.concurrent.TimeUnit;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.server.Request;
+
+/** A request's body, which must keep coming and must end. Its failures are unchecked, to tell them from a parser's. */
+final class Body extends InputStream {
+    static final int CHUNK_BYTES = 16 << 10;
+    /** Room for the largest batch as indented JSON. */
+    static final long MAX_BYTES = 128 << 20;
+
+    private static final long YIELD_BYTES = 512 << 10;
+    private static final long MIN_BYTES_PER_MS = 32;
+    private static final long DISCARD_STALL_MS = 2_000;
+
+    private final Request request;
+    private final InputStream in;
+    private final long patienceMs;
+    private final long startNanos = System.nanoTime();
+    private long bytes;
+    private boolean ended;
+    private boolean broken;
+
+    Body(Request request, long patienceMs) {
+        this.request = request;
+        this.in = Request.asInputStream(request);
+        this.patienceMs = patienceMs;
+        this.ended = request.getLength() <= 0 && !request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
+    }
+
+    /** What the client announced, or -1. */
+    long announcedBytes() {
+        return request.getLength();
+    }
+
+    @Override
+    public int read() {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : one[0] & 0xff;
+    }
+
+    @Override
+    public int read(byte[] into, int offset, int length) {
+        if (Math.max(bytes, announcedBytes()) > MAX_BYTES) {
+            throw giveUp(ErrorCode.TOO_LARGE, "a body holds at most " + MAX_BYTES + " bytes");
+        }
+        if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) > patienceMs + bytes / MIN_BYTES_PER_MS) {
+            throw giveUp(ErrorCode.BAD_REQUEST, "the body came slower than " + MIN_BYTES_PER_MS + " kB/s");
+        }
+        try {
+            int count = in.read(into, offset, length);
+            ended = count < 0;
+            long before = bytes;
+            bytes += Math.max(count, 0);
+            if (before / YIELD_BYTES != bytes / YIELD_BYTES) {
+                // Virtual threads are not preempted, and the node's heartbeats run on the same carriers.
+                Thread.yield();
+            }
+            return count;
+        } catch (IOException | RuntimeException e) {
+            throw giveUp(ErrorCode.BAD_REQUEST, "the body stalled or broke off after " + bytes + " bytes");
+        }
+    }
+
+    /**
+     * Reads what is left, because many clients send the whole body before they look for a reply, and would see a reset
+     * connection in place of a refusal. Returns whether the connection is fit for another request.
+     */
+    boolean discard() {
+        if (ended || broken) {
+            return !broken;
+        }
+        if (bytes == 0 && request.getHeaders().contains(HttpHeader.EXPECT)) {
+            return false;
+        }
+        request.getConnectionMetaData()
+                .getConnection()
+                .getEndPoint()
+                .setIdleTimeout(Math.min(patienceMs, DISCARD_STALL_MS));
+        try {
+            byte[] waste = new byte[CHUNK_BYTES];
+            while (!ended) {
+                read(waste, 0, waste.length);
+            }
+            return true;
+        } catch (TercetException e) {
+            return false;
+        }
+    }
+
+    /** Frees a half-read network buffer. */
+    void release() throws IOException {
+        if (bytes > 0 && !ended) {
+            in.close();
+        }
+    }
+
+    private TercetException giveUp(ErrorCode code, String why) {
+        broken = true;
+        return new TercetException(code, why);
+    }
+}

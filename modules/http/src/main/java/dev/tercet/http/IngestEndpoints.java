@@ -1,0 +1,97 @@
+package dev.tercet.http;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** Batches in, and what became of them. */
+final class IngestEndpoints {
+    static final String EDGES = "/v1/edges";
+    /** What a request costs before its first record. It also bounds how many are in flight. */
+    private static final long REQUEST_BYTES = 32 << 10;
+    /** "Refused" is a promise, so it is kept for the failures that are known to store nothing. */
+    private static final Set<ErrorCode> REFUSALS = EnumSet.of(
+            ErrorCode.BAD_REQUEST,
+            ErrorCode.BAD_RECORD,
+            ErrorCode.FORBIDDEN,
+            ErrorCode.NOT_FOUND,
+            ErrorCode.CONFLICT,
+            ErrorCode.TOO_LARGE,
+            ErrorCode.BUFFERS_FULL,
+            ErrorCode.FALLING_BEHIND,
+            ErrorCode.MEMORY_FULL,
+            ErrorCode.DISK_FULL,
+            ErrorCode.NO_SECOND_SITE,
+            ErrorCode.NOT_READY,
+            ErrorCode.NO_QUORUM,
+            ErrorCode.SITE_UNREACHABLE);
+
+    private record Saved(long stamp) {}
+
+    private final Ingest ingest;
+    private final Metrics metrics;
+    private final Quota memory;
+
+    IngestEndpoints(Ingest ingest, Metrics metrics, Limits limits) {
+        this.ingest = ingest;
+        this.metrics = metrics;
+        this.memory = metrics.quota("batches", limits.batchBytes());
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.post(EDGES, exchange -> exchange.reply(save(exchange)), Role.INGEST),
+                Route.get(
+                        "/v1/batches/{site}/{producer}/{sequence}",
+                        exchange -> exchange.reply(lookUp(exchange)),
+                        Role.INGEST,
+                        Role.ANALYST));
+    }
+
+    private Ingest.Receipt save(Exchange exchange) {
+        Parameters given = exchange.parameters();
+        String producer = given.has("producer") ? given.name("producer") : null;
+        long sequence = producer != null || given.has("sequence") ? sequence(given) : 0;
+        Format format = format(exchange);
+        try (Quota.Share share = memory.take(exchange.holder().id(), REQUEST_BYTES)) {
+            Edges records = format.read(exchange.body(), share::take);
+            exchange.mayBeSaved(true);
+            try {
+                Ingest.Receipt receipt = ingest.save(new Ingest.Batch(producer, sequence, records));
+                metrics.acknowledged(receipt.records());
+                return receipt;
+            } catch (TercetException e) {
+                exchange.mayBeSaved(!REFUSALS.contains(e.code()));
+                throw e;
+            }
+        }
+    }
+
+    private Saved lookUp(Exchange exchange) {
+        Parameters given = exchange.parameters();
+        try (Quota.Share _ = memory.take(exchange.holder().id(), REQUEST_BYTES)) {
+            return new Saved(ingest.stampOf(given.name("site"), given.name("producer"), sequence(given)));
+        }
+    }
+
+    private static long sequence(Parameters given) {
+        return given.integer("sequence", 0, Long.MAX_VALUE);
+    }
+
+    private static Format format(Exchange exchange) {
+        String encoding = exchange.header("Content-Encoding");
+        if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
+            throw Parameters.bad("a batch cannot have a Content-Encoding");
+        }
+        Format format = Format.of(exchange.header("Content-Type"));
+        if (format == Format.BINARY
+                && exchange.body().announcedBytes() > (long) Records.RECORD_BYTES * Ingest.MAX_RECORDS) {
+            throw Records.tooMany();
+        }
+        return format;
+    }
+}

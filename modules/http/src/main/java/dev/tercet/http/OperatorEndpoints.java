@@ -1,0 +1,91 @@
+package dev.tercet.http;
+
+import dev.tercet.api.Operations;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.model.TopologyFile;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Status, health, and the changes that operators make. */
+final class OperatorEndpoints {
+    private static final int MAX_TOPOLOGY_BYTES = 1 << 20;
+    private static final Logger LOG = LoggerFactory.getLogger(OperatorEndpoints.class);
+
+    private final Operations operations;
+    private final AuditLog audit;
+    private final Metrics metrics;
+
+    OperatorEndpoints(Operations operations, AuditLog audit, Metrics metrics) {
+        this.operations = operations;
+        this.audit = audit;
+        this.metrics = metrics;
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/v1/status", exchange -> exchange.reply(operations.status()), Role.values()),
+                Route.post("/v1/sites/{site}/retire", this::retire),
+                Route.post("/v1/sites/{site}/restore", this::restore),
+                Route.post("/v1/replan", this::replan),
+                Route.post("/v1/tokens/{id}/revoke", this::revoke),
+                Route.open("/livez", exchange -> exchange.reply(Map.of("live", true))),
+                Route.open("/readyz", this::ready),
+                Route.open("/metrics", exchange -> exchange.reply(Metrics.MEDIA_TYPE, metrics.scrape())),
+                Route.open("/openapi.json", OperatorEndpoints::openApi));
+    }
+
+    private void retire(Exchange exchange) throws IOException {
+        String site = exchange.parameters().name("site");
+        note(exchange, "retire", site);
+        operations.retire(site);
+        exchange.reply(Map.of("site", site, "retired", true));
+    }
+
+    private void restore(Exchange exchange) throws IOException {
+        String site = exchange.parameters().name("site");
+        note(exchange, "restore", site);
+        operations.restore(site);
+        exchange.reply(Map.of("site", site, "retired", false));
+    }
+
+    private void replan(Exchange exchange) throws IOException {
+        byte[] json = exchange.body().readNBytes(MAX_TOPOLOGY_BYTES + 1);
+        if (json.length > MAX_TOPOLOGY_BYTES) {
+            throw new TercetException(ErrorCode.TOO_LARGE, "a topology holds at most " + MAX_TOPOLOGY_BYTES + " bytes");
+        }
+        Topology topology = json.length == 0 ? null : TopologyFile.parse(json);
+        note(exchange, "replan", topology == null ? "the present topology" : "a new topology");
+        exchange.reply(Map.of("generation", operations.replan(topology)));
+    }
+
+    private void revoke(Exchange exchange) throws IOException {
+        String id = exchange.parameters().name("id");
+        note(exchange, "revoke", id);
+        operations.revoke(id);
+        exchange.reply(Map.of("id", id, "revoked", true));
+    }
+
+    private void ready(Exchange exchange) throws IOException {
+        if (!operations.isReady()) {
+            throw new TercetException(ErrorCode.NOT_READY, "this node is joining the cluster or catching up");
+        }
+        exchange.reply(Map.of("ready", true));
+    }
+
+    private static void openApi(Exchange exchange) throws IOException {
+        try (InputStream in = OperatorEndpoints.class.getResourceAsStream("openapi.json")) {
+            exchange.reply(Exchange.JSON, in.readAllBytes());
+        }
+    }
+
+    private void note(Exchange exchange, String action, String subject) {
+        audit.record(exchange, action, subject);
+        LOG.info("{} asks to {}: {}", exchange.holder().name(), action, subject);
+    }
+}

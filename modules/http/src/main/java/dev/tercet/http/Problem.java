@@ -1,0 +1,44 @@
+package dev.tercet.http;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import org.eclipse.jetty.http.HttpStatus;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An error as RFC 9457 has it.
+ *
+ * @param outcome for a batch: "refused" or "unknown"
+ * @param record the batch's first bad record, counted from 1, as is its {@code line}
+ */
+record Problem(
+        String type, String title, int status, String code, String detail, String outcome, Integer record, Long line) {
+    static final String MEDIA_TYPE = "application/problem+json";
+    private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
+
+    static Problem of(int status, ErrorCode code, String detail) {
+        return new Problem(
+                "urn:tercet:" + code.id(), HttpStatus.getMessage(status), status, code.id(), detail, null, null, null);
+    }
+
+    static Problem of(RuntimeException failure) {
+        return switch (failure) {
+            case TercetException known -> of(known.code().httpStatus(), known.code(), known.getMessage());
+            case BadRecord bad ->
+                of(400, ErrorCode.BAD_RECORD, bad.getMessage()).naming(bad);
+            default -> {
+                LOG.error("A request failed unexpectedly", failure);
+                yield of(500, ErrorCode.INTERNAL, "the request failed unexpectedly; the node's log says why");
+            }
+        };
+    }
+
+    Problem withOutcome(boolean mayBeSaved) {
+        return new Problem(type, title, status, code, detail, mayBeSaved ? "unknown" : "refused", record, line);
+    }
+
+    private Problem naming(BadRecord bad) {
+        return new Problem(type, title, status, code, detail, outcome, bad.record(), bad.line());
+    }
+}

@@ -1,0 +1,40 @@
+package dev.tercet.http;
+
+import dev.tercet.api.Operations;
+import dev.tercet.api.Status;
+import dev.tercet.model.TercetException;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** The status of a moment ago, so that watchers and scrapers, however many, cost the node a few look-ups a second. */
+final class RecentStatus {
+    private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    private final Operations operations;
+    private long readNanos = System.nanoTime() - MAX_AGE_NANOS;
+    private Optional<Status> status = Optional.empty();
+    private boolean ready;
+
+    RecentStatus(Operations operations) {
+        this.operations = operations;
+    }
+
+    /** Empty until the node has joined. */
+    synchronized Optional<Status> get() {
+        if (System.nanoTime() - readNanos >= MAX_AGE_NANOS) {
+            try {
+                status = Optional.of(operations.status());
+                ready = operations.isReady();
+            } catch (TercetException notJoined) {
+                status = Optional.empty();
+                ready = false;
+            }
+            readNanos = System.nanoTime();
+        }
+        return status;
+    }
+
+    synchronized boolean isReady() {
+        return get().isPresent() && ready;
+    }
+}

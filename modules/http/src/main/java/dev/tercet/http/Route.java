@@ -1,0 +1,58 @@
+package dev.tercet.http;
+
+import java.io.IOException;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * @param template a path in which {@code {name}} stands for one segment
+ * @param roles those who may call besides operators, or null if no token is needed
+ */
+record Route(String method, String template, Set<Role> roles, Endpoint endpoint) {
+    interface Endpoint {
+        void serve(Exchange exchange) throws IOException;
+    }
+
+    static Route open(String template, Endpoint endpoint) {
+        return new Route("GET", template, null, endpoint);
+    }
+
+    static Route get(String template, Endpoint endpoint, Role... roles) {
+        return new Route("GET", template, Set.of(roles), endpoint);
+    }
+
+    static Route post(String template, Endpoint endpoint, Role... roles) {
+        return new Route("POST", template, Set.of(roles), endpoint);
+    }
+
+    boolean matches(String[] segments) {
+        String[] wanted = template.split("/", -1);
+        return wanted.length == segments.length
+                && IntStream.range(0, wanted.length)
+                        .allMatch(i -> wanted[i].startsWith("{") || wanted[i].equals(segments[i]));
+    }
+
+    /** Segments are decoded only after the split, so a producer's name may hold a slash. */
+    Map<String, String> values(String[] segments) {
+        String[] wanted = template.split("/", -1);
+        Map<String, String> values = new HashMap<>();
+        for (int i = 0; i < wanted.length; i++) {
+            if (wanted[i].startsWith("{")) {
+                values.put(wanted[i].substring(1, wanted[i].length() - 1), decode(segments[i]));
+            }
+        }
+        return values;
+    }
+
+    private static String decode(String segment) {
+        try {
+            return URLDecoder.decode(segment.replace("+", "%2B"), StandardCharsets.UTF_8);
+        } catch (IllegalArgumentException e) {
+            throw Parameters.bad("the path is not percent-encoded");
+        }
+    }
+}

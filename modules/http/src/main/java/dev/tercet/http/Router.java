@@ -1,0 +1,102 @@
+package dev.tercet.http;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Callback;
+
+/** Takes each request through the gate to its endpoint, and turns every failure into a {@link Problem}. */
+final class Router extends Handler.Abstract {
+    private static final HttpFields SAFE_HEADERS = HttpFields.build()
+            .put("Cache-Control", "no-store")
+            .put("X-Content-Type-Options", "nosniff")
+            .put("Referrer-Policy", "no-referrer")
+            .asImmutable();
+    private static final Route FILES = Route.open("/*", ConsoleFiles::serve);
+
+    private final List<Route> routes;
+    private final Gate gate;
+    private final Metrics metrics;
+    private final Connections connections;
+    private final Limits limits;
+
+    Router(List<Route> routes, Gate gate, Metrics metrics, Connections connections, Limits limits) {
+        this.routes = routes;
+        this.gate = gate;
+        this.metrics = metrics;
+        this.connections = connections;
+        this.limits = limits;
+    }
+
+    @Override
+    public boolean handle(Request request, Response response, Callback callback) {
+        long startNanos = System.nanoTime();
+        // Only reads and writes time out. An endpoint that waits has a deadline of its own.
+        request.addIdleTimeoutListener(_ -> false);
+        response.getHeaders().add(SAFE_HEADERS);
+        Body body = new Body(request, limits.patienceMs());
+        Exchange exchange = new Exchange(request, response, body);
+        String[] segments = exchange.path().split("/", -1);
+        Route route = routes.stream()
+                .filter(candidate -> candidate.matches(segments))
+                .findFirst()
+                .orElse(FILES);
+        try (Connections.Turn _ = connections.begin(request)) {
+            serve(route, segments, exchange);
+            body.release();
+        } catch (IOException clientGone) {
+            callback.failed(new Request.Handler.AbortException(clientGone));
+            return true;
+        }
+        metrics.served(route.template(), response.getStatus(), System.nanoTime() - startNanos);
+        callback.succeeded();
+        return true;
+    }
+
+    /** Answers the requests that Jetty rejects before they have a route. */
+    static boolean reject(Request request, Response response, Callback callback) {
+        int status = response.getStatus();
+        ErrorCode code = switch (status) {
+            case 413, 414, 431 -> ErrorCode.TOO_LARGE;
+            case 500 -> ErrorCode.INTERNAL;
+            default -> ErrorCode.BAD_REQUEST;
+        };
+        Problem problem = Problem.of(
+                status, code, status == 500 ? "the request failed unexpectedly" : "the request is not acceptable HTTP");
+        response.getHeaders().put("Content-Type", Problem.MEDIA_TYPE);
+        // The path may be what was unreadable, so this may have been a batch.
+        response.write(true, ByteBuffer.wrap(Json.write(problem.withOutcome(status == 500))), callback);
+        return true;
+    }
+
+    private void serve(Route route, String[] segments, Exchange exchange) throws IOException {
+        if (route != FILES && !route.method().equals(exchange.method())) {
+            exchange.setHeader("Allow", route.method());
+            fail(
+                    route,
+                    exchange,
+                    Problem.of(405, ErrorCode.BAD_REQUEST, route.template() + " takes " + route.method()));
+            return;
+        }
+        try {
+            exchange.admit(gate.check(exchange, route.roles()), route.values(segments));
+            route.endpoint().serve(exchange);
+        } catch (RuntimeException e) {
+            fail(route, exchange, Problem.of(e));
+        }
+    }
+
+    private void fail(Route route, Exchange exchange, Problem problem) throws IOException {
+        if (route.template().equals(IngestEndpoints.EDGES)) {
+            problem = problem.withOutcome(exchange.mayBeSaved());
+            metrics.notAcknowledged(problem);
+        }
+        exchange.fail(problem);
+    }
+}

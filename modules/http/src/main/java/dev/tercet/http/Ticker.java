@@ -1,0 +1,93 @@
+package dev.tercet.http;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** Follows T for all of a node's watchers, with one question at a time, and only while somebody watches. */
+final class Ticker implements AutoCloseable {
+    private static final long WAIT_MS = 1_000;
+    private static final long RETRY_MS = 200;
+
+    /** @param local the quorum could not be asked, so this is what the site knows */
+    record Reading<T>(T answer, boolean local) {}
+
+    private final Answers answers;
+    private final Thread poller;
+    private Reading<Answers.Count> latest = new Reading<>(new Answers.Count(-1, 0, 0), false);
+    private int waiting;
+
+    Ticker(Answers answers) {
+        this.answers = answers;
+        this.poller = Thread.ofVirtual().name("ticker").start(this::poll);
+    }
+
+    /** Asks as told, and then locally if the node cannot be sure. */
+    static <T> Reading<T> read(Function<Moment, T> question, Moment moment) {
+        try {
+            return new Reading<>(question.apply(moment), moment.local());
+        } catch (TercetException e) {
+            if (moment.local() || e.code().httpStatus() != 503 || e.code() == ErrorCode.WATERMARK_BEHIND) {
+                throw e;
+            }
+            return new Reading<>(
+                    question.apply(new Moment(true, moment.minWatermark(), moment.at(), moment.timeoutMs())), true);
+        }
+    }
+
+    /** The newest count, once that is past the stamp; or null if the time runs out. */
+    synchronized Reading<Answers.Count> after(long stamp, long timeoutMs) throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
+        if (waiting++ == 0) {
+            notifyAll();
+        }
+        try {
+            while (latest.answer().watermark() <= stamp) {
+                long leftNanos = deadlineNanos - System.nanoTime();
+                if (leftNanos <= 0) {
+                    return null;
+                }
+                TimeUnit.NANOSECONDS.timedWait(this, leftNanos);
+            }
+            return latest;
+        } finally {
+            waiting--;
+        }
+    }
+
+    @Override
+    public void close() {
+        poller.interrupt();
+    }
+
+    private void poll() {
+        try {
+            while (true) {
+                Moment next = new Moment(false, awaitWatchers() + 1, null, WAIT_MS);
+                try {
+                    publish(read(answers::count, next));
+                } catch (RuntimeException e) {
+                    // Watchers notice the silence, and say what holds T back.
+                    Thread.sleep(RETRY_MS);
+                }
+            }
+        } catch (InterruptedException closed) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private synchronized long awaitWatchers() throws InterruptedException {
+        while (waiting == 0) {
+            wait();
+        }
+        return latest.answer().watermark();
+    }
+
+    private synchronized void publish(Reading<Answers.Count> count) {
+        latest = count;
+        notifyAll();
+    }
+}

@@ -1,0 +1,157 @@
+package dev.tercet.http;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.api.Status;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Server-sent events. Each {@code advance} holds the totals at its watermark, and its {@code since} is the watermark
+ * before it, or the Last-Event-ID. So the events cover time without gaps, and a client that was slow or away gets one
+ * longer step in place of a queue.
+ */
+final class WatchEndpoint {
+    private static final Set<Role> ROLES = Set.of(Role.ANALYST);
+
+    private record Advance(
+            long since,
+            long watermark,
+            long triangles,
+            long edges,
+            List<Answers.Subscriber> subscribers,
+            boolean local) {}
+
+    private record Frozen(long watermark, List<Status.Cause> heldBackBy) {}
+
+    private final Answers answers;
+    private final Ticker ticker;
+    private final RecentStatus status;
+    private final Gate gate;
+    private final AuditLog audit;
+    private final Quota watchers;
+    private final long frozenMs;
+
+    WatchEndpoint(
+            Answers answers,
+            Ticker ticker,
+            RecentStatus status,
+            Gate gate,
+            AuditLog audit,
+            Metrics metrics,
+            Limits limits) {
+        this.answers = answers;
+        this.ticker = ticker;
+        this.status = status;
+        this.gate = gate;
+        this.audit = audit;
+        this.watchers = metrics.quota("watchers", limits.watchers());
+        this.frozenMs = limits.frozenMs();
+    }
+
+    Route route() {
+        return new Route("GET", "/v1/watch", ROLES, this::watch);
+    }
+
+    private void watch(Exchange exchange) throws IOException {
+        List<Long> numbers = exchange.parameters().subscribers("numbers");
+        Moment moment = exchange.parameters().moment();
+        if (moment.at() != null) {
+            throw Parameters.bad("a watch takes no at; send Last-Event-ID to resume one");
+        }
+        String lastId = exchange.header("Last-Event-ID");
+        Long resumed = lastId == null || lastId.isEmpty()
+                ? null
+                : Parameters.parse("Last-Event-ID", lastId, 0, Long.MAX_VALUE);
+        try (Quota.Share _ = watchers.take(exchange.holder().id(), 1)) {
+            if (!numbers.isEmpty()) {
+                audit.record(exchange, "watch", numbers);
+            }
+            // Not the ticker's last count, which may be older than an answer that the client has had.
+            Ticker.Reading<Answers.Count> first = Ticker.read(answers::count, moment);
+            try (OutputStream out = exchange.stream("text/event-stream")) {
+                out.write(": watching\n\n".getBytes(StandardCharsets.UTF_8));
+                new Watch(out, numbers, first.answer().watermark(), resumed).run(first, () -> isStillAllowed(exchange));
+            }
+        } catch (InterruptedException e) {
+            throw new InterruptedIOException("the node is stopping");
+        }
+    }
+
+    private boolean isStillAllowed(Exchange exchange) {
+        try {
+            gate.check(exchange, ROLES);
+            return true;
+        } catch (TercetException revokedOrExpired) {
+            return false;
+        }
+    }
+
+    private final class Watch {
+        private final OutputStream out;
+        private final List<Long> numbers;
+        /** Where the next advance starts, or null before the first of a new watch. */
+        private Long since;
+        /** No event goes below this. */
+        private long floor;
+
+        Watch(OutputStream out, List<Long> numbers, long watermark, Long resumed) {
+            this.out = out;
+            this.numbers = numbers;
+            this.since = resumed;
+            this.floor = resumed == null ? watermark : Math.max(watermark, resumed);
+        }
+
+        void run(Ticker.Reading<Answers.Count> first, BooleanSupplier allowed)
+                throws IOException, InterruptedException {
+            Ticker.Reading<Answers.Count> count = first;
+            while (allowed.getAsBoolean()) {
+                if (count == null) {
+                    frozen(status.get().map(Status::heldBackBy).orElse(List.of()));
+                } else if (since == null || count.answer().watermark() > since) {
+                    try {
+                        advance(count);
+                    } catch (TercetException e) {
+                        frozen(List.of(new Status.Cause("subscribers", e.code().id(), e.getMessage())));
+                        Thread.sleep(frozenMs);
+                    }
+                }
+                boolean floorIsSent = since != null && since == floor;
+                count = ticker.after(floorIsSent ? floor : floor - 1, frozenMs);
+            }
+        }
+
+        private void advance(Ticker.Reading<Answers.Count> reading) throws IOException {
+            Answers.Count count = reading.answer();
+            long at = count.watermark();
+            Moment same = new Moment(reading.local(), at, at, Moment.DEFAULT_TIMEOUT_MS);
+            List<Answers.Subscriber> rows = numbers.isEmpty()
+                    ? List.of()
+                    : Ticker.read(moment -> answers.subscribers(numbers, moment), same)
+                            .answer()
+                            .subscribers();
+            send(
+                    "id: " + at + "\nevent: advance",
+                    new Advance(
+                            since == null ? at : since, at, count.triangles(), count.edges(), rows, reading.local()));
+            since = at;
+            floor = at;
+        }
+
+        private void frozen(List<Status.Cause> causes) throws IOException {
+            send("event: frozen", new Frozen(since == null ? floor : since, causes));
+        }
+
+        private void send(String head, Object data) throws IOException {
+            out.write((head + "\ndata: " + Json.MAPPER.writeValueAsString(data) + "\n\n")
+                    .getBytes(StandardCharsets.UTF_8));
+        }
+    }
+}

@@ -1,0 +1,115 @@
+package dev.tercet.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Moment;
+import dev.tercet.model.Numbers;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AnswersTest extends Served {
+    @Test
+    void oneSubscriberIsFlat() throws IOException {
+        assertThat(get("/v1/subscribers/47").text())
+                .isEqualTo(
+                        "{\"watermark\":1000000,\"subscriber\":47,\"triangles\":1000047,\"contacts\":4,\"clustering\":0.5}");
+    }
+
+    @Test
+    void aThousandOfTheLongestNumbersFitInAQuery() throws IOException {
+        String numbers = String.join("%2C", Collections.nCopies(1_000, Long.toString(Numbers.MAX)));
+        assertThat(get("/v1/subscribers?numbers=" + numbers).json().get("subscribers"))
+                .hasSize(1_000);
+        assertThat(get("/v1/subscribers?numbers=1," + numbers).verdict()).isEqualTo("400 bad_request");
+    }
+
+    @Test
+    void passesTheMomentOn() throws IOException {
+        get("/v1/count");
+        get("/v1/rings?consistency=local&min_watermark=5&at=7&timeout_ms=9");
+        assertThat(cluster.moments).containsExactly(Moment.LATEST, new Moment(true, 5, 7L, 9));
+    }
+
+    @Test
+    void aWaitMayOutlastThePatienceForSlowClients() throws IOException {
+        try (Wiretap wire = connect()) {
+            wire.send(Wiretap.head(
+                    "GET /v1/count?min_watermark=2000000&timeout_ms=" + (2 * PATIENCE_MS + 500), operator));
+            assertThat(wire.reply().verdict()).isEqualTo("503 watermark_behind");
+            assertThat(wire.send(Wiretap.head("GET /v1/count", operator))
+                            .reply()
+                            .status())
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
+    void waitsAreBoundedAndLeaveRoomForOtherQuestions() throws Exception {
+        long future = System.currentTimeMillis() + 3_600_000;
+        String wait = "/v1/count?timeout_ms=60000&min_watermark=" + future;
+        List<Wiretap> waiting = new ArrayList<>();
+        for (int i = 0; i < LIMITS.questions() / 2; i++) {
+            waiting.add(connect().send(Wiretap.head("GET " + wait, operator)));
+        }
+        awaitQuota("waits", 0.5, 0.5);
+        assertThat(get(wait).verdict()).isEqualTo("429 buffers_full");
+        assertThat(get("/v1/count").status()).isEqualTo(200);
+        cluster.advance(future);
+        for (Wiretap wire : waiting) {
+            try (wire) {
+                assertThat(wire.reply().status()).isEqualTo(200);
+            }
+        }
+    }
+
+    @Test
+    void badQuestionsAreProblems() throws IOException {
+        for (String path : List.of(
+                "subscribers/0",
+                "subscribers/1000000000000000",
+                "subscribers/x",
+                "subscribers",
+                "subscribers?numbers=1,,2",
+                "count?at=-1",
+                "count?consistency=strong",
+                "count?min_watermark=soon",
+                "surges?window_s=901",
+                "rings?limit=0",
+                "history?points=1001")) {
+            assertThat(get("/v1/" + path).verdict()).as(path).isEqualTo("400 bad_request");
+        }
+        assertThat(get("/v1/nothing").verdict()).isEqualTo("404 not_found");
+        assertThat(call("DELETE /v1/count", operator).headers()).containsEntry("Allow", "GET");
+        assertThat(post("/v1/replan", "application/json", "{\"sites\": 3}").verdict())
+                .isEqualTo("400 bad_request");
+        assertThat(cluster.moments).isEmpty();
+    }
+
+    @Test
+    void readinessFollowsTheNodeAndLivenessDoesNot() throws IOException {
+        cluster.ready = false;
+        assertThat(call("GET /readyz", null).verdict()).isEqualTo("503 not_ready");
+        assertThat(call("GET /livez", null).status()).isEqualTo(200);
+    }
+
+    @Test
+    void servesTheConsoleAndNothingElseFromTheClassPath() throws IOException {
+        Wiretap.Reply script = call("GET /probe.js", null);
+        assertThat(script.text()).contains("console file");
+        assertThat(script.headers())
+                .containsEntry("Content-Type", "text/javascript;charset=utf-8")
+                .containsKey("Content-Security-Policy");
+        assertThat(call("GET /webjars/chart/1.0.0/chart.min.js", null).text()).contains("library");
+        for (String path : List.of(
+                "/../http/openapi.json",
+                "/x/../../http/openapi.json",
+                "/..%2Fhttp%2Fopenapi.json",
+                "/webjars/../../../logback-test.xml",
+                "/webjars/chart")) {
+            assertThat(call("GET " + path, null).status()).as(path).isIn(400, 404);
+        }
+    }
+}

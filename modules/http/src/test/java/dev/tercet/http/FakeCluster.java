@@ -1,0 +1,161 @@
+package dev.tercet.http;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Ingest;
+import dev.tercet.api.Moment;
+import dev.tercet.api.Operations;
+import dev.tercet.api.Status;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A backend whose answers are plain functions of the watermark, so that a test can tell at which one each was made. */
+final class FakeCluster implements Ingest, Answers, Operations {
+    static final long START = 1_000_000;
+
+    final List<Batch> saved = new CopyOnWriteArrayList<>();
+    final List<Moment> moments = new CopyOnWriteArrayList<>();
+    final Set<String> revoked = ConcurrentHashMap.newKeySet();
+    volatile Runnable onSave = () -> {};
+    volatile boolean quorum = true;
+    volatile boolean talliesReachable = true;
+    volatile boolean ready = true;
+    private long watermark = START;
+
+    synchronized void advance(long millis) {
+        watermark += millis;
+        notifyAll();
+    }
+
+    private synchronized long resolve(Moment moment) {
+        moments.add(moment);
+        if (!quorum && !moment.local()) {
+            throw new TercetException(ErrorCode.NO_QUORUM, "no quorum");
+        }
+        long deadline = System.currentTimeMillis() + moment.timeoutMs();
+        while (watermark < moment.minWatermark()) {
+            long left = deadline - System.currentTimeMillis();
+            if (left <= 0) {
+                throw new TercetException(ErrorCode.WATERMARK_BEHIND, "T is behind");
+            }
+            try {
+                wait(left);
+            } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+                throw new TercetException(ErrorCode.NOT_READY, "stopping");
+            }
+        }
+        return moment.at() == null ? watermark : moment.at();
+    }
+
+    @Override
+    public Receipt save(Batch batch) {
+        onSave.run();
+        saved.add(batch);
+        return new Receipt(START, batch.records().size());
+    }
+
+    @Override
+    public long stampOf(String site, String producer, long sequence) {
+        if (saved.stream().noneMatch(batch -> producer.equals(batch.producer()) && batch.sequence() == sequence)) {
+            throw new TercetException(ErrorCode.NOT_FOUND, "not saved");
+        }
+        return START;
+    }
+
+    @Override
+    public Count count(Moment moment) {
+        long at = resolve(moment);
+        return new Count(at, 2 * at, 3 * at);
+    }
+
+    @Override
+    public Subscribers subscribers(List<Long> numbers, Moment moment) {
+        long at = resolve(moment);
+        if (!talliesReachable) {
+            throw new TercetException(ErrorCode.SITE_UNREACHABLE, "lagos is out of reach");
+        }
+        return new Subscribers(
+                at,
+                numbers.stream()
+                        .map(number -> new Subscriber(number, at + number, 4, 0.5))
+                        .toList());
+    }
+
+    @Override
+    public TrianglePage triangles(long number, int limit, String cursor, Moment moment) {
+        return new TrianglePage(
+                resolve(moment), List.of(new Triangle(List.of(1L, 2L, number))), cursor == null ? "more" : null);
+    }
+
+    @Override
+    public Surges surges(int windowS, int limit, Moment moment) {
+        long at = resolve(moment);
+        return new Surges(at, at - 1000L * windowS, List.of(new Surge(71, limit)));
+    }
+
+    @Override
+    public Rings rings(int windowS, int limit, Moment moment) {
+        long at = resolve(moment);
+        return new Rings(at, at - 1000L * windowS, List.of(new Ring(List.of(71L, 72L, 73L), 1)));
+    }
+
+    @Override
+    public History history(long number, int windowS, int points, Moment moment) {
+        long at = resolve(moment);
+        return new History(at, List.of(new Point(at, number, points)));
+    }
+
+    @Override
+    public synchronized Status status() {
+        return new Status(
+                watermark,
+                watermark + 20_000,
+                Status.State.FROZEN,
+                "oslo-1",
+                "oslo",
+                List.of(new Status.Cause("site", "lagos", "out of reach")),
+                false,
+                List.of("lane oslo/0"),
+                1,
+                2,
+                List.of(new Status.Site("oslo", true, false, watermark, watermark)),
+                List.of(new Status.Node("oslo-1", "oslo", true, List.of("voter"), 5, 10, 20, 30, 0, 7)),
+                List.of(new Status.Buffer("oslo/0", "oslo-1", "lagos", watermark, 1, 2, 3)),
+                List.of(new Status.Link("oslo", "lagos", 99, true, 120, 300)));
+    }
+
+    @Override
+    public boolean isReady() {
+        return ready;
+    }
+
+    @Override
+    public void retire(String site) {
+        Topology.halvard().site(site);
+    }
+
+    @Override
+    public void restore(String site) {
+        Topology.halvard().site(site);
+    }
+
+    @Override
+    public int replan(Topology topology) {
+        return topology == null ? 2 : topology.sites().size();
+    }
+
+    @Override
+    public void revoke(String tokenId) {
+        revoked.add(tokenId);
+    }
+
+    @Override
+    public boolean isRevoked(String tokenId) {
+        return revoked.contains(tokenId);
+    }
+}

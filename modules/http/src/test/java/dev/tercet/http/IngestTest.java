@@ -1,0 +1,142 @@
+package dev.tercet.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IngestTest extends Served {
+    @Test
+    void acknowledgesABatchAndFindsItAgain() throws IOException {
+        assertThat(post("/v1/edges?producer=a%2Fb+%25%2Bc&sequence=9", "Text/CSV; charset=utf-8", "1,2\r\n3,4\r\n")
+                        .text())
+                .isEqualTo("{\"stamp\":1000000,\"records\":2}");
+        assertThat(cluster.saved.getFirst().producer()).isEqualTo("a/b %+c");
+        assertThat(get("/v1/batches/oslo/a%2Fb%20%25+c/9").text()).isEqualTo("{\"stamp\":1000000}");
+        assertThat(get("/v1/batches/oslo/a/9").verdict()).isEqualTo("404 not_found");
+        assertThat(post("/v1/edges", "text/csv", "").field("records")).isEqualTo("0");
+        assertThat(metric("tercet_records_total")).isEqualTo(2);
+    }
+
+    @Test
+    void badInputSavesNothing() throws IOException {
+        Wiretap.Reply reply = post("/v1/edges", "text/csv", "1,2\n\n3,x\n");
+        assertThat(reply.verdict()).isEqualTo("400 bad_record refused");
+        assertThat(reply.headers()).containsEntry("Content-Type", "application/problem+json");
+        assertThat(List.of(reply.field("record"), reply.field("line"))).containsExactly("2", "3");
+        for (String query : List.of(
+                "producer=p",
+                "producer=&sequence=1",
+                "producer=p&sequence=-1",
+                "producer=p%0A&sequence=1",
+                "producer=p&sequence=1&sequence=2",
+                "producer=%ff&sequence=1")) {
+            assertThat(post("/v1/edges?" + query, "text/csv", "1,2").verdict())
+                    .as(query)
+                    .isEqualTo("400 bad_request refused");
+        }
+        assertThat(post("/v1/edges", "text/html", "1,2").verdict()).isEqualTo("400 bad_request refused");
+        assertThat(cluster.saved).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "CONFLICT,409,refused,",
+        "BUFFERS_FULL,429,refused,1",
+        "NO_SECOND_SITE,503,refused,1",
+        "IN_DOUBT,503,unknown,1",
+        "NO_REPLY,503,unknown,1",
+        "INTERNAL,500,unknown,"
+    })
+    void saysWhetherTheBatchMayBeSaved(ErrorCode code, int status, String outcome, String retryAfter)
+            throws IOException {
+        cluster.onSave = () -> {
+            throw new TercetException(code, "planted");
+        };
+        Wiretap.Reply reply = post("/v1/edges", "text/csv", "1,2");
+        assertThat(reply.verdict()).isEqualTo(status + " " + code.id() + " " + outcome);
+        assertThat(reply.headers().get("Retry-After")).isEqualTo(retryAfter);
+        assertThat(metric("tercet_ingest_failures_total{code=\"" + code.id() + "\",outcome=\"" + outcome + "\"}"))
+                .isEqualTo(1);
+    }
+
+    @Test
+    void aBugInSavingIsUnknownAndLeaksNothing() throws IOException {
+        cluster.onSave = () -> {
+            throw new IllegalStateException("secret");
+        };
+        Wiretap.Reply reply = post("/v1/edges", "text/csv", "1,2");
+        assertThat(reply.verdict()).isEqualTo("500 internal unknown");
+        assertThat(reply.text()).doesNotContain("secret");
+    }
+
+    @Test
+    void refusalsReachAClientThatIsStillSendingAndKeepItsConnection() throws IOException {
+        try (Wiretap wire = connect()) {
+            assertThat(wire.post("/v1/edges", "forged", BINARY, binary(1_000_000))
+                            .verdict())
+                    .isEqualTo("401 unauthenticated refused");
+            assertThat(wire.post("/v1/edges", operator, BINARY, new byte[16_000_000])
+                            .verdict())
+                    .isEqualTo("400 bad_record refused");
+            assertThat(wire.post("/v1/edges", operator, BINARY, binary(1_000_001))
+                            .verdict())
+                    .isEqualTo("413 too_large refused");
+            assertThat(wire.post("/v1/edges", operator, BINARY, binary(1_000_000))
+                            .field("records"))
+                    .isEqualTo("1000000");
+        }
+    }
+
+    @Test
+    void takesChunksAndAsksForTheBodyOnlyIfItWantsIt() throws IOException {
+        String[] headers = {"Content-Type: text/csv", "Transfer-Encoding: chunked", "Expect: 100-continue"};
+        try (Wiretap wire = connect()) {
+            assertThat(wire.send(Wiretap.head("POST /v1/edges", operator, headers))
+                            .replyHead()
+                            .status())
+                    .isEqualTo(100);
+            assertThat(wire.send("2\r\n1,\r\n5\r\n2\n3,4\r\n0\r\n\r\n").reply().field("records"))
+                    .isEqualTo("2");
+            assertThat(wire.send(Wiretap.head("POST /v1/edges", null, headers))
+                            .reply()
+                            .status())
+                    .isEqualTo(401);
+        }
+    }
+
+    @Test
+    void oneTokenCannotTakeAllTheMemoryAndGetsItBack() throws Exception {
+        Semaphore saving = new Semaphore(0);
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        cluster.onSave = () -> {
+            saving.release();
+            release.join();
+        };
+        String head = Wiretap.head("POST /v1/edges", operator, "Content-Type: " + BINARY, "Content-Length: 16000000");
+        try (Wiretap first = connect();
+                Wiretap second = connect();
+                Wiretap third = connect()) {
+            first.send(head).send(binary(1_000_000));
+            second.send(head).send(binary(1_000_000));
+            saving.acquire(2);
+            cluster.onSave = () -> {};
+            assertThat(third.post("/v1/edges", operator, BINARY, binary(1_000_000))
+                            .verdict())
+                    .isEqualTo("429 buffers_full refused");
+            assertThat(third.post("/v1/edges", token(Role.INGEST), BINARY, binary(1_000_000))
+                            .status())
+                    .isEqualTo(200);
+            release.complete(null);
+            assertThat(List.of(first.reply().status(), second.reply().status())).containsOnly(200);
+        }
+        awaitQuota("batches", 0, 0);
+    }
+}
