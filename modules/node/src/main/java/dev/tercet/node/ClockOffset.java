@@ -1,0 +1,47 @@
+package dev.tercet.node;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows a file that says how wrong this node's clock is to be, without making whoever reads the clock wait for a disk. */
+final class ClockOffset implements LongSupplier, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ClockOffset.class);
+    private static final long POLL_MS = 200;
+
+    private final ScheduledExecutorService poller =
+            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    private volatile long millis;
+
+    /** @param file null for no offset */
+    ClockOffset(Path file) {
+        if (file != null) {
+            read(file);
+            poller.scheduleWithFixedDelay(() -> read(file), POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    @Override
+    public long getAsLong() {
+        return millis;
+    }
+
+    @Override
+    public void close() {
+        poller.shutdown();
+    }
+
+    private void read(Path file) {
+        try {
+            millis = Long.parseLong(Files.readString(file).strip());
+        } catch (IOException | NumberFormatException e) {
+            LOG.debug("Keeping the clock offset of {} ms: {}", millis, e.toString());
+        }
+    }
+}

@@ -1,0 +1,43 @@
+package dev.tercet.node;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** A node's folder, locked against a second process for as long as this one lives. */
+final class DataFolder implements AutoCloseable {
+    private final Path root;
+    private final FileChannel lock;
+
+    DataFolder(Path root) throws IOException {
+        this.root = Files.createDirectories(root);
+        this.lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (lock.tryLock() == null) {
+            lock.close();
+            throw new TercetException(ErrorCode.CONFLICT, root + " is in use by another process");
+        }
+    }
+
+    /** ZooKeeper's and BookKeeper's. */
+    Path storage() {
+        return root.resolve("storage");
+    }
+
+    /** The slices' and tallies' logs and snapshots. */
+    Path files() {
+        return root.resolve("files");
+    }
+
+    Path audit() {
+        return root.resolve("audit");
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}

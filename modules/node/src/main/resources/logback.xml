@@ -1,0 +1,23 @@
+<!-- To change this, copy it and set -Dlogback.configurationFile. For one run, set TERCET_LOG or TERCET_LIBRARY_LOG. -->
+<configuration>
+  <appender name="stderr" class="ch.qos.logback.core.ConsoleAppender">
+    <target>System.err</target>
+    <encoder>
+      <pattern>%d{yyyy-MM-dd'T'HH:mm:ss.SSS'Z',UTC} %-5level %-16logger{0} %msg%n%ex{20}</pattern>
+    </encoder>
+  </appender>
+
+  <logger name="dev.tercet" level="${TERCET_LOG:-INFO}"/>
+
+  <!-- These log a stack trace for every lost connection. Tercet says once what that means for the cluster. -->
+  <logger name="org.apache.zookeeper" level="${TERCET_LIBRARY_LOG:-OFF}"/>
+  <logger name="org.apache.curator" level="${TERCET_LIBRARY_LOG:-OFF}"/>
+  <logger name="org.apache.bookkeeper" level="${TERCET_LIBRARY_LOG:-OFF}"/>
+  <logger name="org.apache.bookkeeper.bookie" level="${TERCET_LIBRARY_LOG:-ERROR}"/>
+  <logger name="io.netty" level="${TERCET_LIBRARY_LOG:-ERROR}"/>
+  <logger name="org.eclipse.jetty" level="${TERCET_LIBRARY_LOG:-ERROR}"/>
+
+  <root level="${TERCET_LIBRARY_LOG:-WARN}">
+    <appender-ref ref="stderr"/>
+  </root>
+</configuration>
