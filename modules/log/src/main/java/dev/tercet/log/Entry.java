@@ -1,0 +1,97 @@
+package dev.tercet.log;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One ledger entry. A record is cut into parts, one to an entry. Entries can be copied to another ledger unchanged.
+ *
+ * <pre>
+ * entry = version (1 byte) | part (2) | parts (2) | mark (8) | log offset (8) | body
+ * </pre>
+ *
+ * Entry 0 of every ledger is an <i>opening</i>, with no parts. Its body is the last entry that counts in the ledger
+ * before, and its mark and offset are that entry's.
+ *
+ * @param offsetBytes the size of all that was ever appended to the log, this entry included
+ */
+record Entry(int part, int parts, long mark, long offsetBytes, byte[] encoded) {
+    static final int HEADER_BYTES = 21;
+    static final int MAX_BODY_BYTES = 256 << 10;
+    private static final byte VERSION = 1;
+
+    /** Cuts a record into entries that follow the given offset. */
+    static List<Entry> split(byte[] record, long mark, long afterBytes) {
+        int parts = Math.max(1, Math.ceilDiv(record.length, MAX_BODY_BYTES));
+        List<Entry> entries = new ArrayList<>(parts);
+        long offsetBytes = afterBytes;
+        for (int part = 0; part < parts; part++) {
+            int from = part * MAX_BODY_BYTES;
+            int length = Math.min(MAX_BODY_BYTES, record.length - from);
+            offsetBytes += HEADER_BYTES + length;
+            entries.add(of(part, parts, mark, offsetBytes, ByteBuffer.wrap(record, from, length)));
+        }
+        return entries;
+    }
+
+    static Entry opening(Segment previous) {
+        return of(
+                0,
+                0,
+                previous.mark(),
+                previous.offsetBytes(),
+                ByteBuffer.allocate(8).putLong(0, previous.last()));
+    }
+
+    private static Entry of(int part, int parts, long mark, long offsetBytes, ByteBuffer body) {
+        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + body.remaining());
+        out.put(VERSION)
+                .putShort((short) part)
+                .putShort((short) parts)
+                .putLong(mark)
+                .putLong(offsetBytes)
+                .put(body);
+        return new Entry(part, parts, mark, offsetBytes, out.array());
+    }
+
+    static Entry decode(byte[] encoded) {
+        ByteBuffer in = ByteBuffer.wrap(encoded);
+        if (encoded.length >= HEADER_BYTES && in.get() == VERSION) {
+            Entry entry = new Entry(in.getShort(), in.getShort(), in.getLong(), in.getLong(), encoded);
+            if (entry.isOpening() ? in.remaining() == 8 : entry.part >= 0 && entry.part < entry.parts) {
+                return entry;
+            }
+        }
+        throw new TercetException(ErrorCode.CORRUPT, "not a log entry of version " + VERSION);
+    }
+
+    /** The record that these parts were cut from. */
+    static byte[] join(List<Entry> parts) {
+        ByteBuffer out = ByteBuffer.allocate(parts.stream()
+                .mapToInt(part -> part.encoded.length - HEADER_BYTES)
+                .sum());
+        for (int index = 0; index < parts.size(); index++) {
+            Entry part = parts.get(index);
+            if (part.part != index || part.parts != parts.size()) {
+                throw new TercetException(ErrorCode.CORRUPT, "the entries are not the parts of one record");
+            }
+            out.put(part.encoded, HEADER_BYTES, part.encoded.length - HEADER_BYTES);
+        }
+        return out.array();
+    }
+
+    boolean isOpening() {
+        return parts == 0;
+    }
+
+    boolean endsRecord() {
+        return part == parts - 1;
+    }
+
+    long previousLast() {
+        return ByteBuffer.wrap(encoded).getLong(HEADER_BYTES);
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tercet.log;
+
+import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Cancelled;
+import dev.tercet.runtime.Ledgers;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.Scope;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Makes this node a log's writer, in five round trips: read the document; claim it and fence its open ledgers; read
+ * their tails; copy the tail to a new ledger, which was created meanwhile; list that ledger.
+ *
+ * <p>Fencing stops the old writer's appends, and the claim stops it from moving to a ledger that is not fenced.
+ */
+final class Takeover {
+    private static final long RETRY_MILLIS = 200;
+
+    record Result(Catalog catalog, Ledgers.Writer writer, Segment segment) {}
+
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final Bookies bookies;
+    private Draft unlisted;
+
+    Takeover(Platform platform, Bookies bookies) {
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.bookies = bookies;
+    }
+
+    Result run(Scope parent, String key) {
+        try (Scope scope = parent.child()) {
+            CompletableFuture<Draft> early = scope.async(() -> unlisted = new Draft(platform, bookies));
+            Catalog catalog = new Catalog(platform, key);
+            List<Tail> tails = catalog.open().stream()
+                    .map(open -> new Tail(platform, scope, bookies, open))
+                    .toList();
+            catalog.save();
+            Tail.End end = settle(catalog, tails);
+            Futures.succeeds(scheduler, early, Scheduler.FOREVER);
+            Segment segment = copy(end);
+            Ledgers.Writer writer = unlisted.writer();
+            catalog.setOpen(List.of(end.confirmed().next(segment.ledger(), segment.copies())));
+            unlisted = null;
+            try {
+                catalog.save();
+            } catch (TercetException | Cancelled failure) {
+                writer.abandon();
+                throw failure;
+            }
+            return new Result(catalog, writer, segment);
+        } finally {
+            discardDraft();
+        }
+    }
+
+    /** Closes the open segments in the catalog. Only the last one that was used has a tail. */
+    private Tail.End settle(Catalog catalog, List<Tail> tails) {
+        List<Segment> open = catalog.open();
+        for (int index = open.size() - 1; index >= 0; index--) {
+            Tail.End end = tails.get(index).awaitEnd();
+            if (end == null) {
+                catalog.discard(open.get(index).ledger());
+                continue;
+            }
+            if (index > 0) {
+                Entry opening = tails.get(index).awaitOpening();
+                catalog.close(open.get(index - 1).through(opening.previousLast(), opening));
+            }
+            catalog.close(end.confirmed());
+            return end;
+        }
+        return new Tail.End(open.isEmpty() ? Segment.ORIGIN : open.getFirst(), List.of());
+    }
+
+    private Segment copy(Tail.End end) {
+        while (true) {
+            try {
+                if (unlisted == null) {
+                    unlisted = new Draft(platform, bookies);
+                }
+                Segment segment = end.confirmed().next(unlisted.writer().id(), unlisted.copies());
+                unlisted.append(Entry.opening(end.confirmed()));
+                for (Entry entry : end.rest()) {
+                    unlisted.append(entry);
+                    segment = segment.through(segment.last() + 1, entry);
+                }
+                unlisted.awaitConfirmed();
+                return segment;
+            } catch (TercetException failed) {
+                discardDraft();
+                scheduler.sleep(RETRY_MILLIS);
+            }
+        }
+    }
+
+    private void discardDraft() {
+        if (unlisted != null) {
+            unlisted.discard();
+            unlisted = null;
+        }
+    }
+}
