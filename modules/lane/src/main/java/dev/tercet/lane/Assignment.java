@@ -1,0 +1,102 @@
+package dev.tercet.lane;
+
+import dev.tercet.membership.ClusterRecord;
+import dev.tercet.membership.Membership;
+import dev.tercet.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Decides which lanes this node should take over. The nodes of a site hear the same gossip and so agree without
+ * talking; when they do not, fencing makes the mistake cost only time.
+ *
+ * <p>A lane stays where it is for as long as its owner lives, unless a node has been back for a while and has two lanes
+ * fewer. An orphan goes to the node with the fewest, and if that one does not manage, to the next.
+ */
+final class Assignment {
+    private static final long TURN_MILLIS = 10_000;
+    private static final long STEADY_MILLIS = 30_000;
+
+    private final Scheduler scheduler;
+    private final Membership membership;
+    private final Map<LaneId, Long> orphanedMillis = new TreeMap<>();
+    private Object lastView;
+    private long steadySinceMillis;
+
+    Assignment(Scheduler scheduler, Membership membership) {
+        this.scheduler = scheduler;
+        this.membership = membership;
+    }
+
+    /** @param mayRebalance whether a lane's pause would go unnoticed now */
+    List<LaneId> wanted(boolean mayRebalance) {
+        // Last first: the first node has the most other work, as the site's voter and spokesman.
+        Map<String, List<LaneId>> owned = new LinkedHashMap<>();
+        membership.liveNodes(membership.site()).reversed().forEach(node -> owned.put(node, new ArrayList<>()));
+        List<LaneId> orphans = new ArrayList<>();
+        for (LaneId id : LaneId.all(membership.record())) {
+            String owner = owner(membership, id).orElse(null);
+            if (owned.containsKey(owner)) {
+                owned.get(owner).add(id);
+            } else if (hostSite(id) == membership.site() && (owner == null || id.site() == membership.site())) {
+                orphans.add(id);
+            }
+        }
+        long now = scheduler.monotonicMillis();
+        if (!orphans.isEmpty() || !owned.equals(lastView)) {
+            lastView = owned;
+            steadySinceMillis = now;
+        }
+        orphanedMillis.keySet().retainAll(orphans);
+        if (orphans.isEmpty()) {
+            return mayRebalance && now - steadySinceMillis >= STEADY_MILLIS ? surplus(owned) : List.of();
+        }
+        List<LaneId> wanted = new ArrayList<>();
+        for (LaneId id : orphans) {
+            List<String> heirs = leastLoadedFirst(owned);
+            owned.get(heirs.getFirst()).add(id);
+            if (now - orphanedMillis.computeIfAbsent(id, _ -> now) >= heirs.indexOf(membership.self()) * TURN_MILLIS) {
+                wanted.add(id);
+            }
+        }
+        return wanted;
+    }
+
+    /** The node whose report has the highest term, if it is alive. */
+    static Optional<String> owner(Membership membership, LaneId id) {
+        return membership.lane(id.site(), id.index()).map(Membership.From::node).filter(membership::isAlive);
+    }
+
+    private List<LaneId> surplus(Map<String, List<LaneId>> owned) {
+        List<String> nodes = leastLoadedFirst(owned);
+        List<LaneId> most = owned.get(nodes.getLast());
+        boolean uneven = most.size() - owned.get(nodes.getFirst()).size() >= 2;
+        return uneven && nodes.getFirst().equals(membership.self()) ? List.of(most.getLast()) : List.of();
+    }
+
+    private static List<String> leastLoadedFirst(Map<String, List<LaneId>> owned) {
+        return owned.keySet().stream()
+                .sorted(Comparator.comparingInt(node -> owned.get(node).size()))
+                .toList();
+    }
+
+    /** A retired site's lanes go to its best partner, which is likely to have their second copies. */
+    private int hostSite(LaneId id) {
+        ClusterRecord record = membership.record();
+        return Stream.of(
+                        List.of(id.site()),
+                        record.newest().plan().partners().get(id.site()),
+                        IntStream.range(0, record.sites()).boxed().toList())
+                .flatMap(List::stream)
+                .filter(site -> !record.isRetired(site))
+                .findFirst()
+                .orElseThrow();
+    }
+}

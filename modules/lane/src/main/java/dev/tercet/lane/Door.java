@@ -1,0 +1,89 @@
+package dev.tercet.lane;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.Signal;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.LongSupplier;
+
+/**
+ * Holds batches back, before they are stamped, while the log already has about a second's worth of work in flight.
+ * A stamped batch holds T back until it is saved, however slow the link; one that waits here can still be refused.
+ */
+final class Door {
+    private static final long MIN_WINDOW_BYTES = 1 << 20;
+    private static final long MAX_WINDOW_BYTES = 64 << 20;
+    private static final long MAX_WAITING_BYTES = 96 << 20;
+    private static final int MAX_WAITING = 4_096;
+    private static final long MEASURE_MILLIS = 1_000;
+    private static final long PATIENCE_MILLIS = 5_000;
+
+    private record Confirmed(long atMillis, int bytes) {}
+
+    private final Scheduler scheduler;
+    private final LongSupplier inFlightBytes;
+    private final Deque<Confirmed> recent = new ArrayDeque<>();
+    private final Deque<Signal> queue = new ArrayDeque<>();
+    private long recentBytes;
+    private long waitingBytes;
+    private boolean shut;
+
+    Door(Scheduler scheduler, LongSupplier inFlightBytes) {
+        this.scheduler = scheduler;
+        this.inFlightBytes = inFlightBytes;
+    }
+
+    /** Returns, first come first served, when there is room or the door is shut. The caller must not wait again before it appends. */
+    void pass(int bytes) {
+        if (queue.size() >= MAX_WAITING || waitingBytes + bytes > MAX_WAITING_BYTES) {
+            throw full();
+        }
+        Signal turn = new Signal(scheduler);
+        queue.add(turn);
+        waitingBytes += bytes;
+        try {
+            if (!turn.await(() -> shut || (queue.getFirst() == turn && hasRoom()), PATIENCE_MILLIS)) {
+                throw full();
+            }
+        } finally {
+            waitingBytes -= bytes;
+            queue.remove(turn);
+            wakeFirst();
+        }
+    }
+
+    void confirmed(int bytes) {
+        recent.add(new Confirmed(scheduler.monotonicMillis(), bytes));
+        recentBytes += bytes;
+        forgetOld();
+        wakeFirst();
+    }
+
+    void shut() {
+        shut = true;
+        wakeFirst();
+    }
+
+    private boolean hasRoom() {
+        forgetOld();
+        return inFlightBytes.getAsLong() < Math.clamp(recentBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+
+    private void forgetOld() {
+        while (!recent.isEmpty() && recent.getFirst().atMillis() < scheduler.monotonicMillis() - MEASURE_MILLIS) {
+            recentBytes -= recent.removeFirst().bytes();
+        }
+    }
+
+    private void wakeFirst() {
+        if (!queue.isEmpty()) {
+            queue.getFirst().fire();
+        }
+    }
+
+    private static TercetException full() {
+        return new TercetException(ErrorCode.BUFFERS_FULL, "batches arrive faster than a second site takes them");
+    }
+}

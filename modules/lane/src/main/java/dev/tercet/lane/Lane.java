@@ -1,0 +1,234 @@
+package dev.tercet.lane;
+
+import dev.tercet.log.LogRecord;
+import dev.tercet.log.ReplicatedLog;
+import dev.tercet.membership.LaneReport;
+import dev.tercet.membership.Membership;
+import dev.tercet.membership.Progress;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
+import dev.tercet.route.FeedSource;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.Scope;
+import dev.tercet.runtime.Signal;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * A lane at the node that has taken it over, until its scope closes.
+ *
+ * <p>It seals and serves at once. Batches with a producer wait until the retry table is loaded. Its methods run in the
+ * callers' tasks, which outlive it.
+ */
+final class Lane {
+    private static final long CONFIRM_MILLIS = 8_000;
+    private static final long LOAD_MILLIS = 3_000;
+    private static final long STALLED_MILLIS = 6_000;
+    private static final long UPKEEP_MILLIS = 250;
+    private static final long OBSERVE_MILLIS = 100;
+    private static final long KEEP_RECEIPTS_MILLIS = 2 * 3_600_000;
+
+    private final Scheduler scheduler;
+    private final Membership membership;
+    private final Settings settings;
+    private final Outlook outlook;
+    private final LaneId id;
+    private final Scope scope;
+    private final ReplicatedLog log;
+    private final CompletableFuture<Void> permitted;
+    private final Stamper stamper;
+    private final LaneFeed feed;
+    private final Door door;
+    private final Pace pace;
+    private final Mix mix;
+    private final Signal loaded;
+    private final Map<BatchId, Stamper.Append> inFlight = new HashMap<>();
+    private Receipts receipts;
+    private long records;
+
+    /** @param permitted done once this node is known not to have been retired before it took the log over */
+    Lane(
+            Platform platform,
+            Membership membership,
+            Outlook outlook,
+            LaneId id,
+            Scope scope,
+            ReplicatedLog log,
+            CompletableFuture<Void> permitted) {
+        this.permitted = permitted;
+        this.scheduler = platform.scheduler();
+        this.membership = membership;
+        this.settings = membership.record().settings();
+        this.outlook = outlook;
+        this.id = id;
+        this.scope = scope;
+        this.log = log;
+        stamper = new Stamper(scheduler, membership, log);
+        feed = new LaneFeed(scheduler, membership, log);
+        door = new Door(scheduler, log::unconfirmedBytes);
+        pace = new Pace(platform.threads(), scheduler.monotonicMillis(), outlook.lagMillis());
+        mix = new Mix(scheduler, membership.record().sites());
+        loaded = new Signal(scheduler);
+    }
+
+    /** Runs the lane until another node takes it over, and then fails with FENCED. */
+    void run(CompletableFuture<Receipts> loading) {
+        try {
+            scope.spawn("seal " + id, stamper::sealOnTime);
+            CompletableFuture<Void> confirming = scope.async(() -> {
+                stamper.confirmInOrder(this::confirmed);
+                return null;
+            });
+            CompletableFuture<Void> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
+            while (!log.isClosed() && !isSuperseded()) {
+                pace.observe(scheduler.monotonicMillis(), outlook.watermark(), outlook.lagMillis(), outlook.trouble());
+                Stream.of(permitted, confirming, keeping)
+                        .filter(CompletableFuture::isDone)
+                        .forEach(scheduler::await);
+                scheduler.sleep(OBSERVE_MILLIS);
+            }
+            throw new TercetException(ErrorCode.FENCED, "another node has taken it over");
+        } finally {
+            log.close();
+            door.shut();
+            loaded.fire();
+        }
+    }
+
+    FeedSource feed() {
+        return feed;
+    }
+
+    Mix mix() {
+        return mix;
+    }
+
+    LaneReport report() {
+        boolean redundant = log.isRedundant() && receipts != null && receipts.isRedundant();
+        return new LaneReport(
+                id.site(), id.index(), log.term(), feed.sealed(), log.storedBytes(), records, log.partner(), redundant);
+    }
+
+    /** Returns the stamp. Any failure but IN_DOUBT means that this call stored nothing. */
+    long save(StoredBatch batch) {
+        if (batch.id() != null) {
+            awaitReceipts();
+        }
+        if (!isKnown(batch)) {
+            admit();
+            door.pass(batch.bytes().length);
+        }
+        return settings.stampOf(isKnown(batch) ? originalEpoch(batch) : awaitSaved(append(batch)));
+    }
+
+    /** Null if the batch is not saved, and this lane was still the writer after the question came. */
+    Long stampOf(BatchId batch) {
+        awaitReceipts();
+        if (receipts.find(batch) == null) {
+            scheduler.await(stamper.barrier(), CONFIRM_MILLIS);
+        }
+        RetryTable.Receipt receipt = receipts.find(batch);
+        return receipt == null ? null : settings.stampOf(receipt.epoch());
+    }
+
+    private boolean isKnown(StoredBatch batch) {
+        return batch.id() != null && (inFlight.containsKey(batch.id()) || receipts.find(batch.id()) != null);
+    }
+
+    private long originalEpoch(StoredBatch batch) {
+        Stamper.Append first = inFlight.get(batch.id());
+        RetryTable.Receipt receipt = receipts.find(batch.id());
+        if (batch.contentHash() != (first != null ? first.batch().contentHash() : receipt.contentHash())) {
+            throw new TercetException(ErrorCode.CONFLICT, "this producer has used this sequence for other records");
+        }
+        return first != null ? awaitSaved(first) : receipt.epoch();
+    }
+
+    private void admit() {
+        outlook.checkRoom();
+        if (stamper.stalledMillis() > STALLED_MILLIS) {
+            throw new TercetException(ErrorCode.NO_SECOND_SITE, "no other site is taking a second copy");
+        }
+        if (log.storedBytes() >= settings.backlogMb() << 20) {
+            throw new TercetException(
+                    ErrorCode.BUFFERS_FULL, "lane " + id + " holds its limit of " + settings.backlogMb() + " MB");
+        }
+        if (!pace.allowsMore()) {
+            throw new TercetException(ErrorCode.FALLING_BEHIND, "counting is " + outlook.lagMillis() + " ms behind");
+        }
+    }
+
+    private Stamper.Append append(StoredBatch batch) {
+        boolean isHome = id.site() == membership.site() && !membership.record().isRetired(id.site());
+        if (log.isClosed() || !isHome || !permitted.isDone() || permitted.isCompletedExceptionally()) {
+            throw new TercetException(ErrorCode.NOT_READY, membership.self() + " takes no batches for lane " + id);
+        }
+        if (batch.id() != null && receipts.isFull()) {
+            throw new TercetException(
+                    ErrorCode.BUFFERS_FULL, "lane " + id + " cannot remember more batches; send fewer and larger ones");
+        }
+        Stamper.Append append = stamper.stamp(batch);
+        pace.admitted(settings.stampOf(append.epoch()), batch.records());
+        if (batch.id() != null) {
+            inFlight.put(batch.id(), append);
+        }
+        return append;
+    }
+
+    private long awaitSaved(Stamper.Append append) {
+        try {
+            scheduler.await(append.done(), CONFIRM_MILLIS);
+            return append.epoch();
+        } catch (TercetException unconfirmed) {
+            throw new TercetException(ErrorCode.IN_DOUBT, "not confirmed by two sites: " + unconfirmed.getMessage());
+        }
+    }
+
+    private void awaitReceipts() {
+        loaded.await(() -> receipts != null || log.isClosed(), LOAD_MILLIS);
+        if (receipts == null) {
+            throw new TercetException(ErrorCode.NOT_READY, "lane " + id + " is reading its receipts");
+        }
+    }
+
+    private void confirmed(Stamper.Append append, LogRecord record) {
+        StoredBatch batch = append.batch();
+        byte[] edges = batch == null ? StoredBatch.SEAL : batch.edges();
+        feed.confirmed(record, edges);
+        door.confirmed(record.bytes().length);
+        if (batch != null) {
+            records += batch.records();
+            mix.add(edges);
+            if (batch.id() != null) {
+                inFlight.remove(batch.id());
+                receipts.add(batch, append.epoch());
+            }
+        }
+    }
+
+    private Void keepReceipts(Receipts fromTheirLog) {
+        fromTheirLog.catchUpWith(log);
+        receipts = fromTheirLog;
+        loaded.fire();
+        while (true) {
+            receipts.saveIfDue(feed.sealed());
+            Progress progress = membership.progress();
+            log.trimBelow(Math.min(progress.archived(), receipts.savedThrough()));
+            if (!membership.record().isRetired(id.site())) {
+                receipts.forgetBelow(progress.watermark() - membership.record().epochs(KEEP_RECEIPTS_MILLIS));
+            }
+            scheduler.sleep(UPKEEP_MILLIS);
+        }
+    }
+
+    private boolean isSuperseded() {
+        return membership
+                .lane(id.site(), id.index())
+                .filter(claim -> claim.report().term() > log.term())
+                .isPresent();
+    }
+}

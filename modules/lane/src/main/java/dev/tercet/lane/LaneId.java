@@ -1,0 +1,39 @@
+package dev.tercet.lane;
+
+import dev.tercet.membership.ClusterRecord;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One of a site's lanes. */
+record LaneId(int site, int index) implements Comparable<LaneId> {
+    static List<LaneId> all(ClusterRecord record) {
+        return IntStream.range(0, record.sites())
+                .boxed()
+                .flatMap(site -> at(record, site).stream())
+                .toList();
+    }
+
+    static List<LaneId> at(ClusterRecord record, int site) {
+        return IntStream.range(0, record.settings().lanesPerSite())
+                .mapToObj(index -> new LaneId(site, index))
+                .toList();
+    }
+
+    String logKey() {
+        return "lane-" + this;
+    }
+
+    String receiptsKey() {
+        return "receipts-" + this;
+    }
+
+    @Override
+    public int compareTo(LaneId other) {
+        return site != other.site ? Integer.compare(site, other.site) : Integer.compare(index, other.index);
+    }
+
+    @Override
+    public String toString() {
+        return site + "-" + index;
+    }
+}

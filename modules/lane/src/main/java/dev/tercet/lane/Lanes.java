@@ -1,0 +1,208 @@
+package dev.tercet.lane;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.membership.ClusterRecord;
+import dev.tercet.membership.Courier;
+import dev.tercet.membership.Membership;
+import dev.tercet.model.EdgeCodec;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Regions;
+import dev.tercet.model.TercetException;
+import dev.tercet.route.Feeds;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Rpc;
+import dev.tercet.runtime.Scheduler;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The way in at any node: encodes a batch and hands it to the node that runs its lane. */
+public final class Lanes implements Ingest {
+    private static final long RIDE_OUT_MILLIS = 8_000;
+    private static final long CALL_MILLIS = 16_000;
+    private static final long ASK_MILLIS = 5_000;
+    private static final long POLL_MILLIS = 100;
+
+    record Delivery(LaneId lane, byte[] batch) {}
+
+    record Question(LaneId lane, BatchId batch) {}
+
+    /** @param stamp null if the batch is not saved */
+    record Fate(Long stamp) {}
+
+    private static final Rpc<Delivery, Fate> SAVE = new Rpc<>("lane-save", Delivery.class, Fate.class);
+    private static final Rpc<Question, Fate> STAMP_OF = new Rpc<>("lane-stamp-of", Question.class, Fate.class);
+    private static final Rpc<LaneId, long[]> MIX = new Rpc<>("lane-mix", LaneId.class, long[].class);
+
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final Membership membership;
+    private final Courier courier;
+    private final Feeds feeds;
+    private final EdgeCodec codec;
+    private final Outlook outlook;
+    private final Owner owner;
+    private int nextLane;
+
+    public Lanes(Platform platform, Membership membership, Courier courier, Feeds feeds) {
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.membership = membership;
+        this.courier = courier;
+        this.feeds = feeds;
+        codec = new EdgeCodec(membership.homes());
+        outlook = new Outlook(scheduler, membership);
+        owner = new Owner(platform, membership, feeds, outlook);
+    }
+
+    public void start() {
+        feeds.resolveWith(new LocalCopies(platform));
+        platform.network()
+                .serve(SAVE, delivery -> new Fate(owner.lane(delivery.lane).save(StoredBatch.decode(delivery.batch))));
+        courier.serve(STAMP_OF, this::answer);
+        courier.serve(MIX, id -> owner.lane(id).mix().perHour());
+        owner.start();
+    }
+
+    /**
+     * Rides out a takeover by trying again. After an attempt that may have been saved, only a batch with a producer is
+     * tried again, since another could be saved twice and told the later stamp; and nothing is then called a refusal.
+     */
+    @Override
+    public Receipt save(Batch batch) {
+        long seed = membership.record().seed();
+        StoredBatch stored = scheduler.offload(() -> StoredBatch.encode(batch, codec, seed));
+        long deadlineMillis = scheduler.monotonicMillis() + RIDE_OUT_MILLIS;
+        TercetException doubt = null;
+        while (true) {
+            try {
+                return new Receipt(deliver(laneFor(batch.producer()), stored), stored.records());
+            } catch (TercetException failure) {
+                boolean unknown = switch (failure.code()) {
+                    case IN_DOUBT, NO_REPLY, INTERNAL, CORRUPT -> true;
+                    default -> false;
+                };
+                if (unknown) {
+                    doubt = new TercetException(ErrorCode.IN_DOUBT, failure.getMessage());
+                }
+                boolean again = unknown ? stored.id() != null : failure.code() == ErrorCode.NOT_READY;
+                if (!again || scheduler.monotonicMillis() >= deadlineMillis) {
+                    throw doubt != null ? doubt : failure;
+                }
+            }
+            scheduler.sleep(POLL_MILLIS);
+        }
+    }
+
+    @Override
+    public long stampOf(String site, String producer, long sequence) {
+        ClusterRecord record = membership.record();
+        LaneId id = new LaneId(
+                record.topology().site(site),
+                BatchId.laneOf(producer, record.settings().lanesPerSite()));
+        Long stamp = ask(new Question(id, BatchId.of(producer, sequence))).stamp;
+        if (stamp == null) {
+            throw new TercetException(
+                    ErrorCode.NOT_FOUND, site + " has not saved batch " + sequence + " of " + producer);
+        }
+        return stamp;
+    }
+
+    /** Edges an hour, by ingesting site and class. A lane that does not reply counts as silent. */
+    public long[][] measuredTraffic() {
+        ClusterRecord record = membership.record();
+        Map<LaneId, CompletableFuture<long[]>> replies = new TreeMap<>();
+        for (LaneId id : LaneId.all(record)) {
+            Assignment.owner(membership, id)
+                    .ifPresent(node -> replies.put(id, courier.call(node, MIX, id, ASK_MILLIS)));
+        }
+        long[][] traffic = new long[record.sites()][Regions.classes(record.sites())];
+        replies.forEach((id, reply) -> {
+            long[] site = traffic[id.site()];
+            long[] lane = scheduler.await(reply.exceptionally(_ -> new long[site.length]));
+            Arrays.setAll(site, edgeClass -> site[edgeClass] + lane[edgeClass]);
+        });
+        return traffic;
+    }
+
+    private LaneId laneFor(String producer) {
+        List<LaneId> lanes = LaneId.at(membership.record(), membership.site());
+        if (producer != null) {
+            return lanes.get(BatchId.laneOf(producer, lanes.size()));
+        }
+        List<LaneId> open =
+                lanes.stream().filter(id -> localOwner(id).isPresent()).toList();
+        return open.isEmpty() ? lanes.getFirst() : open.get(Math.floorMod(nextLane++, open.size()));
+    }
+
+    private Optional<String> localOwner(LaneId id) {
+        return owner.runs(id)
+                ? Optional.of(membership.self())
+                : Assignment.owner(membership, id)
+                        .filter(membership.record().topology().nodeNames(membership.site())::contains);
+    }
+
+    private long deliver(LaneId id, StoredBatch batch) {
+        String node = localOwner(id).orElse(null);
+        if (node == null) {
+            if (membership.isSettled()) {
+                outlook.checkRoom();
+            }
+            throw new TercetException(ErrorCode.NOT_READY, "lane " + id + " is between owners");
+        }
+        if (node.equals(membership.self())) {
+            return owner.lane(id).save(batch);
+        }
+        CompletableFuture<Fate> reply =
+                platform.network().call(node, SAVE, new Delivery(id, batch.bytes()), CALL_MILLIS);
+        CompletableFuture<Boolean> ended = reply.handle((_, _) -> true);
+        while (!reply.isDone() && membership.isAlive(node)) {
+            awaitBriefly(ended);
+        }
+        if (!reply.isDone()) {
+            throw new TercetException(ErrorCode.NO_REPLY, node + " has fallen silent");
+        }
+        return scheduler.await(reply).stamp;
+    }
+
+    private void awaitBriefly(CompletableFuture<?> future) {
+        try {
+            scheduler.await(future, POLL_MILLIS);
+        } catch (TercetException notYet) {
+            // The caller looks at the owner's health, and waits again.
+        }
+    }
+
+    private Fate ask(Question question) {
+        int site = question.lane.site();
+        long deadlineMillis = scheduler.monotonicMillis() + ASK_MILLIS;
+        String trouble = "no node runs its lane";
+        do {
+            Optional<String> node = Assignment.owner(membership, question.lane);
+            try {
+                if (node.isPresent()) {
+                    return scheduler.await(courier.call(node.get(), STAMP_OF, question, ASK_MILLIS));
+                }
+            } catch (TercetException failure) {
+                trouble = failure.getMessage();
+            }
+            scheduler.sleep(POLL_MILLIS);
+        } while (scheduler.monotonicMillis() < deadlineMillis
+                && (membership.isReachable(site) || membership.record().isRetired(site)));
+        throw new TercetException(
+                ErrorCode.SITE_UNREACHABLE,
+                "site " + membership.record().topology().siteName(site) + " cannot tell: " + trouble);
+    }
+
+    /** Once a site is retired a no must be final, so it may come only from the survivor that has fenced the lane. */
+    private Fate answer(Question question) {
+        Long stamp = owner.lane(question.lane).stampOf(question.batch);
+        if (stamp == null && question.lane.site() == membership.site()) {
+            owner.confirmNotRetired();
+        }
+        return new Fate(stamp);
+    }
+}

@@ -1,0 +1,126 @@
+package dev.tercet.lane;
+
+import dev.tercet.membership.ClusterRecord;
+import dev.tercet.membership.Membership;
+import dev.tercet.membership.Progress;
+import dev.tercet.membership.Report;
+import dev.tercet.membership.SliceReport;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Scheduler;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** What gossip says about the cluster's ability to take more records. Worked out a few times a second, not per batch. */
+final class Outlook {
+    private static final double MAX_MEMORY_SHARE = 0.9;
+    private static final long MIN_FREE_BYTES = 512 << 20;
+    private static final long LATE_MILLIS = 1_500;
+    private static final long LOST_MILLIS = 10_000;
+    private static final long AFTERSHOCK_MILLIS = 10_000;
+
+    private final Scheduler scheduler;
+    private final Membership membership;
+    private List<Run> liveProcesses = List.of();
+    private long changedMillis;
+    private TercetException refusal;
+    private Pace.Trouble trouble = Pace.Trouble.OUTAGE;
+
+    private record Run(String node, int boot) {}
+
+    Outlook(Scheduler scheduler, Membership membership) {
+        this.scheduler = scheduler;
+        this.membership = membership;
+    }
+
+    void refresh() {
+        List<Report> reports = membership.liveReports();
+        List<Run> processes = reports.stream()
+                .map(report -> new Run(report.node(), report.boot()))
+                .toList();
+        if (!processes.equals(liveProcesses)) {
+            liveProcesses = processes;
+            changedMillis = scheduler.monotonicMillis();
+        }
+        refusal = hasSecondSite()
+                ? reports.stream()
+                        .flatMap(report -> shortage(report).stream())
+                        .findFirst()
+                        .orElse(null)
+                : new TercetException(ErrorCode.NO_SECOND_SITE, "no other site is within reach to take a second copy");
+        trouble = diagnose();
+    }
+
+    /** Fails if no new batch may be taken anywhere at this site. */
+    void checkRoom() {
+        if (refusal != null) {
+            throw refusal;
+        }
+    }
+
+    Pace.Trouble trouble() {
+        return trouble;
+    }
+
+    long watermark() {
+        return membership.record().settings().stampOf(membership.progress().watermark());
+    }
+
+    long lagMillis() {
+        return membership.clock().nowMillis() - watermark();
+    }
+
+    boolean hasSecondSite() {
+        return IntStream.range(0, membership.record().sites())
+                .anyMatch(site -> site != membership.site() && membership.isLinkUp(membership.site(), site));
+    }
+
+    private static Optional<TercetException> shortage(Report report) {
+        if (report.memoryBytes() >= MAX_MEMORY_SHARE * report.memoryBudgetBytes()) {
+            return Optional.of(
+                    new TercetException(ErrorCode.MEMORY_FULL, report.node() + " is near its memory budget"));
+        }
+        if (report.diskFreeBytes() < MIN_FREE_BYTES) {
+            return Optional.of(
+                    new TercetException(ErrorCode.DISK_FULL, "the disk of " + report.node() + " is nearly full"));
+        }
+        return Optional.empty();
+    }
+
+    private Pace.Trouble diagnose() {
+        ClusterRecord record = membership.record();
+        Progress progress = membership.progress();
+        long sealed = LaneId.all(record).stream()
+                .mapToLong(id -> membership
+                        .lane(id.site(), id.index())
+                        .map(lane -> lane.report().sealed())
+                        .orElse(progress.watermark()))
+                .min()
+                .orElseThrow();
+        long counted = Long.MAX_VALUE;
+        for (Part part :
+                record.generation(progress.generation()).orElse(record.newest()).allParts()) {
+            long sliced = membership.slices(part).stream()
+                    .map(Membership.From::report)
+                    .filter(slice -> !slice.loading())
+                    .mapToLong(SliceReport::applied)
+                    .max()
+                    .orElse(0);
+            long tallied = membership.tallies(part).stream()
+                    .mapToLong(tally -> tally.report().applied())
+                    .max()
+                    .orElse(0);
+            counted = Math.min(counted, Math.min(sliced, tallied));
+        }
+        long sealLagMillis = membership.clock().nowMillis() - record.settings().stampOf(sealed);
+        boolean reloading = counted < progress.watermark() - record.epochs(LATE_MILLIS);
+        if (reloading || sealLagMillis > LOST_MILLIS) {
+            return Pace.Trouble.OUTAGE;
+        }
+        boolean unpublished = counted > progress.watermark() + record.epochs(LATE_MILLIS);
+        boolean shaken = scheduler.monotonicMillis() - changedMillis < AFTERSHOCK_MILLIS;
+        return unpublished || shaken || sealLagMillis > LATE_MILLIS ? Pace.Trouble.HICCUP : Pace.Trouble.NONE;
+    }
+}

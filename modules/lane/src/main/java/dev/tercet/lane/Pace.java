@@ -1,0 +1,109 @@
+package dev.tercet.lane;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.TreeMap;
+
+/**
+ * Decides whether a lane may take more work, from how fast T passes the work that it already has. No rate is
+ * configured: a record that closes a million triangles, or crosses a starved link, slows T, and only that is looked at.
+ *
+ * <p>Normally the records above T must be fewer than T passed in the last six seconds, so they are about six seconds
+ * of work. When T stands still for a reason that refusing would not cure, the lane is <i>excused</i>, and it stays so
+ * while T gains ground afterwards.
+ */
+final class Pace {
+    /** Why T may be standing still, as far as gossip tells. */
+    enum Trouble {
+        NONE,
+        /** A takeover or an election. Overload can look like this too. */
+        HICCUP,
+        /** A site is out of reach, or reloading. */
+        OUTAGE
+    }
+
+    private static final long WINDOW_MILLIS = 6_000;
+    private static final long STILL_MILLIS = 1_000;
+    private static final long RESTART_MILLIS = 4_000;
+    private static final long MIN_GAIN_MILLIS = 300;
+    private static final long CAUGHT_UP_MILLIS = 2_000;
+    private static final long OVERLOAD_MEMORY_MILLIS = 10_000;
+    private static final long FRESH_MILLIS = 4_000;
+    private static final long FRESH_RECORDS_PER_THREAD = 500_000;
+    private static final long MAX_FRESH_RECORDS = 4_000_000;
+    private static final long TRICKLE_RECORDS = 20_000;
+    private static final int MAX_STAMPS = 20_000;
+
+    private record Sample(long atMillis, long lagMillis, long passedRecords) {}
+
+    private final long freshRecords;
+    private final TreeMap<Long, Long> admittedThroughStamp = new TreeMap<>();
+    private final Deque<Sample> window = new ArrayDeque<>();
+    private long admittedRecords;
+    private long passedRecords;
+    private long watermark;
+    private long movedMillis;
+    private long refusedMillis;
+    private Sample excused;
+
+    /** Starts out excused, since a lane's new owner has no history to go by. */
+    Pace(int threads, long atMillis, long lagMillis) {
+        freshRecords = Math.min(threads * FRESH_RECORDS_PER_THREAD, MAX_FRESH_RECORDS);
+        movedMillis = atMillis;
+        refusedMillis = atMillis - OVERLOAD_MEMORY_MILLIS;
+        excused = new Sample(atMillis, lagMillis, 0);
+        window.add(excused);
+    }
+
+    /** To be called several times a second, with the monotonic time, T as a stamp, and T's age. */
+    void observe(long atMillis, long newWatermark, long lagMillis, Trouble trouble) {
+        if (newWatermark > watermark) {
+            watermark = newWatermark;
+            movedMillis = atMillis;
+        }
+        while (!admittedThroughStamp.isEmpty() && admittedThroughStamp.firstKey() <= watermark) {
+            passedRecords = admittedThroughStamp.pollFirstEntry().getValue();
+        }
+        Sample sample = new Sample(atMillis, lagMillis, passedRecords);
+        window.add(sample);
+        while (window.getFirst().atMillis < atMillis - WINDOW_MILLIS) {
+            window.removeFirst();
+        }
+        boolean overloaded = atMillis - refusedMillis < OVERLOAD_MEMORY_MILLIS;
+        if (atMillis - movedMillis >= STILL_MILLIS
+                && (trouble == Trouble.OUTAGE || (trouble == Trouble.HICCUP && !overloaded))) {
+            excused = sample;
+        } else if (excused != null
+                && lagMillis < (atMillis - excused.atMillis > WINDOW_MILLIS ? WINDOW_MILLIS : CAUGHT_UP_MILLIS)) {
+            excused = null;
+        }
+    }
+
+    /** Whether one more batch, of any size, may come in. A no is remembered as a sign of overload. */
+    boolean allowsMore() {
+        Sample now = window.getLast();
+        long floor = now.lagMillis < FRESH_MILLIS ? freshRecords : TRICKLE_RECORDS;
+        if (admittedRecords - passedRecords < Math.max(floor, passedRecords - window.getFirst().passedRecords)
+                || isRecovering(now)) {
+            return true;
+        }
+        refusedMillis = now.atMillis;
+        return false;
+    }
+
+    void admitted(long stamp, int records) {
+        admittedRecords += records;
+        if (admittedThroughStamp.size() >= MAX_STAMPS) {
+            admittedThroughStamp.pollLastEntry();
+        }
+        admittedThroughStamp.put(stamp, admittedRecords);
+    }
+
+    private boolean isRecovering(Sample now) {
+        if (excused == null) {
+            return false;
+        }
+        Sample before = window.getFirst().atMillis > excused.atMillis ? window.getFirst() : excused;
+        return now.atMillis - excused.atMillis < RESTART_MILLIS || now.lagMillis < before.lagMillis - MIN_GAIN_MILLIS;
+    }
+}

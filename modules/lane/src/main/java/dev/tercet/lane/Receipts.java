@@ -1,0 +1,158 @@
+package dev.tercet.lane;
+
+import dev.tercet.log.LogReader;
+import dev.tercet.log.LogRecord;
+import dev.tercet.log.ReplicatedLog;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Scheduler;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A lane's retry table, and the second log that carries it past trimming and from owner to owner.
+ *
+ * <p>That log only repeats what the lane's own log has confirmed, a second or so later and off the path of any
+ * acknowledgement. A record's mark says that every receipt through that epoch is in it or before it. So a new owner
+ * reads the receipts, then the lane's log from that mark on, and the lane is never trimmed past the mark.
+ *
+ * <pre>
+ * record = version (1 byte) | (id (16) | content hash (8) | epoch (8))*
+ * </pre>
+ */
+final class Receipts {
+    private static final Logger LOG = LoggerFactory.getLogger(Receipts.class);
+    private static final byte VERSION = 1;
+    private static final int RECEIPT_BYTES = 32;
+    private static final int CAPACITY = 2_000_000;
+    private static final long RETRY_MILLIS = 200;
+    private static final long BUSY_PERIOD_MILLIS = 1_000;
+    private static final long IDLE_PERIOD_MILLIS = 5_000;
+
+    static final ReplicatedLog.Rolling ROLLING = new ReplicatedLog.Rolling(600_000, 8 << 20);
+
+    private final Scheduler scheduler;
+    private final ReplicatedLog log;
+    private final RetryTable table = new RetryTable();
+    private long firstUnsaved;
+    private long savedThrough = ReplicatedLog.NO_MARK;
+    private long savedMillis;
+
+    /** Reads all receipts, waiting for as long as some cannot be read. */
+    Receipts(Scheduler scheduler, ReplicatedLog log) {
+        this.scheduler = scheduler;
+        this.log = log;
+        readAll(log.read(ReplicatedLog.NO_MARK), record -> {
+            decode(record.bytes()).forEach(this::add);
+            savedThrough = record.mark();
+        });
+        firstUnsaved = table.end();
+        savedMillis = scheduler.monotonicMillis();
+    }
+
+    /** Adds what the lane's last owner had not copied yet. No batch with a producer may be appended meanwhile. */
+    void catchUpWith(ReplicatedLog lane) {
+        if (lane.trimmedMark() >= savedThrough && lane.trimmedMark() != ReplicatedLog.NO_MARK) {
+            // A whole ownership has come and gone between this node's two takeovers, so this append will be fenced.
+            scheduler.await(log.append(log.mark(), encode(List.of())));
+            LOG.error("the receipts after epoch {} are lost, so retries of those batches get new stamps", savedThrough);
+        }
+        readAll(lane.read(savedThrough), record -> {
+            if (!StoredBatch.isSeal(record)) {
+                add(StoredBatch.decode(record.bytes()), StoredBatch.epochOf(record));
+            }
+        });
+    }
+
+    RetryTable.Receipt find(BatchId id) {
+        return table.find(id);
+    }
+
+    void add(StoredBatch batch, long epoch) {
+        if (batch.id() != null) {
+            add(new RetryTable.Receipt(batch.id(), batch.contentHash(), epoch));
+        }
+    }
+
+    boolean isFull() {
+        return table.size() >= CAPACITY;
+    }
+
+    boolean isRedundant() {
+        return log.isRedundant();
+    }
+
+    long savedThrough() {
+        return savedThrough;
+    }
+
+    /** @param sealed an epoch through which every receipt has been added */
+    void saveIfDue(long sealed) {
+        if (log.isClosed()) {
+            throw new TercetException(ErrorCode.FENCED, "another node has taken its receipts over");
+        }
+        long periodMillis = firstUnsaved < table.end() ? BUSY_PERIOD_MILLIS : IDLE_PERIOD_MILLIS;
+        if (sealed >= log.mark() && scheduler.monotonicMillis() - savedMillis >= periodMillis) {
+            byte[] record = encode(table.since(firstUnsaved));
+            firstUnsaved = table.end();
+            savedMillis = scheduler.monotonicMillis();
+            savedThrough = scheduler.await(log.append(sealed, record)).mark();
+        }
+    }
+
+    void forgetBelow(long epoch) {
+        table.forgetBelow(epoch);
+        // A receipt can be one epoch ahead of its record's mark, and the last record is needed for its mark.
+        log.trimBelow(Math.min(epoch - 1, savedThrough));
+    }
+
+    private void add(RetryTable.Receipt receipt) {
+        if (!receipt.equals(table.find(receipt.id()))) {
+            table.add(receipt);
+        }
+    }
+
+    private void readAll(LogReader reader, Consumer<LogRecord> consumer) {
+        while (true) {
+            LogRecord record;
+            try {
+                record = reader.next();
+            } catch (TercetException unreadable) {
+                scheduler.sleep(RETRY_MILLIS);
+                continue;
+            }
+            if (record == null) {
+                return;
+            }
+            consumer.accept(record);
+        }
+    }
+
+    static byte[] encode(List<RetryTable.Receipt> receipts) {
+        ByteBuffer out =
+                ByteBuffer.allocate(1 + RECEIPT_BYTES * receipts.size()).put(VERSION);
+        for (RetryTable.Receipt receipt : receipts) {
+            out.putLong(receipt.id().high())
+                    .putLong(receipt.id().low())
+                    .putLong(receipt.contentHash())
+                    .putLong(receipt.epoch());
+        }
+        return out.array();
+    }
+
+    static List<RetryTable.Receipt> decode(byte[] record) {
+        ByteBuffer in = ByteBuffer.wrap(record);
+        if (record.length % RECEIPT_BYTES != 1 || in.get() != VERSION) {
+            throw new TercetException(ErrorCode.CORRUPT, "not a list of receipts of version " + VERSION);
+        }
+        List<RetryTable.Receipt> receipts = new ArrayList<>();
+        while (in.hasRemaining()) {
+            receipts.add(new RetryTable.Receipt(new BatchId(in.getLong(), in.getLong()), in.getLong(), in.getLong()));
+        }
+        return receipts;
+    }
+}
