@@ -18,6 +18,7 @@ import picocli.CommandLine.ScopeType;
             ClusterCommand.class,
             NodeCommand.class,
             IngestCommand.class,
+            KafkaCommand.class,
             CountCommand.class,
             SubscriberCommand.class,
             TrianglesCommand.class,

@@ -1,0 +1,102 @@
+package dev.tercet.cli;
+
+import dev.tercet.kafka.KafkaSource;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "kafka", description = "Feed one site from Kafka topics whose values are lines of a,b.")
+final class KafkaCommand implements Callable<Void> {
+    private static final long PROGRESS_EVERY_S = 10;
+    private static final long STOP_TIMEOUT_S = 15;
+
+    @Option(
+            names = "--bootstrap-server",
+            required = true,
+            paramLabel = "HOST:PORT",
+            description = "Brokers, separated by commas.")
+    private String brokers;
+
+    @Option(names = "--topic", required = true, split = ",", paramLabel = "TOPIC", description = "What to read.")
+    private List<String> topics;
+
+    @Option(
+            names = "--group",
+            paramLabel = "NAME",
+            description = "Sources in one group share the partitions. Default: ${DEFAULT-VALUE}.")
+    private String group = "tercet";
+
+    @Option(
+            names = "--dead-letter-topic",
+            paramLabel = "TOPIC",
+            description = "For malformed messages. Default: the first topic + .dead.")
+    private String deadLetterTopic;
+
+    @Option(
+            names = "--kafka-config",
+            paramLabel = "FILE",
+            description = "Kafka client properties, such as those for TLS and SASL.")
+    private Path config;
+
+    @Mixin
+    private Target target;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Void call() throws IOException {
+        String dead = Objects.requireNonNullElse(deadLetterTopic, topics.getFirst() + ".dead");
+        KafkaSource source = new KafkaSource(target.client(), new KafkaSource.Options(topics, dead, settings()));
+        CompletableFuture<Void> stopped = new CompletableFuture<>();
+        // Leaving the group hands the partitions over at once.
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            source.stop();
+            stopped.completeOnTimeout(null, STOP_TIMEOUT_S, TimeUnit.SECONDS).join();
+        }));
+        try (ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor()) {
+            ticker.scheduleAtFixedRate(
+                    () -> show(source.progress()), PROGRESS_EVERY_S, PROGRESS_EVERY_S, TimeUnit.SECONDS);
+            source.run();
+            show(source.progress());
+        } finally {
+            stopped.complete(null);
+        }
+        return null;
+    }
+
+    private Map<String, String> settings() throws IOException {
+        Properties properties = new Properties();
+        if (config != null) {
+            try (Reader in = Files.newBufferedReader(config)) {
+                properties.load(in);
+            }
+        }
+        properties.setProperty("bootstrap.servers", brokers);
+        properties.setProperty("group.id", group);
+        return properties.stringPropertyNames().stream()
+                .collect(Collectors.toMap(name -> name, properties::getProperty));
+    }
+
+    private void show(KafkaSource.Progress progress) {
+        output.print(
+                progress,
+                () -> Words.number(progress.records()) + " records acknowledged, "
+                        + Words.number(progress.deadLetters()) + " dead letters"
+                        + (progress.paused() ? ", paused" : ""));
+    }
+}

@@ -1,0 +1,183 @@
+package dev.tercet.client;
+
+import static dev.tercet.client.ScriptedNode.Reply.ok;
+import static dev.tercet.client.ScriptedNode.Reply.problem;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Moment;
+import dev.tercet.client.ScriptedNode.Reply;
+import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TercetClientTest {
+    private static final Edges BATCH = Edges.wrap(1, 2, 2, 3);
+    private static final Reply SAVED = ok("{\"stamp\": 700, \"records\": 2}");
+    private static final NodeClient DEAD =
+            new NodeClient(new Transport(null, null), URI.create("http://127.0.0.1:1"), "oslo");
+
+    private final List<ScriptedNode> nodes = new ArrayList<>();
+
+    @AfterEach
+    void stop() {
+        nodes.forEach(ScriptedNode::close);
+    }
+
+    @Test
+    void onlyAnExplicitRefusalOrAFailureToConnectCountsAsRefused() throws IOException {
+        NodeClient node = node(
+                        problem(ErrorCode.BUFFERS_FULL, "refused", "Retry-After", "3"),
+                        problem(ErrorCode.IN_DOUBT, "unknown"),
+                        new Reply(502, "<html>a proxy</html>"),
+                        ok("{\"sta"))
+                .at("oslo");
+        byte[] packed = NodeClient.pack(BATCH);
+
+        assertThat(node.send("p", 1, packed))
+                .isEqualTo(new Attempt.Refused(
+                        429, ErrorCode.BUFFERS_FULL, "because of BUFFERS_FULL", Duration.ofSeconds(3)));
+        for (int i = 0; i < 3; i++) {
+            assertThat(node.send("p", 1, packed)).isInstanceOf(Attempt.Unknown.class);
+        }
+        assertThat(DEAD.send("p", 1, packed)).isInstanceOf(Attempt.Refused.class);
+    }
+
+    @Test
+    void aBatchIsRetriedUnchangedWithinItsSiteNoSoonerThanAsked() throws IOException {
+        ScriptedNode oslo = node(
+                problem(ErrorCode.BUFFERS_FULL, "refused", "Retry-After", "1"),
+                problem(ErrorCode.IN_DOUBT, "unknown"),
+                SAVED);
+        ScriptedNode madrid = node(SAVED);
+
+        assertThat(client(DEAD, madrid.at("madrid"), oslo.at("oslo"))
+                        .save("a b", 9, BATCH)
+                        .stamp())
+                .isEqualTo(700);
+        assertThat(madrid.requests).isEmpty();
+        assertThat(oslo.targets()).hasSize(3).containsOnly("/v1/edges?producer=a%20b&sequence=9");
+        assertThat(oslo.requests.get(1).nanos() - oslo.requests.get(0).nanos()).isGreaterThanOrEqualTo(1_000_000_000);
+    }
+
+    @Test
+    void aRefusalDoesNotSettleAnEarlierDoubt() throws IOException {
+        Reply revoked = problem(ErrorCode.UNAUTHENTICATED, "refused");
+        TercetClient client =
+                client(node(problem(ErrorCode.IN_DOUBT, "unknown"), revoked).at("oslo"));
+
+        assertFails(() -> client.save("p", 1, BATCH), ErrorCode.IN_DOUBT);
+        assertFails(() -> client.save("p", 2, BATCH), ErrorCode.UNAUTHENTICATED);
+    }
+
+    @Test
+    void withoutAQuorumItAsksLocallyAtTheHighestWatermarkSeen() throws IOException {
+        ScriptedNode oslo = node(count(500), problem(ErrorCode.NO_QUORUM, null), count(500));
+        TercetClient client = client(DEAD, oslo.at("oslo"));
+
+        client.count(Moment.LATEST);
+        assertThat(client.count(Moment.LATEST).watermark()).isEqualTo(500);
+        assertThat(oslo.targets())
+                .containsExactly(
+                        "/v1/count", "/v1/count?min_watermark=500", "/v1/count?consistency=local&min_watermark=500");
+    }
+
+    @Test
+    void aSiteWithAQuorumIsPreferredToALocalAnswer() throws IOException {
+        TercetClient client = client(
+                node(problem(ErrorCode.NO_QUORUM, null), count(400)).at("oslo"),
+                node(count(500)).at("madrid"));
+        assertThat(client.count(Moment.LATEST).watermark()).isEqualTo(500);
+    }
+
+    @Test
+    void aNodesReasonIsReportedRatherThanAnothersSilence() throws IOException {
+        TercetClient client = client(
+                        node(problem(ErrorCode.SITE_UNREACHABLE, null)).at("madrid"), DEAD)
+                .withPatience(Duration.ofMillis(500));
+        assertFails(() -> client.count(Moment.LATEST), ErrorCode.SITE_UNREACHABLE);
+    }
+
+    @Test
+    void aWatchResumesAtAnotherNodeAfterTheLastWholeEvent() throws IOException {
+        ScriptedNode first = node(ok(": hello\n\n" + advance(100) + advance(200).stripTrailing()));
+        ScriptedNode second = node(ok(advance(100) + advance(200) + "event: frozen\ndata: {\"watermark\": 200}\n\n"));
+
+        try (Watch watch = client(first.at("oslo"), second.at("madrid")).watch(List.of(), 0)) {
+            assertThat(Stream.generate(watch::next).limit(3))
+                    .containsExactly(
+                            new Watch.Advance(0, 100, 0, 0, null),
+                            new Watch.Advance(0, 200, 0, 0, null),
+                            new Watch.Frozen(200, null));
+        }
+        assertThat(second.requests.getFirst().lastEventId()).isEqualTo("100");
+    }
+
+    @Test
+    void aProducerSendsEveryRecordOnceAndDoesNotSitOnAPartBatch() throws Exception {
+        ScriptedNode oslo = node(SAVED);
+        Producer producer = new Producer(client(oslo.at("oslo")), new Producer.Options(100, 3, Duration.ofMillis(10)));
+        LongStream.rangeClosed(1, 1_050).forEach(number -> producer.add(number, 5_000));
+
+        Instant deadline = Instant.now().plusSeconds(20);
+        while (producer.progress().records() < 1_050 && Instant.now().isBefore(deadline)) {
+            Thread.sleep(10);
+        }
+        assertThat(oslo.targets()).doesNotHaveDuplicates();
+        assertThat(oslo.requests.stream()
+                        .flatMap(request -> firstNumbers(request.body()))
+                        .sorted())
+                .isEqualTo(LongStream.rangeClosed(1, 1_050).boxed().toList());
+    }
+
+    @Test
+    void aProducerReportsABatchThatItGaveUp() throws IOException {
+        Producer producer = new Producer(
+                client(node(problem(ErrorCode.FORBIDDEN, "refused")).at("oslo")), Producer.Options.DEFAULT);
+        producer.add(1, 2);
+        assertFails(producer::close, ErrorCode.FORBIDDEN);
+        assertFails(() -> producer.add(3, 4), ErrorCode.FORBIDDEN);
+    }
+
+    private static Stream<Long> firstNumbers(byte[] packed) {
+        ByteBuffer in = ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN);
+        return IntStream.range(0, packed.length / 16).mapToObj(record -> in.getLong(16 * record));
+    }
+
+    private static void assertFails(ThrowingCallable call, ErrorCode code) {
+        assertThatThrownBy(call)
+                .isInstanceOfSatisfying(
+                        TercetException.class, e -> assertThat(e.code()).isEqualTo(code));
+    }
+
+    private static String advance(long watermark) {
+        return "id: " + watermark + "\nevent: advance\ndata: {\"watermark\": " + watermark + "}\n\n";
+    }
+
+    private static Reply count(long watermark) {
+        return ok("{\"watermark\": " + watermark + ", \"triangles\": 1, \"edges\": 3}");
+    }
+
+    private ScriptedNode node(Reply... replies) throws IOException {
+        nodes.add(new ScriptedNode(replies));
+        return nodes.getLast();
+    }
+
+    private static TercetClient client(NodeClient... nodes) {
+        return new TercetClient(List.of(nodes));
+    }
+}

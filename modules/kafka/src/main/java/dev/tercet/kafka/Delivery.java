@@ -1,0 +1,115 @@
+package dev.tercet.kafka;
+
+import dev.tercet.client.CsvLine;
+import dev.tercet.client.TercetClient;
+import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+
+/** The messages of one poll, on their way to Tercet and the dead-letter topic in a thread of their own. */
+final class Delivery {
+    private static final int BATCH_RECORDS = 100_000;
+
+    private record Totals(long records, int deadLetters) {}
+
+    private final Map<TopicPartition, OffsetAndMetadata> nextOffsets;
+    private final FutureTask<Totals> task;
+    private volatile String setback;
+
+    Delivery(ConsumerRecords<byte[], byte[]> messages, TercetClient client, DeadLetters deadLetters) {
+        nextOffsets = new HashMap<>(messages.nextOffsets());
+        task = new FutureTask<>(() -> deliver(messages, client, deadLetters));
+        Thread.startVirtualThread(task);
+    }
+
+    private Totals deliver(ConsumerRecords<byte[], byte[]> messages, TercetClient client, DeadLetters deadLetters)
+            throws InterruptedException, ExecutionException {
+        List<Future<?>> rejected = new ArrayList<>();
+        Edges batch = new Edges(messages.count());
+        long records = 0;
+        for (ConsumerRecord<byte[], byte[]> message : messages) {
+            Edges parsed = new Edges(1);
+            try {
+                parse(message.value(), parsed);
+            } catch (TercetException e) {
+                rejected.add(deadLetters.send(message, e.getMessage()));
+                continue;
+            }
+            for (int i = 0; i < parsed.size(); i++, records++) {
+                batch.add(parsed.first(i), parsed.second(i));
+                if (batch.size() == BATCH_RECORDS) {
+                    save(client, batch);
+                    batch = new Edges(BATCH_RECORDS);
+                }
+            }
+        }
+        if (batch.size() > 0) {
+            save(client, batch);
+        }
+        for (Future<?> sent : rejected) {
+            sent.get();
+        }
+        return new Totals(records, rejected.size());
+    }
+
+    private static void parse(byte[] value, Edges into) {
+        if (value != null) {
+            new String(value, StandardCharsets.ISO_8859_1).lines().forEach(line -> CsvLine.parse(line, into));
+        }
+        if (into.size() == 0) {
+            throw new TercetException(ErrorCode.BAD_RECORD, "the message holds no record");
+        }
+    }
+
+    private void save(TercetClient client, Edges batch) {
+        client.save(null, 0, batch, why -> setback = why);
+        setback = null;
+    }
+
+    /** Throws if it never will be. */
+    boolean isAcknowledged() {
+        if (task.state() == Future.State.FAILED) {
+            throw task.exceptionNow() instanceof TercetException refusal
+                    ? refusal
+                    : new TercetException(
+                            ErrorCode.NO_REPLY,
+                            "cannot write to the dead-letter topic: "
+                                    + task.exceptionNow().getMessage());
+        }
+        return task.state() == Future.State.SUCCESS;
+    }
+
+    /** Why Tercet has not taken the batch that is being retried, if there is one. */
+    Optional<String> setback() {
+        return Optional.ofNullable(setback);
+    }
+
+    Map<TopicPartition, OffsetAndMetadata> nextOffsets() {
+        return nextOffsets;
+    }
+
+    long records() {
+        return task.resultNow().records;
+    }
+
+    int deadLetters() {
+        return task.resultNow().deadLetters;
+    }
+
+    void cancel() {
+        task.cancel(true);
+    }
+}
