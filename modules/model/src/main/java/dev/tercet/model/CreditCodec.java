@@ -48,12 +48,6 @@ public final class CreditCodec {
         }
     }
 
-    /** The part whose tally keeps this subscriber. */
-    public Part tallyOf(long subscriber) {
-        int site = siteOfRegion[homes.of(subscriber)];
-        return new Part(generation.id(), site, Numbers.part(subscriber, seed, generation.parts(site)));
-    }
-
     /** The bytes do not depend on the order of the rows. There are none if the slice has nothing to add. */
     public byte[] encode(Credits credits) {
         long[] keys = new long[credits.size()];

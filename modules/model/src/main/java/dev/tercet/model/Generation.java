@@ -18,6 +18,12 @@ public record Generation(int id, Plan plan, List<List<List<String>>> hosts) {
         return hosts.get(site).get(part);
     }
 
+    /** The part whose tally keeps this subscriber. */
+    public Part tallyOf(long subscriber, Homes homes, long seed) {
+        int site = plan.tallySites().get(homes.of(subscriber));
+        return new Part(id, site, Numbers.part(subscriber, seed, parts(site)));
+    }
+
     public List<Part> allParts() {
         List<Part> all = new ArrayList<>();
         for (int site = 0; site < hosts.size(); site++) {

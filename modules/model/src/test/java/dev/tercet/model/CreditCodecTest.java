@@ -26,7 +26,8 @@ class CreditCodecTest {
                     .map(parts -> Collections.nCopies(parts, TWINS))
                     .toList());
 
-    private final CreditCodec codec = new CreditCodec(new Homes(Topology.halvard(), 7), GENERATION, 7);
+    private final Homes homes = new Homes(Topology.halvard(), 7);
+    private final CreditCodec codec = new CreditCodec(homes, GENERATION, 7);
 
     @Property(tries = 100)
     void eachTallyGetsItsOwnRowsAndTheGlobalChange(@ForAll long seed, @ForAll @IntRange(max = 3000) int size) {
@@ -36,7 +37,7 @@ class CreditCodecTest {
             Received expected = new Received();
             expected.global(credits.triangles(), credits.edges());
             for (int i = 0; i < size; i++) {
-                if (codec.tallyOf(credits.subscribers()[i]).equals(tally)) {
+                if (GENERATION.tallyOf(credits.subscribers()[i], homes, 7).equals(tally)) {
                     expected.row(credits.subscribers()[i], credits.closed()[i], credits.contacts()[i]);
                 }
             }

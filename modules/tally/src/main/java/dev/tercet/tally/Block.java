@@ -1,0 +1,169 @@
+package dev.tercet.tally;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * What changed in one shard in one epoch: rows in the order of their ids, as columns of fixed bit width, so that they
+ * can be searched and scanned where they lie.
+ *
+ * <pre>
+ * rows (4) | newcomers (4) | first newcomer's id (4) | the width of each of the first four columns (4)
+ * ids | closed | contacts | back | the newcomers' numbers (50 bits each) | padding (4) | checksum (4)
+ * </pre>
+ *
+ * Newcomers are subscribers seen for the first time; they have the last rows. A row's <i>back</i> is how many epochs
+ * earlier the subscriber last changed, at least, and 0 for a newcomer.
+ */
+final class Block {
+    /** Longer gaps are cut to this, which keeps the column narrow on an old cluster. */
+    static final long MAX_BACK = (1 << 14) - 1;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int HEADER_BYTES = 16;
+    private static final int TRAILER_BYTES = 8;
+    private static final int NUMBER_BITS = 50;
+    private static final int MAX_BITS = 56;
+
+    private final byte[] bytes;
+    private final int rows;
+    private final int newcomers;
+    private final int firstNewcomer;
+    private final int idBits;
+    private final int closedBits;
+    private final int contactBits;
+    private final int backBits;
+    private final long idsAt;
+    private final long closedAt;
+    private final long contactsAt;
+    private final long backsAt;
+    private final long numbersAt;
+
+    Block(byte[] bytes, int offset, int length) {
+        Checksums.verify(bytes, offset, length, "a block of the tally's log");
+        if (length < HEADER_BYTES + TRAILER_BYTES) {
+            throw Checksums.corrupt("a block of the tally's log is too short");
+        }
+        ByteBuffer header = ByteBuffer.wrap(bytes, offset, length);
+        this.bytes = bytes;
+        rows = header.getInt();
+        newcomers = header.getInt();
+        firstNewcomer = header.getInt();
+        idBits = header.get();
+        closedBits = header.get();
+        contactBits = header.get();
+        backBits = header.get();
+        idsAt = 8L * (offset + HEADER_BYTES);
+        closedAt = idsAt + (long) rows * idBits;
+        contactsAt = closedAt + (long) rows * closedBits;
+        backsAt = contactsAt + (long) rows * contactBits;
+        numbersAt = backsAt + (long) rows * backBits;
+        if ((numbersAt + (long) newcomers * NUMBER_BITS + 7) / 8 + TRAILER_BYTES != offset + length) {
+            throw Checksums.corrupt("a block of the tally's log does not match its header");
+        }
+    }
+
+    /** @param rows keyed by id */
+    static byte[] encode(Rows rows, long[] backs, int firstNewcomer, long[] newcomers) {
+        long[][] columns = {rows.keys, rows.closed, rows.contacts, backs};
+        byte[] widths = new byte[columns.length];
+        long bits = (long) newcomers.length * NUMBER_BITS;
+        for (int column = 0; column < columns.length; column++) {
+            widths[column] = width(columns[column], rows.size);
+            bits += (long) rows.size * widths[column];
+        }
+        byte[] out = new byte[HEADER_BYTES + (int) ((bits + 7) / 8) + TRAILER_BYTES];
+        ByteBuffer.wrap(out)
+                .putInt(rows.size)
+                .putInt(newcomers.length)
+                .putInt(firstNewcomer)
+                .put(widths);
+        long bit = 8L * HEADER_BYTES;
+        for (int column = 0; column < columns.length; column++) {
+            bit = pack(out, bit, columns[column], rows.size, widths[column]);
+        }
+        pack(out, bit, newcomers, newcomers.length, NUMBER_BITS);
+        return Checksums.seal(out);
+    }
+
+    int rows() {
+        return rows;
+    }
+
+    int newcomers() {
+        return newcomers;
+    }
+
+    int firstNewcomer() {
+        return firstNewcomer;
+    }
+
+    int id(int row) {
+        return (int) cell(idsAt, idBits, row);
+    }
+
+    long closed(int row) {
+        return cell(closedAt, closedBits, row);
+    }
+
+    long contacts(int row) {
+        return cell(contactsAt, contactBits, row);
+    }
+
+    long back(int row) {
+        return cell(backsAt, backBits, row);
+    }
+
+    long newcomer(int index) {
+        return cell(numbersAt, NUMBER_BITS, index);
+    }
+
+    /** The row of this id, or -1. */
+    int find(int id) {
+        for (int low = 0, high = rows - 1; low <= high; ) {
+            int middle = (low + high) >>> 1;
+            int found = id(middle);
+            if (found == id) {
+                return middle;
+            } else if (found < id) {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return -1;
+    }
+
+    private long cell(long columnAt, int width, int row) {
+        long bit = columnAt + (long) row * width;
+        return (long) LONGS.get(bytes, (int) (bit >>> 3)) >>> (bit & 7) & ((1L << width) - 1);
+    }
+
+    private static byte width(long[] values, int size) {
+        long all = 0;
+        for (int i = 0; i < size; i++) {
+            all |= values[i];
+        }
+        if (all >>> MAX_BITS != 0) {
+            throw Checksums.corrupt("a credit is larger than any epoch can bring");
+        }
+        return (byte) (Long.SIZE - Long.numberOfLeadingZeros(all));
+    }
+
+    private static long pack(byte[] out, long firstBit, long[] values, int size, int width) {
+        int at = (int) (firstBit >>> 3);
+        int filled = (int) (firstBit & 7);
+        long word = out[at] & 0xff;
+        for (int i = 0; i < size; i++) {
+            word |= values[i] << filled;
+            LONGS.set(out, at, word);
+            filled += width;
+            at += filled >>> 3;
+            word >>>= filled & ~7;
+            filled &= 7;
+        }
+        return firstBit + (long) size * width;
+    }
+}

@@ -1,0 +1,158 @@
+package dev.tercet.tally;
+
+import dev.tercet.membership.Membership;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Generation;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
+import dev.tercet.route.FeedId;
+import dev.tercet.route.Feeds;
+import dev.tercet.route.Merge;
+import dev.tercet.runtime.Network;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.Scope;
+import dev.tercet.runtime.Signal;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a store forward, from the credits of every slice. When they no longer reach back to it, it is <i>stranded</i>, and
+ * turns to its twin's log. If that too stays no help, it is <i>stuck</i>, but goes on trying both.
+ */
+final class Follower {
+    private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+    private static final long STEP_BYTES = 4 << 20;
+    private static final long CALL_TIMEOUT_MILLIS = 5_000;
+    private static final long RETRY_MILLIS = 250;
+
+    /** A recount is dear, so a slice that has just restarted, or a twin that is down, gets this long to help. */
+    private static final long BOTH_STRANDED_MILLIS = 3_000;
+
+    private static final long TWIN_DOWN_MILLIS = 20_000;
+
+    private enum Help {
+        GIVEN,
+        ONLY_A_FULL_COPY,
+        NOT_YET,
+        STRANDED_TOO,
+        DOWN
+    }
+
+    private final Scheduler scheduler;
+    private final Network network;
+    private final Membership membership;
+    private final Feeds feeds;
+    private final Identity identity;
+    private final Store store;
+    private final Scope scope;
+    private final Signal advanced;
+    private boolean stranded;
+    private boolean stuck;
+    private long hopeMillis;
+
+    Follower(Platform platform, Membership membership, Feeds feeds, Identity identity, Store store, Scope scope) {
+        this.scheduler = platform.scheduler();
+        this.network = platform.network();
+        this.membership = membership;
+        this.feeds = feeds;
+        this.identity = identity;
+        this.store = store;
+        this.scope = scope;
+        this.advanced = new Signal(scheduler);
+    }
+
+    Signal advanced() {
+        return advanced;
+    }
+
+    boolean isStranded() {
+        return stranded;
+    }
+
+    boolean isStuck() {
+        return stuck;
+    }
+
+    /** Returns only with a twin that is ahead, but whose log does not reach back to this store. */
+    String run() {
+        String twin = membership.twins(identity.part()).stream()
+                .filter(node -> !node.equals(membership.self()))
+                .findFirst()
+                .orElse(null);
+        while (true) {
+            followSlices();
+            if (!stranded) {
+                LOG.info("The slices no longer have the credits that {} needs next", identity.folder());
+                stranded = true;
+                hopeMillis = scheduler.monotonicMillis();
+            }
+            Help help = twin == null ? Help.STRANDED_TOO : askTwin(twin);
+            long now = scheduler.monotonicMillis();
+            switch (help) {
+                case ONLY_A_FULL_COPY -> {
+                    return twin;
+                }
+                case GIVEN, NOT_YET -> hopeMillis = now;
+                case STRANDED_TOO -> stuck = now - hopeMillis >= BOTH_STRANDED_MILLIS;
+                case DOWN -> stuck = now - hopeMillis >= TWIN_DOWN_MILLIS;
+            }
+            if (help != Help.GIVEN) {
+                scheduler.sleep(RETRY_MILLIS);
+            }
+        }
+    }
+
+    /** Returns when the next credits are trimmed. */
+    private void followSlices() {
+        Part part = identity.part();
+        Generation generation = membership
+                .record()
+                .generation(part.generation())
+                .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, "its generation has ended"));
+        try (Merge merge = feeds.merge(scope, store.applied())) {
+            generation.allParts().forEach(slice -> merge.add(FeedId.credits(slice), 1L << part.site()));
+            while (true) {
+                Merge.Step step = merge.next(STEP_BYTES, Scheduler.FOREVER);
+                for (Merge.Epoch epoch : step.epochs()) {
+                    FullDisk.outlast(scheduler, () -> store.apply(epoch.epoch(), epoch.payloads()));
+                }
+                reach(step.through());
+            }
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.TRIMMED) {
+                throw e;
+            }
+        }
+    }
+
+    private Help askTwin(String twin) {
+        long before = store.applied();
+        while (true) {
+            TwinCopy.Tail tail;
+            try {
+                TwinCopy.AskTail ask = new TwinCopy.AskTail(identity.part(), store.lastEntryEpoch());
+                tail = scheduler.await(network.call(twin, TwinCopy.TAIL, ask, CALL_TIMEOUT_MILLIS));
+            } catch (TercetException e) {
+                if (e.code() == ErrorCode.TRIMMED) {
+                    return Help.ONLY_A_FULL_COPY;
+                }
+                return membership.isAlive(twin) || !membership.isSettled() ? Help.NOT_YET : Help.DOWN;
+            }
+            tail.entries().forEach(entry -> FullDisk.outlast(scheduler, () -> store.append(entry)));
+            if (tail.through() > before) {
+                reach(tail.through());
+            }
+            if (!tail.more()) {
+                return store.applied() > before ? Help.GIVEN : tail.stranded() ? Help.STRANDED_TOO : Help.NOT_YET;
+            }
+        }
+    }
+
+    private void reach(long epoch) {
+        store.advance(epoch);
+        stranded = false;
+        stuck = false;
+        advanced.fire();
+    }
+}

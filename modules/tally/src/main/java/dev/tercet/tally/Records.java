@@ -1,0 +1,85 @@
+package dev.tercet.tally;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+
+/**
+ * One shard's subscribers, by id: 0, 1, 2 and so on, in the order in which they were first seen.
+ *
+ * <pre>
+ * record = number | triangles | contacts | the epoch of the last change      (8 bytes each)
+ * </pre>
+ *
+ * One thread writes. A number never changes, so other threads may read those of earlier records meanwhile.
+ */
+final class Records implements AutoCloseable {
+    static final int NUMBER = 0;
+    static final int TRIANGLES = 1;
+    static final int CONTACTS = 2;
+    static final int CHANGED = 3;
+    static final int FIELDS = 4;
+    static final int BYTES = FIELDS * Long.BYTES;
+
+    private static final int PAGE_BITS = 11;
+    private static final int PAGE_RECORDS = 1 << PAGE_BITS;
+
+    private final Memory memory = new Memory();
+    private volatile MemorySegment[] pages = {memory.allocate(0)};
+    private int capacity;
+    private int size;
+
+    int size() {
+        return size;
+    }
+
+    long bytes() {
+        return (long) capacity * BYTES;
+    }
+
+    long get(int id, int field) {
+        return pages[id >>> PAGE_BITS].get(JAVA_LONG, offset(id, field));
+    }
+
+    void set(int id, int field, long value) {
+        pages[id >>> PAGE_BITS].set(JAVA_LONG, offset(id, field), value);
+    }
+
+    void credit(int id, long epoch, long closed, long contacts) {
+        set(id, TRIANGLES, get(id, TRIANGLES) + closed);
+        set(id, CONTACTS, get(id, CONTACTS) + contacts);
+        set(id, CHANGED, epoch);
+    }
+
+    int add(long number) {
+        if (size == capacity) {
+            grow();
+        }
+        set(size, NUMBER, number);
+        set(size, CHANGED, Long.MIN_VALUE);
+        return size++;
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+
+    /** The first page doubles until it is whole. After that nothing is ever copied. */
+    private void grow() {
+        if (capacity < PAGE_RECORDS) {
+            capacity = Math.max(4, 2 * capacity);
+            pages = new MemorySegment[] {memory.allocate(bytes()).copyFrom(pages[0])};
+        } else {
+            MemorySegment[] more = Arrays.copyOf(pages, pages.length + 1);
+            more[pages.length] = memory.allocate((long) PAGE_RECORDS * BYTES);
+            capacity += PAGE_RECORDS;
+            pages = more;
+        }
+    }
+
+    private static long offset(int id, int field) {
+        return (long) (id & (PAGE_RECORDS - 1)) * BYTES + (long) field * Long.BYTES;
+    }
+}

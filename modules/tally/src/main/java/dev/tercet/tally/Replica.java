@@ -1,0 +1,117 @@
+package dev.tercet.tally;
+
+import dev.tercet.membership.HostedParts;
+import dev.tercet.membership.Membership;
+import dev.tercet.membership.TallyReport;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.route.Feeds;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.Scope;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One twin of a tally.
+ *
+ * <pre>
+ * loading  -> serving   its files prove some epoch, however old
+ * loading  -> loading   they are corrupt, and are deleted: an empty tally is merely a very old one
+ * serving  -> loading   a read found damage; the files are deleted
+ * serving  -> copying   neither the slices nor the twin's log reach back far enough
+ * copying  -> loading   the twin's files have arrived, or the attempt failed
+ * </pre>
+ */
+final class Replica implements HostedParts.Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final long RETRY_MILLIS = 500;
+
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final Membership membership;
+    private final Feeds feeds;
+    private final Identity identity;
+    private final Scope scope;
+    private Store store;
+    private Session session;
+
+    Replica(Platform platform, Membership membership, Feeds feeds, Identity identity, Scope scope) {
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.membership = membership;
+        this.feeds = feeds;
+        this.identity = identity;
+        this.scope = scope;
+    }
+
+    @Override
+    public void run() {
+        while (true) {
+            Optional<String> donor = Optional.empty();
+            try {
+                donor = Optional.of(loadAndServe());
+            } catch (TercetException e) {
+                if (e.code() != ErrorCode.CORRUPT) {
+                    throw e;
+                }
+                LOG.warn("Starting {} afresh: {}", identity.folder(), e.getMessage());
+            }
+            scheduler.offload(this::release);
+            deleteFiles();
+            donor.ifPresentOrElse(this::copyFrom, () -> scheduler.sleep(RETRY_MILLIS));
+        }
+    }
+
+    @Override
+    public void release() {
+        if (store != null) {
+            store.close();
+            store = null;
+        }
+    }
+
+    Session session() {
+        if (session == null) {
+            throw new TercetException(ErrorCode.NOT_READY, membership.self() + " is loading " + identity.folder());
+        }
+        return session;
+    }
+
+    TallyReport report() {
+        return session != null
+                ? session.report()
+                : new TallyReport(identity.part(), identity.origin(), identity.origin(), false, 0, 0, 0, 0);
+    }
+
+    /** Returns only with the twin that everything must be copied from. */
+    private String loadAndServe() {
+        store = new Store(platform, identity);
+        store.recover();
+        Scope serving = scope.child();
+        session = new Session(platform, membership, feeds, identity, store, serving);
+        try {
+            return session.run();
+        } finally {
+            session = null;
+            serving.close();
+            scheduler.await(serving.ended());
+        }
+    }
+
+    private void copyFrom(String twin) {
+        LOG.info("Copying {} from {}", identity.folder(), twin);
+        try {
+            TwinCopy.receiveFiles(platform, identity, twin);
+        } catch (TercetException e) {
+            LOG.warn("Could not copy {} from {}: {}", identity.folder(), twin, e.getMessage());
+            deleteFiles();
+            scheduler.sleep(RETRY_MILLIS);
+        }
+    }
+
+    private void deleteFiles() {
+        scheduler.offload(() -> platform.disk().delete(identity.folder()));
+    }
+}

@@ -1,0 +1,197 @@
+package dev.tercet.tally;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import dev.tercet.model.Numbers;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+
+/**
+ * A share of a tally's subscribers: their {@link Records}, and an open-addressed index from number to id.
+ *
+ * <pre>
+ * slot = 8 bits of the hash | id + 1 (24 bits), or 0 if free
+ * </pre>
+ */
+final class Shard implements AutoCloseable {
+    private static final int ID_MASK = (1 << 24) - 1;
+
+    /** Rows are looked up this many at a time, one level after the other, so that their cache misses overlap. */
+    private static final int BATCH = 128;
+
+    private final Records records = new Records();
+    private final long seed;
+    private Memory indexMemory = new Memory();
+    private MemorySegment index;
+    private int slots;
+
+    /** @param slots differs from shard to shard, so that they do not all double in the same epoch */
+    Shard(long seed, int slots) {
+        this.seed = seed;
+        this.slots = slots;
+        index = indexMemory.allocate((long) slots * Integer.BYTES);
+    }
+
+    Records records() {
+        return records;
+    }
+
+    long bytes() {
+        return records.bytes() + (long) slots * Integer.BYTES;
+    }
+
+    /** The subscriber's id, or -1. */
+    int find(long number) {
+        long hash = Numbers.hash(number, seed);
+        for (int slot = home(hash); ; slot = next(slot)) {
+            int cell = index.getAtIndex(JAVA_INT, slot);
+            if (cell == 0) {
+                return -1;
+            }
+            if (isTagged(cell, hash) && records.get(idIn(cell), Records.NUMBER) == number) {
+                return idIn(cell);
+            }
+        }
+    }
+
+    /** Turns credits, keyed by number, into a {@link Block}, whose bytes do not depend on their order. Changes nothing. */
+    byte[] prepare(long epoch, Rows credits) {
+        Rows known = new Rows(credits.size);
+        Rows unknown = new Rows(0);
+        int[] ids = findAll(credits.keys, credits.size);
+        for (int i = 0; i < credits.size; i++) {
+            if (ids[i] >= 0) {
+                known.add(ids[i], credits.closed[i], credits.contacts[i]);
+            } else {
+                unknown.add(credits.keys[i], credits.closed[i], credits.contacts[i]);
+            }
+        }
+        Rows rows = credits;
+        rows.size = 0;
+        known.drainSorted(rows);
+        int returning = rows.size;
+        unknown.drainSorted(rows);
+        long[] backs = new long[rows.size];
+        for (int row = 0; row < returning; row++) {
+            backs[row] = Math.min(Block.MAX_BACK, epoch - records.get((int) rows.keys[row], Records.CHANGED));
+        }
+        long[] newcomers = Arrays.copyOfRange(rows.keys, returning, rows.size);
+        for (int i = 0; i < newcomers.length; i++) {
+            rows.keys[returning + i] = records.size() + i;
+        }
+        return Block.encode(rows, backs, records.size(), newcomers);
+    }
+
+    /** Skips records that already have this epoch, as those of a snapshot may. */
+    void commit(long epoch, Block block) {
+        if (block.firstNewcomer() != records.size()) {
+            throw Checksums.corrupt("the tally's log at epoch " + epoch + " does not follow from its table");
+        }
+        for (int i = 0; i < block.newcomers(); i++) {
+            add(block.newcomer(i));
+        }
+        long[] changed = new long[Math.min(BATCH, block.rows())];
+        for (int start = 0; start < block.rows(); start += BATCH) {
+            int end = Math.min(block.rows(), start + BATCH);
+            for (int row = start; row < end; row++) {
+                changed[row - start] = records.get(block.id(row), Records.CHANGED);
+            }
+            for (int row = start; row < end; row++) {
+                if (changed[row - start] < epoch) {
+                    records.credit(block.id(row), epoch, block.closed(row), block.contacts(row));
+                }
+            }
+        }
+    }
+
+    int add(long number) {
+        if (records.size() + 1 == ID_MASK) {
+            throw new IllegalStateException("one tally cannot hold more than a billion subscribers");
+        }
+        if (records.size() >= slots - slots / 4) {
+            growIndex();
+        }
+        int id = records.add(number);
+        link(number, id);
+        return id;
+    }
+
+    @Override
+    public void close() {
+        records.close();
+        indexMemory.close();
+    }
+
+    private int[] findAll(long[] numbers, int size) {
+        int[] ids = new int[size];
+        long[] seen = new long[Math.min(BATCH, size)];
+        for (int start = 0; start < size; start += BATCH) {
+            int end = Math.min(size, start + BATCH);
+            for (int i = start; i < end; i++) {
+                ids[i] = index.getAtIndex(JAVA_INT, home(Numbers.hash(numbers[i], seed)));
+            }
+            for (int i = start; i < end; i++) {
+                ids[i] = ids[i] == 0 ? -1 : likelyId(numbers[i]);
+            }
+            for (int i = start; i < end; i++) {
+                seen[i - start] = ids[i] < 0 ? numbers[i] : records.get(ids[i], Records.NUMBER);
+            }
+            for (int i = start; i < end; i++) {
+                if (seen[i - start] != numbers[i]) {
+                    ids[i] = find(numbers[i]);
+                }
+            }
+        }
+        return ids;
+    }
+
+    /** Like {@link #find}, but trusts the tag, and so touches no record. */
+    private int likelyId(long number) {
+        long hash = Numbers.hash(number, seed);
+        for (int slot = home(hash); ; slot = next(slot)) {
+            int cell = index.getAtIndex(JAVA_INT, slot);
+            if (cell == 0 || isTagged(cell, hash)) {
+                return idIn(cell);
+            }
+        }
+    }
+
+    private void link(long number, int id) {
+        long hash = Numbers.hash(number, seed);
+        int slot = home(hash);
+        while (index.getAtIndex(JAVA_INT, slot) != 0) {
+            slot = next(slot);
+        }
+        index.setAtIndex(JAVA_INT, slot, tag(hash) | (id + 1));
+    }
+
+    private void growIndex() {
+        indexMemory.close();
+        indexMemory = new Memory();
+        slots *= 2;
+        index = indexMemory.allocate((long) slots * Integer.BYTES);
+        for (int id = 0; id < records.size(); id++) {
+            link(records.get(id, Records.NUMBER), id);
+        }
+    }
+
+    private int home(long hash) {
+        return (int) ((hash & 0xffffffffL) * slots >>> 32);
+    }
+
+    private int next(int slot) {
+        return slot + 1 == slots ? 0 : slot + 1;
+    }
+
+    private static int tag(long hash) {
+        return (int) (hash >>> 32) << 24;
+    }
+
+    private static boolean isTagged(int cell, long hash) {
+        return (cell & ~ID_MASK) == tag(hash);
+    }
+
+    private static int idIn(int cell) {
+        return (cell & ID_MASK) - 1;
+    }
+}

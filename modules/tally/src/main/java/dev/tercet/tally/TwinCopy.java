@@ -1,0 +1,93 @@
+package dev.tercet.tally;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Disk;
+import dev.tercet.runtime.Network;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Rpc;
+import dev.tercet.runtime.Scheduler;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** How one twin catches up from the other. Twins give a subscriber the same id, so their entries are the same bytes. */
+final class TwinCopy {
+    private static final int TAIL_BYTES = 4 << 20;
+    private static final int GLOBAL_PIECE_BYTES = 1 << 20;
+    private static final long SILENCE_MILLIS = 10_000;
+
+    /** @param after the epoch of the asker's last entry */
+    record AskTail(Part part, long after) {}
+
+    /**
+     * @param through there are no other entries through this epoch
+     * @param stranded the sender too lacks its next credits
+     */
+    record Tail(List<byte[]> entries, long through, boolean more, boolean stranded) {}
+
+    /** The next bytes of a file. Files come one after another, and a piece without a file ends the copy. */
+    record Piece(String file, byte[] bytes) {}
+
+    /** Fails with TRIMMED if the log does not reach back that far. */
+    static final Rpc<AskTail, Tail> TAIL = new Rpc<>("tally.tail", AskTail.class, Tail.class);
+
+    static final Rpc<Part, Piece> FILES = new Rpc<>("tally.files", Part.class, Piece.class);
+
+    private TwinCopy() {}
+
+    static Tail tail(Scheduler scheduler, Store store, long after, boolean stranded) {
+        return store.log().reading(after, span -> {
+            if (after < span.floor()) {
+                throw new TercetException(ErrorCode.TRIMMED, "the tally's log starts after epoch " + span.floor());
+            }
+            List<Stored> missing = span.between(after, span.lastEpoch());
+            int count = 0;
+            for (long bytes = 0; count < missing.size() && bytes < TAIL_BYTES; count++) {
+                bytes += missing.get(count).entry().bytes();
+            }
+            List<Stored> sent = missing.subList(0, count);
+            boolean more = count < missing.size();
+            long through = more ? sent.getLast().epoch() : store.applied();
+            return new Tail(
+                    scheduler.offload(() -> sent.stream().map(Stored::copy).toList()), through, more, stranded);
+        });
+    }
+
+    /** Sends a fresh snapshot, the global history and the log, all of them verified, while the store goes on applying. */
+    static void sendFiles(Scheduler scheduler, Store store, Consumer<Piece> out) {
+        store.log().reading(Long.MIN_VALUE, _ -> {
+            Snapshot.take(store, scheduler, frame -> out.accept(new Piece(Store.NEW_SNAPSHOT, frame)));
+            GlobalHistory global = store.globalHistory();
+            for (long next = 0, size = global.bytes(); next < size; next += GLOBAL_PIECE_BYTES) {
+                long offset = next;
+                int length = (int) Math.min(GLOBAL_PIECE_BYTES, size - offset);
+                out.accept(new Piece(Store.GLOBAL, scheduler.offload(() -> global.copy(offset, length))));
+            }
+            for (Stored stored : store.log().span().all()) {
+                out.accept(new Piece(Store.LOG + "/" + stored.segment().name, scheduler.offload(stored::copy)));
+            }
+            return null;
+        });
+        out.accept(new Piece(null, null));
+    }
+
+    /** Fills an empty folder. The snapshot gets its name last, so recovery never takes half a copy for a whole one. */
+    static void receiveFiles(Platform platform, Identity identity, String twin) {
+        Scheduler scheduler = platform.scheduler();
+        Disk disk = platform.disk();
+        try (Network.Inbound<Piece> pieces = platform.network().open(twin, FILES, identity.part())) {
+            for (Piece piece = pieces.next(SILENCE_MILLIS); piece.file() != null; ) {
+                String name = piece.file();
+                try (Disk.File file = scheduler.offload(() -> disk.open(identity.path(name)))) {
+                    for (; name.equals(piece.file()); piece = pieces.next(SILENCE_MILLIS)) {
+                        byte[] bytes = piece.bytes();
+                        scheduler.offload(() -> file.append(bytes, 0, bytes.length));
+                    }
+                    scheduler.offload(file::sync);
+                }
+            }
+        }
+        scheduler.offload(() -> disk.rename(identity.path(Store.NEW_SNAPSHOT), identity.path(Store.SNAPSHOT)));
+    }
+}
