@@ -1,0 +1,93 @@
+package dev.tercet.answer;
+
+import dev.tercet.membership.Courier;
+import dev.tercet.membership.Membership;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Rpc;
+import dev.tercet.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Puts a question to nodes that would all give the same answer: to the first at once, to the next if that fails or dawdles. */
+final class Hedge {
+    private static final long DAWDLE_MILLIS = 100;
+
+    record Target(String node, Part part) {}
+
+    private final Scheduler scheduler;
+    private final Membership membership;
+    private final Courier courier;
+
+    Hedge(Scheduler scheduler, Membership membership, Courier courier) {
+        this.scheduler = scheduler;
+        this.membership = membership;
+        this.courier = courier;
+    }
+
+    /** Fails with HISTORY_GONE if a target said so, and otherwise with SITE_UNREACHABLE naming the first target's site. */
+    <Q, R> R call(List<Target> targets, Rpc<Q, R> rpc, Function<Part, Q> request, long timeoutMillis) {
+        Map<Target, CompletableFuture<R>> pending = new LinkedHashMap<>();
+        List<TercetException> failures = new ArrayList<>();
+        Iterator<Target> untried = targets.iterator();
+        while (untried.hasNext() || isAnyAlive(pending.keySet())) {
+            long patienceMillis = DAWDLE_MILLIS;
+            if (untried.hasNext()) {
+                Target next = untried.next();
+                pending.put(next, courier.call(next.node(), rpc, request.apply(next.part()), timeoutMillis));
+                patienceMillis += roundTripMillis(next);
+            }
+            awaitAny(pending.values(), patienceMillis);
+            for (var calls = pending.values().iterator(); calls.hasNext(); ) {
+                CompletableFuture<R> call = calls.next();
+                if (call.isDone()) {
+                    calls.remove();
+                    try {
+                        return scheduler.await(call);
+                    } catch (TercetException e) {
+                        failures.add(e);
+                    }
+                }
+            }
+        }
+        throw explain(targets.getFirst().part().site(), failures);
+    }
+
+    private boolean isAnyAlive(Set<Target> targets) {
+        return targets.stream().anyMatch(target -> !membership.isSettled() || membership.isAlive(target.node()));
+    }
+
+    private void awaitAny(Collection<? extends CompletableFuture<?>> calls, long millis) {
+        try {
+            scheduler.await(CompletableFuture.anyOf(calls.toArray(CompletableFuture<?>[]::new)), millis);
+        } catch (TercetException failedOrSlow) {
+            // The caller looks at each call for itself.
+        }
+    }
+
+    private long roundTripMillis(Target target) {
+        int site = target.part().site();
+        long configured = (long) membership.record().topology().roundTripMs(membership.site(), site);
+        return Math.max(configured, membership.roundTripMillis(membership.site(), site));
+    }
+
+    private TercetException explain(int site, List<TercetException> failures) {
+        String name = membership.record().topology().siteName(site);
+        String reason = failures.isEmpty()
+                ? "no node there replies"
+                : failures.getFirst().getMessage();
+        return failures.stream()
+                .filter(failure -> failure.code() == ErrorCode.HISTORY_GONE)
+                .findFirst()
+                .orElse(new TercetException(
+                        ErrorCode.SITE_UNREACHABLE, "the answer needs site " + name + ": " + reason));
+    }
+}

@@ -1,0 +1,113 @@
+package dev.tercet.answer;
+
+import dev.tercet.membership.Membership;
+import dev.tercet.membership.Progress;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Disk;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.Signal;
+import dev.tercet.runtime.Wire;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+
+/**
+ * The progress that local answers use. It goes to disk before it is shown, so that a node that restarts while its site
+ * is cut off does not go backward. Nothing is written while nobody asks.
+ */
+final class LocalProgress {
+    private static final String PATH = "answers/progress";
+
+    private final Scheduler scheduler;
+    private final Disk disk;
+    private final Membership membership;
+    private final Signal idle;
+    private Progress saved;
+    private boolean busy;
+
+    LocalProgress(Platform platform, Membership membership) {
+        this.scheduler = platform.scheduler();
+        this.disk = platform.disk();
+        this.membership = membership;
+        this.idle = new Signal(scheduler);
+    }
+
+    /** Waits up to the timeout for the epoch, and returns the progress whether or not it has got there. */
+    Progress await(long epoch, long timeoutMillis) {
+        update(() -> saved != null, this::load);
+        membership.changed().await(() -> membership.progress().watermark() >= epoch, timeoutMillis);
+        long known = membership.progress().watermark();
+        update(() -> saved.watermark() >= known, this::save);
+        return saved;
+    }
+
+    private void update(BooleanSupplier isDone, Supplier<Progress> work) {
+        idle.await(() -> !busy || isDone.getAsBoolean());
+        if (!isDone.getAsBoolean()) {
+            busy = true;
+            try {
+                saved = work.get();
+            } finally {
+                busy = false;
+                idle.fire();
+            }
+        }
+    }
+
+    private Progress load() {
+        Progress initial = Progress.initial(membership.record());
+        Progress found = scheduler.offload(() -> {
+            try (Disk.File file = disk.open(PATH)) {
+                return decode(file.read(0, (int) file.size()));
+            } catch (TercetException absentOrDamaged) {
+                return initial;
+            }
+        });
+        membership.learn(found);
+        return found;
+    }
+
+    private Progress save() {
+        Progress progress = membership.progress();
+        byte[] bytes = encode(progress);
+        try {
+            scheduler.offload(() -> {
+                try (Disk.File file = disk.open(PATH + ".new")) {
+                    file.truncate(0);
+                    file.append(bytes, 0, bytes.length);
+                    file.sync();
+                }
+                disk.rename(PATH + ".new", PATH);
+            });
+        } catch (TercetException e) {
+            throw new TercetException(ErrorCode.NOT_READY, "this node cannot note its watermark: " + e.getMessage());
+        }
+        return progress;
+    }
+
+    private static byte[] encode(Progress progress) {
+        byte[] body = Wire.encode(progress);
+        return ByteBuffer.allocate(Integer.BYTES + body.length)
+                .putInt(checksum(body))
+                .put(body)
+                .array();
+    }
+
+    private static Progress decode(byte[] bytes) {
+        byte[] body = Arrays.copyOfRange(bytes, Math.min(Integer.BYTES, bytes.length), bytes.length);
+        if (body.length == 0 || ByteBuffer.wrap(bytes).getInt() != checksum(body)) {
+            throw new TercetException(ErrorCode.CORRUPT, PATH + " fails its checksum");
+        }
+        return Wire.decode(body, Progress.class);
+    }
+
+    private static int checksum(byte[] body) {
+        CRC32C crc = new CRC32C();
+        crc.update(body);
+        return (int) crc.getValue();
+    }
+}
