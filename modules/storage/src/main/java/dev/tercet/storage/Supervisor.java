@@ -1,0 +1,50 @@
+package dev.tercet.storage;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs a server on a thread of its own, and again whenever it ends. */
+final class Supervisor implements AutoCloseable {
+    interface Life {
+        /** Returns or throws once the server has failed and been cleaned up. An interrupt asks it to stop. */
+        void run() throws Exception;
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
+    private static final long PAUSE_MILLIS = 1000;
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Thread thread;
+    private volatile boolean closed;
+
+    Supervisor(String name, Life life) {
+        thread = Thread.ofPlatform().name(name).daemon().start(() -> {
+            while (!closed) {
+                try {
+                    life.run();
+                    LOG.error("The {} has failed, and will start again", name);
+                } catch (Exception e) {
+                    if (closed) {
+                        return;
+                    }
+                    LOG.error("The {} has failed, and will start again", name, e);
+                }
+                Uninterruptibles.sleepUninterruptibly(PAUSE_MILLIS, TimeUnit.MILLISECONDS);
+            }
+        });
+    }
+
+    static void join(Thread thread) {
+        Uninterruptibles.joinUninterruptibly(thread, STOP_TIMEOUT);
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        thread.interrupt();
+        join(thread);
+    }
+}
