@@ -33,6 +33,7 @@
     <module>modules/kafka</module>
     <module>modules/local</module>
     <module>modules/cli</module>
+    <module>modules/release</module>
     <module>modules/simulation</module>
     <module>modules/e2e</module>
   </modules>

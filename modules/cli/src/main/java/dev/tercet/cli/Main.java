@@ -28,6 +28,8 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             SiteCommand.class,
             ReplanCommand.class,
+            CertsCommand.class,
+            TokenCommand.class,
             HelpCommand.class
         })
 public final class Main {

@@ -1,0 +1,106 @@
+# "page" means that a promise is broken or about to be; "ticket", that the next fault would break one.
+groups:
+  - name: tercet
+    rules:
+      - alert: TercetWatermarkStale
+        expr: min(tercet_watermark_age_seconds) > 15
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "T is {{ $value | humanizeDuration }} old at every node. `tercet status` names what holds it back."
+
+      - alert: TercetNoNodeJoined
+        expr: absent(tercet_watermark_age_seconds)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node reports a watermark. A majority of the sites must be up and in touch."
+
+      - alert: TercetSiteUnreachable
+        expr: avg by (name) (tercet_site_reachable) < 0.5
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Most nodes cannot reach {{ $labels.name }}. T stays frozen until it is back or retired."
+
+      - alert: TercetIngestRefused
+        expr: sum by (code) (rate(tercet_ingest_failures_total{code=~"buffers_full|falling_behind|memory_full|disk_full|no_second_site|no_quorum"}[1m])) > 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Good batches are being refused with {{ $labels.code }}."
+
+      - alert: TercetBufferFilling
+        expr: tercet_buffer_bytes / tercet_buffer_limit_bytes > 0.5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Lane {{ $labels.lane }} has used {{ $value | humanizePercentage }} of its backlog, and will refuse when it is full."
+
+      - alert: TercetAlarm
+        expr: max by (name) (tercet_held_back{kind="alarm"}) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.name }} has raised an alarm; see `tercet status`."
+
+      - alert: TercetIngestInDoubt
+        expr: sum(rate(tercet_ingest_failures_total{outcome="unknown"}[1m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Batches keep ending in doubt, so producers are sending them again."
+
+      - alert: TercetNodeDown
+        expr: up{job="tercet"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down. Until it is back, its twins have no standby."
+
+      - alert: TercetNodeNotReady
+        expr: tercet_ready == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up."
+
+      - alert: TercetRedundancyLost
+        expr: min(tercet_redundant) == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Something has had too few copies for 15 minutes; `tercet status` lists it."
+
+      - alert: TercetLinkDown
+        expr: max by (from, to) (tercet_link_up) == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The link from {{ $labels.from }} to {{ $labels.to }} is down."
+
+      - alert: TercetMemoryNearlyFull
+        expr: tercet_memory_bytes / tercet_memory_budget_bytes > 0.75
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its memory budget. Add machines and replan."
+
+      - alert: TercetDiskNearlyFull
+        expr: tercet_disk_free_bytes < 20e9 or predict_linear(tercet_disk_free_bytes[6h], 2 * 86400) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has under 20 GB of disk, or will run out within two days."
+
+      - alert: TercetClockWrong
+        expr: abs(tercet_clock_skew_seconds) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}."
+
+      - alert: TercetInternalErrors
+        expr: sum by (instance) (increase(tercet_http_request_seconds_count{status="500"}[5m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} fails requests unexpectedly; its log says why."

@@ -1,0 +1,50 @@
+package dev.tercet.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MetricsTest extends Served {
+    private static final Pattern NAME = Pattern.compile("\\b(tercet|jvm)_[a-z_]+");
+
+    @Test
+    void showsStatus() throws IOException {
+        assertThat(metric("tercet_watermark_age_seconds")).isEqualTo(20);
+        assertThat(metric("tercet_held_back{kind=\"site\",name=\"lagos\"}")).isEqualTo(1);
+        assertThat(metric("tercet_link_sent_bytes{from=\"oslo\",to=\"lagos\"}")).isEqualTo(99);
+        assertThat(metric("tercet_redundant")).isZero();
+    }
+
+    @Test
+    void showsNothingThatClientsChose() throws IOException {
+        get("/v1/subscribers/4791234567");
+        get("/4791234567");
+        assertThat(get("/metrics").text())
+                .contains("route=\"/v1/subscribers/{number}\"")
+                .doesNotContain("4791234567");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"prometheus/alerts.yml", "grafana/dashboard.json"})
+    void deployedFilesUseOnlyMetricsThatExist(String file) throws IOException {
+        get("/v1/count");
+        List<String> served = get("/metrics")
+                .text()
+                .lines()
+                .map(line -> line.split("[{ ]")[0])
+                .toList();
+        List<String> used = NAME.matcher(Files.readString(Path.of("../../deploy", file)))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+        assertThat(used).isNotEmpty().isSubsetOf(served);
+    }
+}
