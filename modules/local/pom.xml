@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tercet</groupId>
-      <artifactId>tercet-http</artifactId>
+      <artifactId>tercet-node</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

@@ -6,6 +6,7 @@ import dev.tercet.http.Tokens;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.node.Certificates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +48,9 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
 
     void writeConfiguration() throws IOException {
         Tokens.loadOrCreate(folder.secrets());
+        if (options.tls()) {
+            Certificates.make(layout.topology(), folder.secrets(), List.of());
+        }
         String machineName = machineName();
         for (Topology.Node node : layout.nodes()) {
             Folder.replace(folder.hosts(node.name()), layout.hostsFile(node, machineName));
