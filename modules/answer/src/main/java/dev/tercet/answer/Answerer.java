@@ -29,12 +29,17 @@ public final class Answerer implements Answers {
     private final Watermarks watermarks;
     private final Gather gather;
     private final TallyClient tallies;
+    private final TriangleLister lister;
+    private final RingFinder ringFinder;
 
     public Answerer(Platform platform, Membership membership, Courier courier) {
         this.membership = membership;
         this.watermarks = new Watermarks(platform, membership);
         this.gather = new Gather(platform, membership, watermarks);
         this.tallies = new TallyClient(platform.scheduler(), membership, courier);
+        GraphClient graphs = new GraphClient(platform, membership, courier);
+        this.lister = new TriangleLister(membership, watermarks, gather, graphs);
+        this.ringFinder = new RingFinder(platform, membership, watermarks, gather, tallies, graphs);
     }
 
     @Override
@@ -67,7 +72,9 @@ public final class Answerer implements Answers {
 
     @Override
     public TrianglePage triangles(long number, int limit, String cursor, Moment moment) {
-        throw new TercetException(ErrorCode.NOT_READY, "triangles cannot be listed yet");
+        requireWithin("a subscriber", number, 1, Numbers.MAX);
+        requireWithin("limit", limit, 1, MAX_LIMIT);
+        return lister.page(number, limit, cursor, moment);
     }
 
     @Override
@@ -94,7 +101,9 @@ public final class Answerer implements Answers {
 
     @Override
     public Rings rings(int windowS, int limit, Moment moment) {
-        throw new TercetException(ErrorCode.NOT_READY, "rings cannot be found yet");
+        requireWithin("window_s", windowS, 1, MAX_WINDOW_S);
+        requireWithin("limit", limit, 1, MAX_LIMIT);
+        return ringFinder.find(membership.record().epochs(windowS * 1000L), limit, moment);
     }
 
     @Override

@@ -1,0 +1,98 @@
+package dev.tercet.engine;
+
+import dev.tercet.answer.Answerer;
+import dev.tercet.api.Answers;
+import dev.tercet.api.Ingest;
+import dev.tercet.api.Operations;
+import dev.tercet.lane.Lanes;
+import dev.tercet.membership.Courier;
+import dev.tercet.membership.Membership;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.route.Feeds;
+import dev.tercet.runtime.Platform;
+import dev.tercet.slice.Slices;
+import dev.tercet.tally.Tallies;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's whole protocol: its roles, wired along the data's path. All calls come from the platform's tasks. */
+public final class Engine {
+    private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+
+    private final Platform platform;
+    private final Topology configured;
+    private final String name;
+    private final CompletableFuture<Void> retired = new CompletableFuture<>();
+    private volatile Lanes lanes;
+    private volatile Answerer answerer;
+    private volatile Control control;
+
+    /** @param configured founds the cluster if there is none; after that the cluster's own record counts */
+    public Engine(Platform platform, Topology configured, String name) {
+        this.platform = platform;
+        this.configured = configured;
+        this.name = name;
+    }
+
+    /** Returns once the node has joined. Fails with CONFLICT if the disk belongs elsewhere. */
+    public void start() {
+        Membership membership = new Joiner(platform, configured, name).join();
+        membership.start();
+        Courier courier = new Courier(platform, membership);
+        Feeds feeds = new Feeds(platform, membership);
+        lanes = new Lanes(platform, membership, courier, feeds);
+        lanes.start();
+        new Slices(platform, membership, courier, feeds).start();
+        new Tallies(platform, membership, feeds, courier).start();
+        answerer = new Answerer(platform, membership, courier);
+        control = new Control(platform, membership, lanes);
+        platform.scope().spawn("publisher", new Publisher(platform, membership)::run);
+        platform.scope().spawn("retirement watch", () -> awaitRetirement(membership));
+        LOG.info("{} has joined the cluster", name);
+    }
+
+    /** Like the other two, this may be fetched at once, and says NOT_READY until the node has joined. */
+    public Ingest ingest() {
+        return onceJoined(Ingest.class, () -> lanes);
+    }
+
+    public Answers answers() {
+        return onceJoined(Answers.class, () -> answerer);
+    }
+
+    public Operations operations() {
+        return onceJoined(Operations.class, () -> control);
+    }
+
+    /** Done when this node's site has been retired. The process should then end. */
+    public CompletableFuture<Void> retired() {
+        return retired;
+    }
+
+    private void awaitRetirement(Membership membership) {
+        int life = membership.record().lives().get(membership.site());
+        membership.changed().await(() -> membership.record().lives().get(membership.site()) != life);
+        LOG.warn("This site has been retired");
+        retired.complete(null);
+    }
+
+    private <T> T onceJoined(Class<T> type, Supplier<T> service) {
+        return type.cast(Proxy.newProxyInstance(
+                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
+                    if (control == null) {
+                        throw new TercetException(ErrorCode.NOT_READY, name + " has not joined the cluster yet");
+                    }
+                    try {
+                        return method.invoke(service.get(), arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                }));
+    }
+}
