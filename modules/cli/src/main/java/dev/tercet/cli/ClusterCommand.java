@@ -30,7 +30,7 @@ final class ClusterCommand {
     }
 
     @Command(name = "up", description = "Start a cluster in the background, or start an old one again on its data.")
-    void up(@Mixin Place place, @Mixin Shape shape) {
+    void up(@Mixin Place place, @Mixin LocalShape shape) {
         place.output.note(
                 LocalCluster.exists(place.directory)
                         ? "Starting the cluster in " + place.directory
@@ -41,7 +41,7 @@ final class ClusterCommand {
         cluster.nodes().forEach(node -> table.row(node.name(), node.pid(), node.url()));
         place.output.print(
                 cluster,
-                () -> table + "\nConsole: " + Shape.console(cluster) + "\nNext:    tercet count --cluster "
+                () -> table + "\nConsole: " + LocalShape.console(cluster) + "\nNext:    tercet count --cluster "
                         + place.directory);
     }
 

@@ -1,20 +1,14 @@
 package dev.tercet.cli;
 
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
-import picocli.CommandLine.ScopeType;
 
 /** The {@code tercet} command. */
 @Command(
-        name = "tercet",
-        description = "An exact, continuously updated triangle count over call records that arrive at distant sites.",
-        version = "tercet 0.1.0",
-        mixinStandardHelpOptions = true,
-        scope = ScopeType.INHERIT,
-        sortOptions = false,
-        usageHelpAutoWidth = true,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             IngestCommand.class,
@@ -32,16 +26,26 @@ import picocli.CommandLine.ScopeType;
             TokenCommand.class,
             HelpCommand.class
         })
-public final class Main {
+public final class Main extends Root {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(commandLine().execute(arguments));
+        // Reflecting on a command is most of the cost of starting, so only the one that is named is set up.
+        CommandLine line = Stream.of(Main.class.getAnnotation(Command.class).subcommands())
+                .filter(command -> command != HelpCommand.class && arguments.length > 0)
+                .filter(command -> command.getAnnotation(Command.class).name().equals(arguments[0]))
+                .findFirst()
+                .map(command -> configured(new CommandLine(new Root()).addSubcommand(command)))
+                .orElseGet(Main::commandLine);
+        System.exit(line.execute(arguments));
     }
 
     public static CommandLine commandLine() {
-        CommandLine line = new CommandLine(new Main())
-                .setCaseInsensitiveEnumValuesAllowed(true)
+        return configured(new CommandLine(new Main()));
+    }
+
+    private static CommandLine configured(CommandLine line) {
+        line.setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler(Exit::report)
                 .setParameterExceptionHandler(Exit::reportUsage);
         line.getCommandSpec()

@@ -58,7 +58,19 @@ record Daemon(Folder folder, String name) {
 
     /** Tells our process from a stranger that has been given its id since. */
     private String marker() throws IOException {
-        return "-Dtercet.process=" + folder.root().toRealPath().resolve(name);
+        return marker(folder.root().toRealPath()) + name;
+    }
+
+    private static String marker(Path realRoot) {
+        return "-Dtercet.process=" + realRoot + ":";
+    }
+
+    /** Kills the cluster's other processes without the pid files, which may have been deleted. */
+    static void killOthers(Path realRoot) {
+        ProcessHandle.allProcesses()
+                .filter(process -> process.info().commandLine().orElse("").contains("/java " + marker(realRoot)))
+                .filter(process -> !process.equals(ProcessHandle.current()))
+                .forEach(ProcessHandle::destroyForcibly);
     }
 
     /** Of the latest process, or null if there has been none. */

@@ -4,9 +4,13 @@ import dev.tercet.model.Json;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
-/** The process that runs a cluster's {@link Wan}. It follows the {@link Orders} file, and publishes byte counts. */
+/**
+ * The process that runs a cluster's {@link Wan}. It follows the {@link Orders} file, and publishes byte counts. When the
+ * cluster's owner ends or its folder is deleted, it takes the nodes with it.
+ */
 public final class Emulator {
     static final String NAME = "links";
     private static final long POLL_MS = 50;
@@ -17,12 +21,15 @@ public final class Emulator {
     /** @param arguments the cluster's folder */
     public static void main(String[] arguments) throws IOException, InterruptedException {
         Folder folder = new Folder(Path.of(arguments[0]));
+        Path realRoot = folder.root().toRealPath();
         Layout first = Folder.read(folder.orders(), Orders.class).layout();
         try (ServerSocket _ = first.block().claim();
                 Wan wan = new Wan(first.topology(), Runtime.getRuntime().availableProcessors())) {
             followWhileOwnerLives(folder, wan);
-            Daemon.kill(Launcher.read(folder).nodes());
+        } catch (NoSuchFileException e) {
+            System.err.println(e.getFile() + " is gone, so the cluster ends");
         }
+        Daemon.killOthers(realRoot);
     }
 
     private static void followWhileOwnerLives(Folder folder, Wan wan) throws IOException, InterruptedException {

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** What a new local cluster looks like. */
-final class Shape {
+final class LocalShape {
     @Option(
             names = "--topology",
             paramLabel = "FILE",
