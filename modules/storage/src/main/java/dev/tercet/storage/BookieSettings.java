@@ -51,10 +51,10 @@ final class BookieSettings {
         server.setEntryLogSizeLimit(32 * MIB);
         server.setEntryLogFilePreAllocationEnabled(false);
 
-        server.setGcWaitTime(10_000);
+        server.setGcWaitTime(30_000);
         server.setVerifyMetadataOnGc(false);
         server.setGcOverreplicatedLedgerWaitTime(0, TimeUnit.SECONDS);
-        server.setMinorCompactionInterval(30);
+        server.setMinorCompactionInterval(60);
         server.setMajorCompactionInterval(300);
 
         // Refuse appends shortly before the disk is full, and take them again when there is room.

@@ -29,6 +29,7 @@ final class LocalBookie implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalBookie.class);
     private static final int OPEN_ATTEMPTS = 2;
     private static final long POLL_MILLIS = 250;
+    private static final int POLLS_PER_COLLECTION = 20;
 
     /** The files could not be opened, as opposed to the port or the certificates. */
     private static final class Unreadable extends IOException {
@@ -74,8 +75,12 @@ final class LocalBookie implements AutoCloseable {
         try {
             doubt.beganAt(freshLedger());
             writable.countDown();
-            while (server.isRunning()) {
+            for (long poll = 1; server.isRunning(); poll++) {
                 Thread.sleep(POLL_MILLIS);
+                if (poll % POLLS_PER_COLLECTION == 0) {
+                    // BookKeeper's own schedule begins one period later for each bookie that the process has had.
+                    server.getBookie().getLedgerStorage().forceGC(false, true);
+                }
             }
         } finally {
             server.shutdown();

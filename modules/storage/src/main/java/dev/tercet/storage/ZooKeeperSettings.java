@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
+import org.apache.zookeeper.server.auth.ProviderRegistry;
+import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 
 /** The settings that ZooKeeper takes only as system properties, and so for the whole process. */
 final class ZooKeeperSettings {
@@ -41,9 +43,11 @@ final class ZooKeeperSettings {
                 set(prefix + "keyStore.type", "PEM");
                 set(prefix + "trustStore.location", certificates.get().authority());
                 set(prefix + "trustStore.type", "PEM");
-                // ZooKeeper would look the peer's address up in reverse, which fails behind a proxy or NAT.
+                // ZooKeeper's check looks the peer's address up in reverse, which fails behind a proxy or NAT.
                 set(prefix + "hostnameVerification", false);
             }
+            set("authProvider.x509", X509AuthenticationProvider.class.getName());
+            ProviderRegistry.initialize();
         }
     }
 

@@ -1,0 +1,170 @@
+package dev.tercet.storage;
+
+import static dev.tercet.storage.Outcomes.answer;
+import static dev.tercet.storage.Outcomes.failure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.runtime.Ledgers;
+import dev.tercet.runtime.Ledgers.Presence;
+import dev.tercet.runtime.Ledgers.Writer;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Node 0 writes to its own bookie and to node 1's, whose disk suffers. */
+class LedgersTest {
+    private static TestCluster cluster;
+    private static Ledgers ledgers;
+
+    @BeforeAll
+    static void start(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(3, root, null);
+        cluster.start(0, 1, 2);
+        ledgers = cluster.node(0).ledgers();
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aFenceStopsTheWriterAndMakesAbsenceCertain() throws Exception {
+        Writer writer = written(3);
+        assertThat(ledgers.fence("node1", writer.id()).join()).isEqualTo(1);
+        assertThat(failure(writer.append(payload(3)))).isEqualTo(ErrorCode.FENCED);
+        assertThat(failure(writer.append(payload(4)))).isEqualTo(ErrorCode.FENCED);
+        assertThat(ledgers.read("node1", writer.id(), 2).join().bytes()).isEqualTo(payload(2));
+        assertThat(presence(writer, 3)).isEqualTo(Presence.ABSENT);
+    }
+
+    @Test
+    void aLedgerCanBeFencedBeforeItsFirstEntry() throws Exception {
+        Writer writer = written(0);
+        assertThat(ledgers.fence("node1", writer.id()).join()).isEqualTo(-1);
+        assertThat(presence(writer, 0)).isEqualTo(Presence.ABSENT);
+        assertThat(failure(writer.append(payload(0)))).isEqualTo(ErrorCode.FENCED);
+    }
+
+    @Test
+    void largeAppendsInFlightAreConfirmedInOrderAndTheirSpaceComesBack() throws Exception {
+        Writer kept = written(1);
+        Writer writer = written(0);
+        List<Integer> order = Collections.synchronizedList(new ArrayList<>());
+        IntStream.range(0, 100)
+                .mapToObj(entry ->
+                        writer.append(new byte[Ledgers.MAX_ENTRY_BYTES]).thenRun(() -> order.add(entry)))
+                .toList()
+                .forEach(CompletableFuture::join);
+        assertThat(order).isSorted().hasSize(100);
+        assertThat(cluster.node(0).bytesSent().get("site1")).isGreaterThan(100L << 20);
+        assertThat(ledgers.read("node1", writer.id(), 99).join().bytes()).hasSize(Ledgers.MAX_ENTRY_BYTES);
+
+        assertThat(bookieBytes()).isGreaterThan(100L << 20);
+        ledgers.delete(writer.id()).join();
+        for (int waited = 0; waited < 600 && bookieBytes() > 60L << 20; waited++) {
+            Thread.sleep(100);
+        }
+        assertThat(bookieBytes()).isLessThanOrEqualTo(60L << 20);
+        assertThat(presence(writer, 0)).isEqualTo(Presence.UNSURE);
+        assertThat(presence(kept, 0)).isEqualTo(Presence.FOUND);
+    }
+
+    @Test
+    void anOldDiskIsUnsureOfWhatItLostAndStaysFenced() throws Exception {
+        Writer writer = written(2);
+        cluster.backUp(1);
+        writer.append(payload(2)).join();
+        ledgers.fence("node1", writer.id()).join();
+        cluster.stop(1);
+        cluster.rollBack(1);
+        cluster.start(1);
+
+        assertThat(presence(writer, 1)).isEqualTo(Presence.FOUND);
+        assertThat(presence(writer, 2)).isEqualTo(Presence.UNSURE);
+        assertThat(failure(writer.append(payload(3)))).isEqualTo(ErrorCode.FENCED);
+        assertThat(presence(written(1), 1)).isEqualTo(Presence.ABSENT);
+    }
+
+    @Test
+    void anEmptyDiskIsUnsureOfEverything() throws Exception {
+        Writer writer = written(1);
+        cluster.stop(1);
+        assertThat(failure(writer.append(payload(1)))).isEqualTo(ErrorCode.NO_REPLY);
+        Folders.delete(cluster.data(1));
+        cluster.start(1);
+
+        assertThat(answer(() -> ledgers.fence("node1", writer.id()))).isEqualTo(-1);
+        assertThat(presence(writer, 0)).isEqualTo(Presence.UNSURE);
+        assertThat(presence(written(1), 0)).isEqualTo(Presence.FOUND);
+    }
+
+    @Test
+    void aDamagedEntryIsUnsureAndItsNeighboursAreFound() throws Exception {
+        Writer writer = written(3);
+        cluster.stop(1);
+        for (Path file : cluster.files(1, "bookie")) {
+            String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+            Files.writeString(file, content.replace("payload 2", "PAYLOAD 2"), StandardCharsets.ISO_8859_1);
+        }
+        cluster.start(1);
+
+        assertThat(presence(writer, 1)).isEqualTo(Presence.FOUND);
+        assertThat(presence(writer, 2)).isEqualTo(Presence.UNSURE);
+        assertThat(ledgers.fence("node1", writer.id()).join()).isEqualTo(-1);
+    }
+
+    @Test
+    void aDiskFullOfNoiseIsSetAside() throws Exception {
+        Writer writer = written(1);
+        cluster.stop(1);
+        Random random = new Random(1);
+        for (String folder : List.of("bookie", "voter")) {
+            for (Path file : cluster.files(1, folder)) {
+                byte[] noise = new byte[(int) Files.size(file)];
+                random.nextBytes(noise);
+                Files.write(file, noise);
+            }
+        }
+        cluster.start(1);
+
+        assertThat(cluster.data(1).resolve("bookie.damaged")).exists();
+        assertThat(cluster.data(1).resolve("voter.damaged")).exists();
+        assertThat(presence(writer, 0)).isEqualTo(Presence.UNSURE);
+        assertThat(presence(written(1), 0)).isEqualTo(Presence.FOUND);
+    }
+
+    private static Writer written(int entries) throws InterruptedException {
+        Writer writer = answer(() -> ledgers.create("node0", "node1"));
+        for (int entry = 0; entry < entries; entry++) {
+            writer.append(payload(entry)).join();
+        }
+        return writer;
+    }
+
+    private static byte[] payload(int entry) {
+        return ("payload " + entry).getBytes(StandardCharsets.UTF_8);
+    }
+
+    private static Presence presence(Writer writer, long entry) throws InterruptedException {
+        return answer(() -> ledgers.read("node1", writer.id(), entry)).presence();
+    }
+
+    private static long bookieBytes() throws IOException {
+        return cluster.files(1, "bookie").stream()
+                .mapToLong(file -> file.toFile().length())
+                .sum();
+    }
+}

@@ -1,0 +1,182 @@
+package dev.tercet.storage;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.runtime.Network;
+import dev.tercet.runtime.Rpc;
+import dev.tercet.runtime.Wire;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+
+/** Real bookies and voters in this process, one node per site, on loopback. */
+final class TestCluster implements AutoCloseable {
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(10_000 + 10 * new Random().nextInt(1500));
+
+    final Topology topology;
+    private final Path root;
+    private final Path secrets;
+    private final Map<String, Function<Object, Object>> handlers = new ConcurrentHashMap<>();
+    private final Map<Integer, java.util.concurrent.Future<Storage>> nodes = new HashMap<>();
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+
+    TestCluster(int size, Path root, Path secrets) {
+        this.root = root;
+        this.secrets = secrets;
+        List<Topology.Site> sites = new ArrayList<>();
+        List<Topology.Link> links = new ArrayList<>();
+        for (int site = 0; site < size; site++) {
+            Topology.Node node = new Topology.Node(name(site), "localhost", freePorts(), 0);
+            sites.add(new Topology.Site("site" + site, "4" + site, 1000, 10, 1, List.of(node)));
+            for (int other = 0; other < site; other++) {
+                links.add(new Topology.Link(List.of("site" + other, "site" + site), 10, 1000));
+            }
+        }
+        topology = new Topology(sites, links, null);
+    }
+
+    private static int freePorts() {
+        while (true) {
+            int first = NEXT_PORT.getAndAdd(5);
+            if (IntStream.range(first, first + 5).allMatch(TestCluster::isFree)) {
+                return first;
+            }
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port)) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    static String name(int node) {
+        return "node" + node;
+    }
+
+    /** Does not wait, since a node may need the others. */
+    void launch(int... which) {
+        for (int node : which) {
+            nodes.put(
+                    node,
+                    threads.submit(
+                            () -> Storage.start(topology, name(node), data(node), secrets, new Calls(name(node)))));
+        }
+    }
+
+    void start(int... which) throws Exception {
+        launch(which);
+        for (int node : which) {
+            node(node);
+        }
+    }
+
+    Storage node(int node) throws Exception {
+        return nodes.get(node).get(60, TimeUnit.SECONDS);
+    }
+
+    boolean hasStarted(int node) {
+        return nodes.get(node).isDone();
+    }
+
+    void stop(int... which) {
+        IntStream.of(which)
+                .mapToObj(node -> {
+                    java.util.concurrent.Future<Storage> storage = nodes.remove(node);
+                    handlers.remove(name(node));
+                    return CompletableFuture.runAsync(
+                            () -> {
+                                if (!storage.cancel(true)) {
+                                    storage.resultNow().close();
+                                }
+                            },
+                            threads);
+                })
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    Path data(int node) {
+        return root.resolve(name(node));
+    }
+
+    void backUp(int node) throws IOException {
+        FileUtils.copyDirectory(
+                data(node).toFile(), root.resolve("backup" + node).toFile());
+    }
+
+    void rollBack(int node) throws IOException {
+        Folders.delete(data(node));
+        Files.move(root.resolve("backup" + node), data(node));
+    }
+
+    List<Path> files(int node, String folder) throws IOException {
+        return FileUtils.listFiles(data(node).resolve(folder).toFile(), null, true).stream()
+                .map(java.io.File::toPath)
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        stop(nodes.keySet().stream().mapToInt(node -> node).toArray());
+        threads.close();
+    }
+
+    /** Enough of a network for the voters' one call. */
+    private final class Calls implements Network {
+        private final String self;
+
+        Calls(String self) {
+            this.self = self;
+        }
+
+        @Override
+        public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
+            Function<Object, Object> handler = handlers.get(node);
+            return handler == null
+                    ? CompletableFuture.failedFuture(new TercetException(ErrorCode.NOT_READY, node + " is down"))
+                    : CompletableFuture.supplyAsync(
+                            () -> Wire.decode(Wire.encode(handler.apply(request)), rpc.reply()));
+        }
+
+        @Override
+        public <Q, R> void serve(Rpc<Q, R> rpc, Function<Q, R> handler) {
+            handlers.put(self, request -> handler.apply(Wire.decode(Wire.encode(request), rpc.request())));
+        }
+
+        @Override
+        public <Q, R> Inbound<R> open(String node, Rpc<Q, R> rpc, Q request) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public <Q, R> void serveStream(Rpc<Q, R> rpc, BiConsumer<Q, Consumer<R>> handler) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void learn(Topology topology) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}
