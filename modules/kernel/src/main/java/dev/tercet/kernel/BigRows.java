@@ -57,7 +57,7 @@ final class BigRows {
         return block;
     }
 
-    /** As {@link Shard#put}, for the block whose address is stored at {@code pointer}. The block may move. */
+    /** As {@link Shard#putLong}, for the block whose address is stored at {@code pointer}. The block may move. */
     int put(long pointer, long entry) {
         long block = Raw.getLong(pointer);
         long slot = seek(block, entry);
@@ -85,6 +85,11 @@ final class BigRows {
         long hash = Entry.number(entry) * multiplier;
         hash = (hash ^ hash >>> 32) * 0x9e3779b97f4a7c15L;
         return entries(block) + ((hash >>> 32) * slots(block) >>> 32) * width(block);
+    }
+
+    /** The one word of the filter that speaks of the entry. */
+    long filterWord(long block, long entry) {
+        return filterWord(block, slots(block) / Long.BYTES, filterHash(entry));
     }
 
     /** Copies out those of {@code count} cells that may be in the block, empty ones too at times. Returns how many. */
@@ -122,7 +127,7 @@ final class BigRows {
         Raw.put(slot, width(block), entry);
         Raw.putInt(block + SIZE, size(block) + 1);
         long hash = filterHash(entry);
-        long word = filterWord(block, slots(block) / Long.BYTES, hash);
+        long word = filterWord(block, entry);
         Raw.putLong(word, Raw.getLong(word) | 1L << hash | 1L << (hash >>> 6));
     }
 

@@ -2,53 +2,51 @@ package dev.tercet.kernel;
 
 import java.util.Arrays;
 
-/** One thread's pairs of longs, sorted into a bin for each shard. The arrays are reused from batch to batch. */
+/** One thread's (key, value) pairs: first added, then sorted by shard, then read by any thread. */
 final class Bins {
-    private static final long[] NONE = {};
-    private static final int ALWAYS_KEPT_LONGS = 2048;
+    private final Pairs added = new Pairs();
+    private final Pairs sorted = new Pairs();
+    private final int[] starts = new int[Keys.SHARDS + 2];
 
-    private final long[][] pairs = new long[Keys.SHARDS][];
-    private final int[] lengths = new int[Keys.SHARDS];
-
-    Bins() {
-        Arrays.fill(pairs, NONE);
+    void add(long key, long value) {
+        added.add(key, value);
     }
 
-    void add(int shard, long first, long second) {
-        int length = lengths[shard];
-        if (length == pairs[shard].length) {
-            grow(shard);
+    /** How many pairs were added since the last sort. */
+    int unsorted() {
+        return added.length / 2;
+    }
+
+    /** Replaces what can be read with what was added since the last sort. A shard's pairs keep their order. */
+    void sort() {
+        if (added.length == 0 && sorted.length == 0) {
+            return;
         }
-        long[] bin = pairs[shard];
-        bin[length] = first;
-        bin[length + 1] = second;
-        lengths[shard] = length + 2;
-    }
-
-    long[] pairs(int shard) {
-        return pairs[shard];
-    }
-
-    /** In longs, so twice the number of pairs. */
-    int length(int shard) {
-        return lengths[shard];
-    }
-
-    void grow(int shard) {
-        pairs[shard] = Arrays.copyOf(pairs[shard], Math.max(4, 2 * pairs[shard].length));
-    }
-
-    /** Empties a bin, and lets its array go if an unusual batch left it far too big. */
-    void clear(int shard) {
-        if (pairs[shard].length > Math.max(ALWAYS_KEPT_LONGS, 16L * lengths[shard])) {
-            pairs[shard] = NONE;
+        long[] from = added.longs;
+        Arrays.fill(starts, 0);
+        for (int i = 0; i < added.length; i += 2) {
+            starts[Keys.shard(from[i]) + 2] += 2;
         }
-        lengths[shard] = 0;
+        for (int shard = 2; shard < starts.length; shard++) {
+            starts[shard] += starts[shard - 1];
+        }
+        sorted.clear();
+        sorted.reserve(added.length);
+        sorted.length = added.length;
+        long[] to = sorted.longs;
+        // Other cores read these lines last. Taking them back in order is far cheaper than in 256 places at once.
+        Arrays.fill(to, 0, added.length, 0);
+        for (int i = 0; i < added.length; i += 2) {
+            int at = (starts[Keys.shard(from[i]) + 1] += 2) - 2;
+            to[at] = from[i];
+            to[at + 1] = from[i + 1];
+        }
+        added.clear();
     }
 
-    void clear() {
-        for (int shard = 0; shard < Keys.SHARDS; shard++) {
-            clear(shard);
+    void copyTo(Pairs pairs, int shard) {
+        if (starts[shard] < starts[shard + 1]) {
+            pairs.addAll(sorted.longs, starts[shard], starts[shard + 1]);
         }
     }
 }

@@ -2,43 +2,37 @@ package dev.tercet.kernel;
 
 import dev.tercet.model.Edges;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
-/** One thread's share of an epoch's intersections. It only reads the graph, which already has the epoch's edges. */
+/**
+ * One thread's share of an epoch's intersections. It only reads the graph, which already has the epoch's edges.
+ *
+ * <p>An edge with a short row at either end is closed at once. One between long rows is set aside, to be closed along
+ * with others that probe the same row while it is in cache; or, if both rows are huge, in pieces by all threads.
+ */
 final class Closer {
-    /** Longer walks are cut into pieces of this many cells, for all threads to share. */
-    private static final int PIECE_CELLS = 1 << 14;
+    static final int GROUP_EDGES = Table.GROUP / 2;
 
-    private static final int RUN_CELLS = 512;
-    private static final int MARK_BITS = 10;
+    private static final int PIECE_CELLS = 1 << 15;
 
     final Purse purse;
+    /** The keys of the probed and the walked end of each edge set aside. */
+    final Bins heavy = new Bins();
+
     final List<Piece> pieces = new ArrayList<>();
     long triangles;
     long edges;
-    long probes;
 
     private final Table graph;
     private final BigRows bigRows;
     private final Keys keys;
     private final Duties duties;
+    private final Wedges wedges;
+    private final Prefetch prefetch = new Prefetch();
     private final long[] endKeys = new long[Table.GROUP];
-    private final long[] rows = new long[Table.GROUP + 1];
-    private final long[] passed = new long[RUN_CELLS + 1];
-    /** For a short row being probed: by hash, one more than the cell of the last entry with that hash. */
-    private final byte[] marks = new byte[1 << MARK_BITS];
-    /** By cell: the mark that it replaced. */
-    private final byte[] earlier = new byte[Row.MAX_SHORT];
+    private final long[] rows = new long[Table.GROUP];
 
-    private Row walked = new Row();
-    private Row probed = new Row();
-    private long walkedEnd;
-    private long probedEnd;
-    private int apexHomes;
-
-    /** Part of the intersection for an edge between two hubs. */
-    record Piece(long u, long v, int fromCell) {}
+    record Piece(long uKey, long vKey, int fromCell) {}
 
     Closer(Table graph, BigRows bigRows, Keys keys, Duties duties) {
         this.graph = graph;
@@ -46,58 +40,73 @@ final class Closer {
         this.keys = keys;
         this.duties = duties;
         purse = new Purse(keys);
+        wedges = new Wedges(bigRows, duties, purse);
     }
 
     void open(int epochEdges) {
         triangles = 0;
         edges = 0;
-        probes = 0;
+        wedges.probes = 0;
         pieces.clear();
         purse.open(epochEdges);
     }
 
-    /** Credits these edges, but for the pieces that it sets aside. */
-    void close(Edges fresh, int from, int to) {
-        for (; from < to; from += Table.GROUP / 2) {
-            int count = Math.min(Table.GROUP / 2, to - from);
-            for (int i = 0; i < count; i++) {
-                endKeys[2 * i] = keys.of(fresh.first(from + i));
-                endKeys[2 * i + 1] = keys.of(fresh.second(from + i));
-            }
-            graph.findAll(endKeys, 2 * count, rows);
-            probes += 2 * count;
-            for (int i = 0; i < count; i++) {
-                closeEdge(fresh.first(from + i), fresh.second(from + i), 2 * i);
-            }
+    long probes() {
+        return wedges.probes;
+    }
+
+    /** Credits a group of edges, but for the triangles of those that it sets aside. */
+    void close(Edges fresh, int from, int count) {
+        for (int i = 0; i < count; i++) {
+            endKeys[2 * i] = keys.of(fresh.first(from + i));
+            endKeys[2 * i + 1] = keys.of(fresh.second(from + i));
+        }
+        graph.findAll(endKeys, 0, 2 * count, rows, prefetch);
+        prefetchFilters(2 * count);
+        for (int i = 0; i < count; i++) {
+            closeEdge(fresh.first(from + i), fresh.second(from + i), 2 * i);
+        }
+        purse.tidy();
+    }
+
+    /** Credits a group of the edges that were set aside. */
+    void closeHeavy(long[] pairs, int from, int count) {
+        graph.findAll(pairs, 2 * from, 2 * count, rows, prefetch);
+        for (int i = 0; i < count; i++) {
+            walk(pairs[2 * (from + i)], rows[2 * i], pairs[2 * (from + i) + 1], rows[2 * i + 1], 0);
         }
     }
 
     void close(Piece piece) {
-        long uKey = keys.of(piece.u());
-        long vKey = keys.of(piece.v());
-        apexHomes = duties.apexHomes(duties.home(piece.u()), duties.home(piece.v()));
-        face(piece.u(), graph.find(uKey), piece.v(), graph.find(vKey));
-        long closed = walk(piece.fromCell(), Math.min(walked.cellCount - piece.fromCell(), PIECE_CELLS));
-        triangles += closed;
-        purse.creditEnd(uKey, closed, 0);
-        purse.creditEnd(vKey, closed, 0);
+        walk(piece.uKey(), graph.find(piece.uKey()), piece.vKey(), graph.find(piece.vKey()), piece.fromCell());
+    }
+
+    /** Where a short row meets a long one. */
+    private void prefetchFilters(int ends) {
+        for (int end = 0; end < ends; end++) {
+            long block = rows[end] == 0 ? 0 : Row.block(rows[end]);
+            if (block != 0 && rows[end ^ 1] != 0 && Row.block(rows[end ^ 1]) == 0) {
+                Row row = wedges.walked.view(rows[end ^ 1]);
+                for (int cell = 0; cell < row.cellCount; cell++) {
+                    prefetch.add(bigRows.filterWord(block, row.entry(cell)));
+                }
+            }
+        }
+        prefetch.run();
     }
 
     private void closeEdge(long u, long v, int at) {
         int uHome = duties.home(u);
         int vHome = duties.home(v);
-        long closed = 0;
+        int closed = 0;
         if (rows[at] != 0 && rows[at + 1] != 0) {
-            apexHomes = duties.apexHomes(uHome, vHome);
-            face(u, rows[at], v, rows[at + 1]);
-            if (probed.block == 0) {
-                closed = matchShort();
-            } else if (walked.cellCount <= PIECE_CELLS) {
-                closed = walk(0, walked.cellCount);
+            wedges.face(u, rows[at], v, rows[at + 1], duties.apexHomes(uHome, vHome));
+            if (wedges.probed.block == 0) {
+                closed = wedges.match();
+            } else if (wedges.walked.block == 0) {
+                closed = wedges.walk(0, wedges.walked.cellCount);
             } else {
-                for (int cell = 0; cell < walked.cellCount; cell += PIECE_CELLS) {
-                    pieces.add(new Piece(u, v, cell));
-                }
+                setAside(keys.of(wedges.probedEnd), keys.of(wedges.walkedEnd), wedges.walked.cellCount);
             }
         }
         int here = duties.isHere(v) ? 1 : 0;
@@ -107,79 +116,27 @@ final class Closer {
         purse.creditEnd(endKeys[at + 1], closed, here & duties.contacts(vHome, uHome));
     }
 
-    /** Chooses to walk the shorter row, so that an edge to a hub costs the other end's degree. */
-    private void face(long u, long uRow, long v, long vRow) {
-        walkedEnd = u;
-        probedEnd = v;
-        if (walked.view(uRow).cellCount > probed.view(vRow).cellCount) {
-            Row longer = walked;
-            walked = probed;
-            probed = longer;
-            walkedEnd = v;
-            probedEnd = u;
+    private void setAside(long probedKey, long walkedKey, int cells) {
+        if (cells <= PIECE_CELLS) {
+            heavy.add(probedKey, walkedKey);
+            return;
+        }
+        for (int cell = 0; cell < cells; cell += PIECE_CELLS) {
+            pieces.add(new Piece(probedKey, walkedKey, cell));
         }
     }
 
-    private int matchShort() {
-        for (int cell = 0; cell < walked.cellCount; cell++) {
-            int hash = markHash(walked.entry(cell));
-            earlier[cell] = marks[hash];
-            marks[hash] = (byte) (cell + 1);
-        }
-        int size = 0;
-        for (int cell = 0; cell < probed.cellCount; cell++) {
-            long entry = probed.entry(cell);
-            passed[size] = entry;
-            size += -marks[markHash(entry)] >>> 31;
-        }
-        int closed = 0;
-        for (int i = 0; i < size; i++) {
-            for (int mark = marks[markHash(passed[i])]; mark != 0; mark = earlier[mark - 1]) {
-                long entry = walked.entry(mark - 1);
-                if (Entry.sameNumber(entry, passed[i])) {
-                    closed += credit(entry, passed[i]);
-                }
-            }
-        }
-        Arrays.fill(marks, (byte) 0);
-        probes += walked.cellCount + probed.cellCount;
-        return closed;
-    }
-
-    private int walk(int from, int cells) {
-        int closed = 0;
-        for (int done = 0; done < cells; done += RUN_CELLS) {
-            int count = Math.min(RUN_CELLS, cells - done);
-            int size = bigRows.filter(probed.block, walked.address(from + done), count, walked.width, passed);
-            long touched = 0;
-            for (int i = 0; i < size; i++) {
-                touched += Raw.getByte(bigRows.home(probed.block, passed[i]));
-            }
-            passed[RUN_CELLS] = touched;
-            for (int i = 0; i < size; i++) {
-                long found = passed[i] == 0 ? 0 : bigRows.find(probed.block, passed[i]);
-                if (found != 0) {
-                    closed += credit(passed[i], found);
-                }
-            }
-        }
-        probes += cells;
-        return closed;
-    }
-
-    /** Credits a common neighbour if the edge in hand is the triangle's last and the triple is ours. Returns 1 if so. */
-    private int credit(long walkedEntry, long probedEntry) {
-        long apex = Entry.number(walkedEntry);
-        if (Entry.precedes(walkedEntry, probedEnd)
-                && Entry.precedes(probedEntry, walkedEnd)
-                && duties.owns(apexHomes, apex)) {
-            purse.creditApex(apex);
-            return 1;
-        }
-        return 0;
-    }
-
-    private static int markHash(long entry) {
-        return (int) (Entry.number(entry) * 0x9e3779b97f4a7c15L >>> (Long.SIZE - MARK_BITS));
+    private void walk(long uKey, long uRow, long vKey, long vRow, int fromCell) {
+        long u = keys.number(uKey);
+        long v = keys.number(vKey);
+        wedges.face(v, vRow, u, uRow, duties.apexHomes(duties.home(u), duties.home(v)));
+        int cells = Math.min(wedges.walked.cellCount - fromCell, PIECE_CELLS);
+        prefetch.addRange(wedges.walked.address(fromCell), wedges.walked.address(fromCell + cells));
+        prefetch.run();
+        int closed = wedges.walk(fromCell, cells);
+        triangles += closed;
+        purse.creditEnd(uKey, closed, 0);
+        purse.creditEnd(vKey, closed, 0);
+        purse.tidy();
     }
 }

@@ -5,12 +5,13 @@ package dev.tercet.kernel;
  * within it, so a row need not store its number and nobody can aim numbers at one bucket.
  */
 record Keys(long salt) {
+    static final int BITS = 50;
+    static final long MASK = (1L << BITS) - 1;
     static final int SHARDS = 256;
     static final int REST_BITS = 42;
     static final long REST_MASK = (1L << REST_BITS) - 1;
 
-    private static final int HALF_BITS = 25;
-    private static final long MASK = (1L << 2 * HALF_BITS) - 1;
+    private static final int HALF_BITS = BITS / 2;
     private static final long FIRST = 0xff51afd7ed558ccdL;
     private static final long SECOND = 0xc4ceb9fe1a85ec53L;
     private static final long FIRST_INVERSE = 0x4f74430c22a54005L;
@@ -27,7 +28,7 @@ record Keys(long salt) {
     }
 
     static int shard(long key) {
-        return (int) (key >>> REST_BITS);
+        return (int) (key >>> REST_BITS) & (SHARDS - 1);
     }
 
     /** One of {@code places} within the key's shard. It never falls as the key rises, whatever the number of places. */

@@ -1,24 +1,30 @@
 package dev.tercet.kernel;
 
 import dev.tercet.model.Credits;
+import java.util.List;
 
 /** The credits that one thread has handed out in an epoch. Its size follows subscribers, never triangles. */
 final class Purse {
     private static final int MAX_RECENT = 1 << 14;
-    private static final int SUMMED_FROM_LONGS = 1 << 13;
+    private static final int SUMMED_FROM_PAIRS = 1 << 20;
 
     private final Keys keys;
-    private final Bins ends = new Bins();
-    private final Bins apexes = new Bins();
+    /** Pairs as {@link Sums} takes them. */
+    private final Bins credits = new Bins();
+
+    private final Pairs gathered = new Pairs();
     private final Sums sums = new Sums();
     /** A direct-mapped cache of (apex, triangles): where triangles are dense, a few apexes have most of them. */
     private long[] recent = {};
+
+    private int maxPairs;
 
     Purse(Keys keys) {
         this.keys = keys;
     }
 
     void open(int edges) {
+        maxPairs = SUMMED_FROM_PAIRS;
         int longs = 2 * Math.clamp(Integer.highestOneBit(edges), 16, MAX_RECENT);
         if (recent.length < longs) {
             recent = new long[longs];
@@ -27,7 +33,7 @@ final class Purse {
 
     void creditEnd(long key, long closed, int contacts) {
         if ((closed | contacts) != 0) {
-            ends.add(Keys.shard(key), key << 1 | contacts, closed);
+            credits.add(key | (long) contacts << Keys.BITS, closed);
         }
     }
 
@@ -40,51 +46,44 @@ final class Purse {
         recent[slot + 1]++;
     }
 
-    void flush() {
+    /** Sums the credits by subscriber if they have piled up. */
+    void tidy() {
+        if (credits.unsorted() < maxPairs) {
+            return;
+        }
+        credits.sort();
+        for (int shard = 0; shard < Keys.SHARDS; shard++) {
+            Credits summed = collect(List.of(this), shard);
+            for (int row = 0; row < summed.size(); row++) {
+                long key = keys.of(summed.subscribers()[row]);
+                int contacts = summed.contacts()[row];
+                for (; contacts > Sums.MAX_CONTACTS; contacts -= Sums.MAX_CONTACTS) {
+                    creditEnd(key, 0, Sums.MAX_CONTACTS);
+                }
+                creditEnd(key, summed.closed()[row], contacts);
+            }
+        }
+        maxPairs = Math.max(maxPairs, 2 * credits.unsorted());
+    }
+
+    void close() {
         for (int slot = 0; slot < recent.length; slot += 2) {
             evict(slot);
         }
+        credits.sort();
     }
 
-    /** Takes one shard's credits out of all the flushed purses. Returns null if there are none. */
-    Credits collect(Purse[] purses, int shard) {
-        int longs = 0;
+    /** Sums one shard's credits over closed purses. */
+    Credits collect(List<Purse> purses, int shard) {
+        gathered.clear();
         for (Purse purse : purses) {
-            longs += purse.ends.length(shard) + purse.apexes.length(shard);
+            purse.credits.copyTo(gathered, shard);
         }
-        if (longs == 0) {
-            return null;
-        }
-        sums.open(longs / 2);
-        for (Purse purse : purses) {
-            sums.take(purse.ends, shard);
-            sums.take(purse.apexes, shard);
-        }
-        return sums.close(keys);
+        return sums.of(gathered, keys);
     }
 
     private void evict(int slot) {
-        if (recent[slot + 1] == 0) {
-            return;
-        }
-        long key = keys.of(recent[slot]);
-        int shard = Keys.shard(key);
-        apexes.add(shard, key << 1, recent[slot + 1]);
+        creditEnd(keys.of(recent[slot]), recent[slot + 1], 0);
         recent[slot + 1] = 0;
-        if (apexes.length(shard) >= SUMMED_FROM_LONGS && apexes.length(shard) == apexes.pairs(shard).length) {
-            shrink(shard);
-        }
-    }
-
-    private void shrink(int shard) {
-        sums.open(apexes.length(shard) / 2);
-        sums.take(apexes, shard);
-        Credits summed = sums.close(keys);
-        for (int row = 0; row < summed.size(); row++) {
-            apexes.add(shard, keys.of(summed.subscribers()[row]) << 1, summed.closed()[row]);
-        }
-        if (2 * apexes.length(shard) > apexes.pairs(shard).length) {
-            apexes.grow(shard);
-        }
     }
 }

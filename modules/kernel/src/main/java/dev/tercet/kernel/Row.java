@@ -49,6 +49,10 @@ final class Row {
         return width(Raw.getLong(row)) == POINTER_WIDTH ? Raw.getLong(row + HEADER_BYTES) : 0;
     }
 
+    static int cellCount(long row) {
+        return block(row) == 0 ? count(Raw.getLong(row)) : BigRows.slots(block(row));
+    }
+
     /** The address of the cell that has the entry's number, or 0. */
     static long scan(long cells, int count, int width, long entry) {
         long mask = Raw.mask(width);

@@ -12,17 +12,13 @@ package dev.tercet.kernel;
  * slots and no free lists, and a look-up is two dependent cache misses.
  */
 final class Shard {
-    private static final int BUCKET_BYTES = 192;
+    private static final int BUCKET_BYTES = 128;
     private static final int INDEX_BYTES = 8;
-    private static final int LINE_BYTES = 64;
     /** More than one put can add, so a put always fits after a rebuild. */
     private static final int TAIL_BYTES = 512;
 
     private static final double GROWTH = 1.18;
     private static final double MAX_LOAD = 0.9;
-
-    /** Where a writer leaves what {@link #touch} returned. */
-    long touched;
 
     private final Memory memory;
     private final BigRows bigRows;
@@ -42,31 +38,30 @@ final class Shard {
         rebuild();
     }
 
-    /** The key's bucket, as start and end offsets in one word. The first cache miss of a look-up. */
-    long bucket(long key) {
-        return Raw.getLong(index(Keys.place(key, buckets)));
+    void prefetchIndex(long key, Prefetch prefetch) {
+        prefetch.add(index(Keys.place(key, buckets)));
     }
 
-    /** Starts the second miss. Java has no prefetch, so the caller must use the meaningless result. */
-    long touch(long bucket) {
-        long start = base + (int) bucket;
-        long end = base + (bucket >>> Integer.SIZE);
-        return Raw.getByte(start)
-                + Raw.getByte(Math.min(start + LINE_BYTES, end))
-                + Raw.getByte(Math.min(start + 2 * LINE_BYTES, end))
-                + Raw.getByte(Math.min(start + 3 * LINE_BYTES, end))
-                + Raw.getByte(end);
+    void prefetchBucket(long key, Prefetch prefetch) {
+        int bucket = Keys.place(key, buckets);
+        prefetch.addRange(base + start(bucket), base + end(bucket) + Long.BYTES - 1);
     }
 
     /** The address of the key's row, or 0. */
-    long find(long bucket, long key) {
-        long end = base + (bucket >>> Integer.SIZE);
-        long row = seek(base + (int) bucket, end, key);
+    long find(long key) {
+        int bucket = Keys.place(key, buckets);
+        long end = base + end(bucket);
+        long row = seek(base + start(bucket), end, key);
         return row < end && Row.rest(Raw.getLong(row)) == Row.rest(key) ? row : 0;
     }
 
-    /** Adds the entry to the key's row, or lowers the state of the one with its number. Returns the state before. */
-    int put(long key, long entry) {
+    /** Adds the entry to the key's long row, or lowers the state of the one with its number. Returns the state before. */
+    int putLong(long key, long entry) {
+        return bigRows.put(find(key) + Row.HEADER_BYTES, entry);
+    }
+
+    /** As {@link #putLong}, for a short row or none. For a long row it only returns the block, which exceeds any state. */
+    long putShort(long key, long entry) {
         int bucket = Keys.place(key, buckets);
         long end = base + end(bucket);
         long row = seek(base + start(bucket), end, key);
@@ -76,7 +71,7 @@ final class Shard {
         int width = exists ? Row.width(header) : Entry.width(entry);
         long cells = row + Row.HEADER_BYTES;
         if (width == Row.POINTER_WIDTH) {
-            return bigRows.put(cells, entry);
+            return Raw.getLong(cells);
         }
         long cell = Row.scan(cells, count, width, entry);
         if (cell != 0) {
@@ -88,14 +83,14 @@ final class Shard {
             resize(bucket, row + Row.bytes(header), Row.bytes(pointing) - Row.bytes(header));
             Raw.put(row, Row.HEADER_BYTES, pointing);
             Raw.putLong(cells, block);
-            return bigRows.put(cells, entry);
+            return block;
         }
         int newWidth = Math.max(width, Entry.width(entry));
         long grown = Row.header(key, count + 1, newWidth);
         int oldBytes = exists ? Row.bytes(header) : 0;
         if (!makeRoom(bucket, Row.bytes(grown) - oldBytes)) {
             rebuild();
-            return put(key, entry);
+            return putShort(key, entry);
         }
         resize(bucket, row + oldBytes, Row.bytes(grown) - oldBytes);
         Raw.put(row, Row.HEADER_BYTES, grown);

@@ -8,7 +8,8 @@ import dev.tercet.model.Plan;
 import java.lang.ref.Cleaner;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * One slice of one site's graph, off the heap: for every subscriber, the neighbours that hash to this slice.
@@ -19,7 +20,6 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class SliceGraph implements AutoCloseable {
     private static final Cleaner CLEANER = Cleaner.create();
-    private static final Table.Outcome IGNORED = (key, number, before) -> {};
 
     private final Memory memory = new Memory();
     private final Duties duties;
@@ -32,18 +32,12 @@ public final class SliceGraph implements AutoCloseable {
 
     private final Workers all;
     private final Cleaner.Cleanable cleanable;
-    private final AtomicLong work = new AtomicLong();
-    /** One for each consecutive share of a batch, so a shard gets its pairs in the batch's order. */
-    private final Bins[] graphBins;
+    private final LongAdder work = new LongAdder();
+    /** These two are made on first use, so that an idle slice costs next to nothing. */
+    private Writing writing;
 
-    private final Bins[] keptBins;
     private Closing closing;
     private boolean closed;
-
-    /** Deals one edge into bins. */
-    private interface Dealer {
-        void deal(long smaller, long larger, Bins graphBins, Bins keptBins);
-    }
 
     /** @param threads one works on the caller's thread alone; more also use the common pool */
     public SliceGraph(Homes homes, Plan plan, int site, int index, int parts, long seed, int threads) {
@@ -57,8 +51,6 @@ public final class SliceGraph implements AutoCloseable {
         graph = new Table(memory, bigRows);
         kept = new Table(memory, bigRows);
         all = new Workers(threads);
-        graphBins = new Bins[threads];
-        keptBins = new Bins[threads];
         List<Table> tables = List.of(graph, kept);
         cleanable = CLEANER.register(this, () -> tables.forEach(Table::free));
     }
@@ -70,38 +62,26 @@ public final class SliceGraph implements AutoCloseable {
      * @param records in held classes, smaller number first, in any order, perhaps repeated
      */
     public synchronized Edges sift(Edges records) {
-        Workers workers = deal(records, (smaller, larger, toGraph, toKept) -> {
-            if (duties.isHere(larger)) {
-                if (duties.isCounted(smaller, larger)) {
-                    add(toGraph, smaller, larger);
-                } else {
-                    add(toKept, larger, smaller);
-                }
-            }
-        });
-        Edges[] unseen = new Edges[Keys.SHARDS];
-        workers.forEach(Keys.SHARDS, (worker, shard) -> unseen[shard] = siftShard(workers, shard));
-        int size = 0;
-        for (Edges edges : unseen) {
-            size += edges == null ? 0 : edges.size();
+        AtomicBoolean anyKept = new AtomicBoolean();
+        Edges unseen = deal(records, (smaller, larger, bins) -> {
+                    if (duties.isHere(larger)) {
+                        if (duties.isCounted(smaller, larger)) {
+                            bins.add(keys.of(smaller), Entry.of(larger, Entry.SIFTED));
+                        } else if (!anyKept.getPlain()) {
+                            anyKept.set(true);
+                        }
+                    }
+                })
+                .putAndList(graph);
+        if (anyKept.get()) {
+            unseen.addAll(deal(records, this::dealKept).putAndList(kept));
         }
-        Edges joined = new Edges(size);
-        for (Edges edges : unseen) {
-            if (edges != null) {
-                joined.addAll(edges);
-            }
-        }
-        return joined;
+        return unseen;
     }
 
     /** Re-enters, after a restart, what {@link #sift} returned in classes that the site holds but does not count. */
     public synchronized void keep(Edges edges) {
-        Workers workers = deal(edges, (smaller, larger, toGraph, toKept) -> {
-            if (duties.isHere(larger)) {
-                add(toKept, larger, smaller);
-            }
-        });
-        workers.forEach(Keys.SHARDS, (worker, shard) -> put(kept, keptBins, workers, shard, Entry.SETTLED, IGNORED));
+        deal(edges, this::dealKept).put(kept);
     }
 
     /**
@@ -112,24 +92,37 @@ public final class SliceGraph implements AutoCloseable {
      * @throws IllegalStateException if an edge is already in the graph, since it would be counted twice
      */
     public synchronized Credits apply(Edges fresh) {
-        Workers workers = deal(fresh, this::dealBothWays);
+        requireOpen();
         if (fresh.size() == 0) {
-            return new Credits(0, 0, 0, new long[0], new long[0], new int[0]);
+            return Sums.NONE;
         }
-        workers.forEach(
-                Keys.SHARDS, (worker, shard) -> put(graph, graphBins, workers, shard, Entry.FRESH, this::requireNew));
         if (closing == null) {
             closing = new Closing(all, () -> new Closer(graph, bigRows, keys, duties));
         }
-        Credits credits = closing.close(fresh);
-        work.addAndGet(closing.probes());
-        settle(workers);
+        Credits credits = deal(fresh, (smaller, larger, bins) -> {
+                    bins.add(
+                            keys.of(smaller),
+                            duties.isHere(larger) ? Entry.of(larger, Entry.SETTLED) : Writer.READ_ONLY);
+                    bins.add(
+                            keys.of(larger),
+                            duties.isHere(smaller) ? Entry.of(smaller, Entry.SETTLED) : Writer.READ_ONLY);
+                })
+                .putEpoch(graph, () -> closing.close(fresh));
+        work.add(2L * fresh.size() + closing.probes());
         return credits;
     }
 
     /** As {@link #apply}, but credits nothing, so many epochs may come in one call. */
     public synchronized void load(Edges fresh) {
-        settle(deal(fresh, this::dealBothWays));
+        deal(fresh, (smaller, larger, bins) -> {
+                    if (duties.isHere(larger)) {
+                        bins.add(keys.of(smaller), Entry.of(larger, Entry.SETTLED));
+                    }
+                    if (duties.isHere(smaller)) {
+                        bins.add(keys.of(larger), Entry.of(smaller, Entry.SETTLED));
+                    }
+                })
+                .put(graph);
     }
 
     /** The smallest {@code limit} of this slice's neighbours of {@code u} above {@code after}, in counted classes. */
@@ -173,7 +166,7 @@ public final class SliceGraph implements AutoCloseable {
 
     /** How many rows have been looked up and entries compared by sifting, loading and applying. */
     public long work() {
-        return work.get();
+        return work.sum();
     }
 
     @Override
@@ -182,92 +175,17 @@ public final class SliceGraph implements AutoCloseable {
         cleanable.clean();
     }
 
-    /** Sorts a batch by shard, so that each shard then has one writer. Returns the workers whose bins it used. */
-    private Workers deal(Edges edges, Dealer dealer) {
+    private Writing deal(Edges edges, Writing.Dealer dealer) {
         requireOpen();
-        Workers workers = all.forEdges(edges.size());
-        workers.forEach(workers.threads(), (worker, share) -> {
-            Bins toGraph = emptied(graphBins, share);
-            Bins toKept = emptied(keptBins, share);
-            int to = (int) ((share + 1L) * edges.size() / workers.threads());
-            for (int i = (int) ((long) share * edges.size() / workers.threads()); i < to; i++) {
-                long smaller = edges.first(i);
-                long larger = edges.second(i);
-                if (smaller < 1 || smaller >= larger || larger > Numbers.MAX) {
-                    throw new IllegalArgumentException(
-                            "not an edge with its smaller number first: " + smaller + "-" + larger);
-                }
-                dealer.deal(smaller, larger, toGraph, toKept);
-            }
-        });
-        return workers;
-    }
-
-    private static Bins emptied(Bins[] bins, int share) {
-        if (bins[share] == null) {
-            bins[share] = new Bins();
+        if (writing == null) {
+            writing = new Writing(all, keys, bigRows, work);
         }
-        bins[share].clear();
-        return bins[share];
+        return writing.deal(edges, dealer);
     }
 
-    private void dealBothWays(long smaller, long larger, Bins toGraph, Bins toKept) {
-        if (duties.isHere(larger)) {
-            add(toGraph, smaller, larger);
-        }
-        if (duties.isHere(smaller)) {
-            add(toGraph, larger, smaller);
-        }
-    }
-
-    private void add(Bins bins, long subscriber, long neighbour) {
-        long key = keys.of(subscriber);
-        bins.add(Keys.shard(key), key, neighbour);
-    }
-
-    /** Returns null if the batch has nothing for the shard. */
-    private Edges siftShard(Workers workers, int shard) {
-        int records = pairs(graphBins, workers, shard) + pairs(keptBins, workers, shard);
-        if (records == 0) {
-            return null;
-        }
-        Edges unseen = new Edges(records);
-        Table.Outcome noteUnseen = (key, neighbour, before) -> {
-            if (before == Entry.ABSENT) {
-                long subscriber = keys.number(key);
-                unseen.add(Math.min(subscriber, neighbour), Math.max(subscriber, neighbour));
-            }
-        };
-        put(graph, graphBins, workers, shard, Entry.SIFTED, noteUnseen);
-        put(kept, keptBins, workers, shard, Entry.SETTLED, noteUnseen);
-        return unseen;
-    }
-
-    private void settle(Workers workers) {
-        workers.forEach(Keys.SHARDS, (worker, shard) -> put(graph, graphBins, workers, shard, Entry.SETTLED, IGNORED));
-    }
-
-    private void put(Table table, Bins[] bins, Workers workers, int shard, int state, Table.Outcome outcome) {
-        int pairs = pairs(bins, workers, shard);
-        if (pairs > 0) {
-            for (int share = 0; share < workers.threads(); share++) {
-                table.putAll(bins[share], shard, state, outcome);
-            }
-            work.addAndGet(pairs);
-        }
-    }
-
-    private static int pairs(Bins[] bins, Workers workers, int shard) {
-        int longs = 0;
-        for (int share = 0; share < workers.threads(); share++) {
-            longs += bins[share].length(shard);
-        }
-        return longs / 2;
-    }
-
-    private void requireNew(long key, long neighbour, int before) {
-        if (before < Entry.SIFTED) {
-            throw new IllegalStateException("the edge " + keys.number(key) + "-" + neighbour + " was applied twice");
+    private void dealKept(long smaller, long larger, Bins bins) {
+        if (duties.isHere(larger) && !duties.isCounted(smaller, larger)) {
+            bins.add(keys.of(larger), Entry.of(smaller, Entry.SETTLED));
         }
     }
 

@@ -1,0 +1,114 @@
+package dev.tercet.kernel;
+
+import java.util.Arrays;
+
+/** Finds the wedges that one fresh edge closes, and credits their apexes. One for each thread. */
+final class Wedges {
+    private static final int RUN_CELLS = 1024;
+    private static final int MARK_BITS = 10;
+
+    /** The shorter row, so that an edge to a hub costs the other end's degree. */
+    final Row walked = new Row();
+
+    final Row probed = new Row();
+    long probedEnd;
+    long walkedEnd;
+    long probes;
+
+    private final BigRows bigRows;
+    private final Duties duties;
+    private final Purse purse;
+    private final Prefetch prefetch = new Prefetch();
+    private final long[] passed = new long[RUN_CELLS];
+    /** For two short rows: by hash, one more than the last walked cell with that hash. */
+    private final byte[] marks = new byte[1 << MARK_BITS];
+    /** By walked cell: the mark that it replaced. */
+    private final byte[] earlier = new byte[Row.MAX_SHORT];
+
+    private int apexHomes;
+
+    Wedges(BigRows bigRows, Duties duties, Purse purse) {
+        this.bigRows = bigRows;
+        this.duties = duties;
+        this.purse = purse;
+    }
+
+    /** Takes up an edge, given its ends' rows. */
+    void face(long u, long uRow, long v, long vRow, int apexHomes) {
+        this.apexHomes = apexHomes;
+        boolean walkU = Row.cellCount(uRow) <= Row.cellCount(vRow);
+        walked.view(walkU ? uRow : vRow);
+        probed.view(walkU ? vRow : uRow);
+        walkedEnd = walkU ? u : v;
+        probedEnd = walkU ? v : u;
+    }
+
+    /** For two short rows. Returns the triangles credited. */
+    int match() {
+        for (int cell = 0; cell < walked.cellCount; cell++) {
+            int hash = markHash(walked.entry(cell));
+            earlier[cell] = marks[hash];
+            marks[hash] = (byte) (cell + 1);
+        }
+        int size = 0;
+        for (int cell = 0; cell < probed.cellCount; cell++) {
+            long entry = probed.entry(cell);
+            passed[size] = entry;
+            size += -marks[markHash(entry)] >>> 31;
+        }
+        int closed = 0;
+        for (int i = 0; i < size; i++) {
+            for (int mark = marks[markHash(passed[i])]; mark != 0; mark = earlier[mark - 1]) {
+                long entry = walked.entry(mark - 1);
+                if (Entry.sameNumber(entry, passed[i])) {
+                    closed += credit(entry, passed[i]);
+                }
+            }
+        }
+        Arrays.fill(marks, (byte) 0);
+        probes += walked.cellCount + probed.cellCount;
+        return closed;
+    }
+
+    /** For these cells of the walked row, if the probed row is long. Returns the triangles credited. */
+    int walk(int from, int cells) {
+        int closed = 0;
+        for (int done = 0; done < cells; done += RUN_CELLS) {
+            int count = Math.min(RUN_CELLS, cells - done);
+            closed += verify(bigRows.filter(probed.block, walked.address(from + done), count, walked.width, passed));
+        }
+        probes += cells;
+        return closed;
+    }
+
+    private int verify(int size) {
+        for (int i = 0; i < size; i++) {
+            prefetch.add(bigRows.home(probed.block, passed[i]));
+        }
+        prefetch.run();
+        int closed = 0;
+        for (int i = 0; i < size; i++) {
+            long found = bigRows.find(probed.block, passed[i]);
+            if (found != 0) {
+                closed += credit(passed[i], found);
+            }
+        }
+        return closed;
+    }
+
+    /** Credits a common neighbour if the edge in hand is the triangle's last and the triple is ours. Returns 1 if so. */
+    private int credit(long walkedEntry, long probedEntry) {
+        long apex = Entry.number(walkedEntry);
+        if (Entry.precedes(walkedEntry, probedEnd)
+                && Entry.precedes(probedEntry, walkedEnd)
+                && duties.owns(apexHomes, apex)) {
+            purse.creditApex(apex);
+            return 1;
+        }
+        return 0;
+    }
+
+    private static int markHash(long entry) {
+        return (int) (Entry.number(entry) * 0x9e3779b97f4a7c15L >>> (Long.SIZE - MARK_BITS));
+    }
+}
