@@ -14,6 +14,8 @@
   <logger name="org.apache.curator" level="${TERCET_LIBRARY_LOG:-OFF}"/>
   <logger name="org.apache.bookkeeper" level="${TERCET_LIBRARY_LOG:-OFF}"/>
   <logger name="org.apache.bookkeeper.bookie" level="${TERCET_LIBRARY_LOG:-ERROR}"/>
+  <!-- It reports every first start as an error. -->
+  <logger name="org.apache.bookkeeper.bookie.Journal" level="${TERCET_LIBRARY_LOG:-OFF}"/>
   <logger name="io.netty" level="${TERCET_LIBRARY_LOG:-ERROR}"/>
   <logger name="org.eclipse.jetty" level="${TERCET_LIBRARY_LOG:-ERROR}"/>
 

@@ -57,7 +57,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new IngestEndpoints(backend.ingest(), metrics, limits).routes());
         routes.addAll(new AnswerEndpoints(backend.answers(), audit, metrics, limits).routes());
         routes.add(new WatchEndpoint(backend.answers(), ticker, status, gate, audit, metrics, limits).route());
-        routes.addAll(new OperatorEndpoints(backend.operations(), audit, metrics).routes());
+        routes.addAll(new OperatorEndpoints(backend.operations(), status, audit, metrics).routes());
 
         server = new Server(threads());
         connector = connector(options, connections);

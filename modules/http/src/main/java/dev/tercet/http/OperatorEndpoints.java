@@ -18,11 +18,13 @@ final class OperatorEndpoints {
     private static final Logger LOG = LoggerFactory.getLogger(OperatorEndpoints.class);
 
     private final Operations operations;
+    private final RecentStatus status;
     private final AuditLog audit;
     private final Metrics metrics;
 
-    OperatorEndpoints(Operations operations, AuditLog audit, Metrics metrics) {
+    OperatorEndpoints(Operations operations, RecentStatus status, AuditLog audit, Metrics metrics) {
         this.operations = operations;
+        this.status = status;
         this.audit = audit;
         this.metrics = metrics;
     }
@@ -72,7 +74,7 @@ final class OperatorEndpoints {
     }
 
     private void ready(Exchange exchange) throws IOException {
-        if (!operations.isReady()) {
+        if (!status.isReady()) {
             throw new TercetException(ErrorCode.NOT_READY, "this node is joining the cluster or catching up");
         }
         exchange.reply(Map.of("ready", true));

@@ -1,6 +1,7 @@
 package dev.tercet.http;
 
 import com.auth0.jwt.JWT;
+import com.auth0.jwt.JWTCreator;
 import com.auth0.jwt.JWTVerifier;
 import com.auth0.jwt.algorithms.Algorithm;
 import com.auth0.jwt.exceptions.TokenExpiredException;
@@ -62,14 +63,12 @@ public final class Tokens {
     /** @param expiry null for a token that lasts until it is revoked */
     public Issued issue(String name, Role role, Instant expiry) {
         String id = randomHex(8);
-        String token = JWT.create()
-                .withIssuer(ISSUER)
-                .withJWTId(id)
-                .withSubject(name)
-                .withClaim("role", role.name())
-                .withExpiresAt(expiry)
-                .sign(algorithm);
-        return new Issued(id, name, role.id(), token);
+        JWTCreator.Builder claims =
+                JWT.create().withIssuer(ISSUER).withJWTId(id).withSubject(name).withClaim("role", role.name());
+        if (expiry != null) {
+            claims.withExpiresAt(expiry);
+        }
+        return new Issued(id, name, role.id(), claims.sign(algorithm));
     }
 
     /** Fails with UNAUTHENTICATED. Whether the token is revoked is the caller's question. */

@@ -57,11 +57,19 @@ record Secrets(Tokens tokens, SSLContext tls) {
     }
 
     /** Fails unless the node is protected, or would be reachable only from this machine. */
-    void requireSafeToListenAt(String host) throws UnknownHostException {
-        if ((tokens == null || tls == null) && !InetAddress.getByName(host).isLoopbackAddress()) {
+    void requireSafeToListenAt(String host) {
+        if ((tokens == null || tls == null) && !isLoopback(host)) {
             throw mistake(
                     "refusing to listen at " + host + " without " + (tls == null ? "certificates" : Tokens.KEY_FILE)
                             + ": make them with `tercet certs` and pass --secrets, or pass --insecure");
+        }
+    }
+
+    private static boolean isLoopback(String host) {
+        try {
+            return InetAddress.getByName(host).isLoopbackAddress();
+        } catch (UnknownHostException e) {
+            return false;
         }
     }
 
