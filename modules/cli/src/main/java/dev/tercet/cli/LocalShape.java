@@ -39,11 +39,17 @@ final class LocalShape {
             description = "Emulate the network inside sites too, which 'cluster isolate' needs.")
     private boolean isolatable;
 
+    Topology topology() {
+        return topology == null ? Topology.halvard() : TopologyFile.read(topology);
+    }
+
     LocalCluster up(Path directory, boolean owned) {
+        return up(directory, topology(), owned);
+    }
+
+    LocalCluster up(Path directory, Topology sites, boolean owned) {
         return LocalCluster.up(
-                directory,
-                topology == null ? Topology.halvard() : TopologyFile.read(topology),
-                new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned));
+                directory, sites, new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned));
     }
 
     static String console(ClusterFile cluster) {

@@ -22,6 +22,10 @@ import picocli.CommandLine.HelpCommand;
             StatusCommand.class,
             SiteCommand.class,
             ReplanCommand.class,
+            PlanCommand.class,
+            LoadCommand.class,
+            VerifyCommand.class,
+            BenchmarkCommand.class,
             CertsCommand.class,
             TokenCommand.class,
             HelpCommand.class

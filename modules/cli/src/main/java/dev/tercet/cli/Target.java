@@ -95,7 +95,13 @@ final class Target {
                 given.stream().map(Target::node).toList());
     }
 
-    private Path directory() {
+    /** For the load driver, which takes several, separated by commas. */
+    List<String> sites() {
+        return site == null ? List.of() : List.of(site.split(","));
+    }
+
+    /** Null for a cluster that was given by URL. */
+    Path directory() {
         return directory != null || urls != null
                 ? directory
                 : variable("TERCET_CLUSTER").map(Path::of).orElse(null);

@@ -46,6 +46,10 @@ public record Settings(
         this(epochMs, lanesPerSite, backlogMb, historyS, routing, null, null);
     }
 
+    public Settings withLocality(double other) {
+        return new Settings(epochMs, lanesPerSite, backlogMb, historyS, routing, delayWeight, other);
+    }
+
     public Settings withRouting(Routing other) {
         return new Settings(epochMs, lanesPerSite, backlogMb, historyS, other, delayWeight, locality);
     }

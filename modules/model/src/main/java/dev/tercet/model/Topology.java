@@ -71,6 +71,10 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
         }
     }
 
+    public Topology with(Settings other) {
+        return new Topology(sites, links, other);
+    }
+
     public String siteName(int site) {
         return sites.get(site).name();
     }

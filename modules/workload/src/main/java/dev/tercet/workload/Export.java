@@ -21,7 +21,7 @@ public record Export(
         long fromRecord,
         long untilRecord,
         Mix mix,
-        Shape shape,
+        GraphShape shape,
         List<Long> watch,
         List<Workload.Ring> rings) {
     private static final long MAX_RECOUNTED_RECORDS = 100_000_000;
@@ -36,8 +36,8 @@ public record Export(
         sites.parallelStream()
                 .forEach(site -> writeSite(folder.resolve(spec.sites().get(site).name() + ".bin"), site, records));
         Workload workload = spec.workload();
-        Shape shape =
-                records.size() <= MAX_RECOUNTED_RECORDS ? Shape.of(records, new Recount(records, Map.of())) : null;
+        GraphShape shape =
+                records.size() <= MAX_RECOUNTED_RECORDS ? GraphShape.of(records, new Recount(records, Map.of())) : null;
         Export export = new Export(
                 spec,
                 fromRecord,

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -60,6 +61,20 @@ final class Recount {
 
     Workload.Totals atTheEnd() {
         return whole.at(stamps.length);
+    }
+
+    /** Goes through the triangles again, since few checks need this. */
+    LongFunction<Workload.Totals> everyoneAtTheEnd() {
+        AtomicLongArray triangles = new AtomicLongArray(degrees.length());
+        graph.visit(() -> (u, v, w, _) -> {
+            triangles.incrementAndGet(u);
+            triangles.incrementAndGet(v);
+            triangles.incrementAndGet(w);
+        });
+        return number -> {
+            int vertex = graph.vertices().placeOf(number);
+            return new Workload.Totals(triangles.get(vertex), degrees.get(vertex));
+        };
     }
 
     NumberTable subscribers() {

@@ -20,7 +20,7 @@ final class TimedGraph {
     private static final int TOP_RANK = 1 << 16;
 
     interface Visitor {
-        void edge(int u, int v, int time);
+        default void edge(int u, int v, int time) {}
 
         void triangle(int u, int v, int w, int time);
     }

@@ -7,7 +7,7 @@ import java.util.Map;
  *
  * @param repeats the share of records that brought no new edge
  */
-public record Shape(
+public record GraphShape(
         long records,
         long subscribers,
         long edges,
@@ -16,15 +16,15 @@ public record Shape(
         double meanDegree,
         long largestDegree,
         double trianglesPerEdge) {
-    public static Shape of(Spec spec, long fromRecord, long untilRecord) {
+    public static GraphShape of(Spec spec, long fromRecord, long untilRecord) {
         Records records = Records.of(spec, fromRecord, untilRecord);
         return of(records, new Recount(records, Map.of()));
     }
 
-    static Shape of(Records records, Recount recount) {
+    static GraphShape of(Records records, Recount recount) {
         long subscribers = recount.subscribers().numbers().count();
         Workload.Totals totals = recount.atTheEnd();
-        return new Shape(
+        return new GraphShape(
                 records.size(),
                 subscribers,
                 totals.edges(),

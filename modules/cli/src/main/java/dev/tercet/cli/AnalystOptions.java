@@ -1,0 +1,44 @@
+package dev.tercet.cli;
+
+import dev.tercet.workload.Figures;
+import dev.tercet.workload.Load;
+import dev.tercet.workload.Report;
+import dev.tercet.workload.Spec;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Option;
+
+/** How a run of the load driver asks, waits and reports. */
+final class AnalystOptions {
+    private static final int USUAL_ANALYSTS = 40;
+
+    @Option(names = "--analysts", paramLabel = "N", description = "Default: 40, shared among the drivers of a run.")
+    private Integer analysts;
+
+    @Option(names = "--surges", description = "The analysts also ask for surges.")
+    private boolean surges;
+
+    @Option(names = "--rings", description = "The analysts also ask for rings, which verify scores.")
+    private boolean rings;
+
+    @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Leave the start of the run out of the delays.")
+    private int warmUpS;
+
+    Load load(
+            Spec spec,
+            List<Integer> sites,
+            long fromRecord,
+            long untilRecord,
+            long rate,
+            long startMs,
+            Duration patience) {
+        int count = analysts != null
+                ? analysts
+                : Math.ceilDiv(USUAL_ANALYSTS * sites.size(), spec.sites().size());
+        return new Load(spec, sites, fromRecord, untilRecord, rate, startMs, patience, count, surges, rings);
+    }
+
+    Figures figures(Report report) {
+        return report.figures(warmUpS);
+    }
+}

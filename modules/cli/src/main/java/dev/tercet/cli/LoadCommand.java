@@ -1,0 +1,198 @@
+package dev.tercet.cli;
+
+import dev.tercet.client.ClusterFile;
+import dev.tercet.client.NodeClient;
+import dev.tercet.client.TercetClient;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.model.TopologyFile;
+import dev.tercet.workload.Export;
+import dev.tercet.workload.Figures;
+import dev.tercet.workload.History;
+import dev.tercet.workload.Load;
+import dev.tercet.workload.Report;
+import dev.tercet.workload.Spec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "load",
+        description =
+                "Generate a reference workload: drive a cluster with it and print the figures, or write it to files.",
+        footer = {
+            "",
+            "  tercet load -c DIR --rate 2M --seconds 600 --history run.jsonl.gz",
+            "  tercet load --workload hubs --records 6M --out FOLDER",
+            "To preload a graph and then measure, with a driver at each site:",
+            "  tercet load -c DIR --site oslo --records 20G --rate max --history a.jsonl.gz",
+            "  tercet load -c DIR --site oslo --continue a.jsonl.gz --rate 2M --seconds 600 \\",
+            "      --start-at MS --history oslo.jsonl.gz",
+            "  tercet load --report oslo.jsonl.gz madrid.jsonl.gz ... --timeline"
+        })
+final class LoadCommand implements Callable<Integer> {
+    static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(120);
+
+    @Mixin
+    private StreamOptions stream;
+
+    @Option(
+            names = "--topology",
+            paramLabel = "FILE",
+            description = "Gives the sites and prefixes. Default: the cluster folder's topology.json, or Halvard's.")
+    private Path topologyFile;
+
+    @Option(
+            names = "--from-record",
+            converter = Amount.class,
+            paramLabel = "N",
+            description = "Where in the stream to start.")
+    private long fromRecord;
+
+    @Option(
+            names = "--until-record",
+            converter = Amount.class,
+            paramLabel = "N",
+            description = "Where in the stream to stop.")
+    private Long untilRecord;
+
+    @Option(
+            names = "--continue",
+            paramLabel = "HISTORY",
+            description = "Go on with that run's stream, from where it stopped.")
+    private Path earlier;
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "MS",
+            description = "When the first batch is due, in ms since 1970; the same for all drivers of a run.")
+    private Long startMs;
+
+    @Option(
+            names = "--history",
+            paramLabel = "FILE",
+            description = "Keep what was sent and answered, for verify and --report. Name it *" + History.SUFFIX + ".")
+    private Path historyFile;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "Write SITE.bin and workload.json, and drive nothing.")
+    private Path out;
+
+    @Option(
+            names = "--report",
+            arity = "1..*",
+            paramLabel = "HISTORY",
+            description = "Print the figures of a finished run, and drive nothing.")
+    private List<Path> finished;
+
+    @Option(names = "--timeline", description = "Also print each second.")
+    private boolean timeline;
+
+    @Mixin
+    private AnalystOptions analysts;
+
+    @Mixin
+    private Target target;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        if (finished != null) {
+            return report(VerifyCommand.read(finished));
+        }
+        Spec spec = earlier == null ? stream.spec(topology(), fromRecord) : resume();
+        long until = untilRecord != null ? untilRecord : stream.untilRecord(spec, fromRecord);
+        if (until <= fromRecord) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "the stream ends at record " + until + "; give --seconds to go on beyond it");
+        }
+        if (out != null) {
+            Export export = Export.write(out, spec, sites(spec), fromRecord, until);
+            output.print(
+                    export,
+                    () -> LoadText.mix(export.mix()) + "\n"
+                            + (export.shape() == null ? "" : LoadText.shape(export.shape())));
+            return Exit.DONE.code();
+        }
+        return report(List.of(drive(spec, until)));
+    }
+
+    private History drive(Spec spec, long until) throws IOException, InterruptedException {
+        List<NodeClient> nodes = nodes();
+        // Finds a wrong address or token before anything is due.
+        new TercetClient(nodes).status();
+        long start = Objects.requireNonNullElse(startMs, System.currentTimeMillis() + 200);
+        Load load = analysts.load(
+                spec, sites(spec), fromRecord, until, stream.rate(), start, target.patience(DEFAULT_PATIENCE));
+        Path file = historyFile != null ? historyFile : Files.createTempFile("tercet-load", History.SUFFIX);
+        if (historyFile == null) {
+            file.toFile().deleteOnExit();
+        }
+        return load.drive(nodes, file, LoadText.progress(output));
+    }
+
+    private int report(List<History> histories) {
+        Report report = new Report(histories);
+        if (timeline) {
+            output.print(Map.of("timeline", report.timeline()), () -> LoadText.timeline(report.timeline()));
+        }
+        Figures figures = analysts.figures(report);
+        output.print(figures, () -> LoadText.figures(figures));
+        return (figures.problems().isEmpty() ? Exit.DONE : Exit.FAILED).code();
+    }
+
+    private Spec resume() throws IOException {
+        History history = History.read(earlier);
+        if (history.end() == null) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, "the run in " + earlier + " did not finish; use --from-record");
+        }
+        fromRecord = history.end().nextRecord();
+        return history.run().spec();
+    }
+
+    private Topology topology() {
+        return Optional.ofNullable(topologyFile)
+                .or(() -> Optional.ofNullable(target.directory())
+                        .map(folder -> folder.resolve("topology.json"))
+                        .filter(Files::exists))
+                .map(TopologyFile::read)
+                .orElseGet(Topology::halvard);
+    }
+
+    private List<Integer> sites(Spec spec) {
+        List<String> names = spec.sites().stream().map(Spec.Site::name).toList();
+        if (!names.containsAll(target.sites())) {
+            throw new TercetException(ErrorCode.NOT_FOUND, "--site takes some of " + String.join(",", names));
+        }
+        return (target.sites().isEmpty() ? names : target.sites())
+                .stream().map(names::indexOf).distinct().toList();
+    }
+
+    /** Nodes that were given by URL are at the one site that was named. */
+    private List<NodeClient> nodes() {
+        ClusterFile cluster = target.describe();
+        if (target.directory() != null) {
+            return cluster.connect();
+        }
+        if (target.sites().size() != 1) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "with --url, name the nodes' one site with --site");
+        }
+        List<ClusterFile.Node> placed = cluster.nodes().stream()
+                .map(node -> new ClusterFile.Node(null, target.sites().getFirst(), null, node.url(), null))
+                .toList();
+        return new ClusterFile(cluster.token(), cluster.ca(), placed).connect();
+    }
+}

@@ -1,0 +1,212 @@
+package dev.tercet.cli;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Plan;
+import dev.tercet.model.Regions;
+import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.model.TopologyFile;
+import dev.tercet.planner.Deployment;
+import dev.tercet.planner.Forecast;
+import dev.tercet.planner.Planner;
+import dev.tercet.planner.Traffic;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "plan",
+        description = "Show which site would count what, what that costs on the links, and how many machines it takes.")
+final class PlanCommand implements Runnable {
+    /** @param alternatives by routing, the one in use included */
+    record Result(
+            Settings.Routing routing,
+            Plan plan,
+            Forecast forecast,
+            Map<String, Forecast> alternatives,
+            Deployment deployment) {}
+
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "FILE",
+            description = "A configuration file, which is also validated. Default: Halvard's five sites.")
+    private Path file;
+
+    @Option(
+            names = "--locality",
+            paramLabel = "0..1",
+            description = "Of the traffic: 1 is a carrier's, 0 is none. Default: the file's.")
+    private Double locality;
+
+    @Option(names = "--retired", split = ",", paramLabel = "SITE", description = "Plan without these sites.")
+    private List<String> retiredNames = List.of();
+
+    @Option(
+            names = "--edges",
+            converter = Amount.class,
+            paramLabel = "N",
+            description = "Distinct edges to hold. Default: 10G.")
+    private long edges = 10_000_000_000L;
+
+    @Option(
+            names = "--new-edges-per-day",
+            converter = Amount.class,
+            paramLabel = "N",
+            description = "Growth from then on. Default: 100M.")
+    private long newEdgesPerDay = 100_000_000;
+
+    @Option(names = "--machine-cores", paramLabel = "N", description = "Default: 8.")
+    private int machineCores = 8;
+
+    @Option(names = "--machine-gib", paramLabel = "N", description = "Memory of a machine. Default: 32.")
+    private long machineGib = 32;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public void run() {
+        if (machineCores < 1 || machineGib < 1 || locality != null && !(locality >= 0 && locality <= 1)) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, "a machine needs cores and memory, and locality is from 0 to 1");
+        }
+        Topology topology = file == null ? Topology.halvard() : TopologyFile.read(file);
+        Set<Integer> retired = retiredNames.stream().map(topology::site).collect(Collectors.toSet());
+        Traffic traffic = Traffic.expected(
+                topology,
+                Objects.requireNonNullElse(locality, topology.settings().locality()));
+        Map<String, Forecast> alternatives = new LinkedHashMap<>();
+        for (Settings.Routing routing : Settings.Routing.values()) {
+            Plan other = Planner.plan(topology.with(topology.settings().withRouting(routing)), retired, traffic);
+            alternatives.put(routing.name().toLowerCase(Locale.ROOT), Forecast.of(topology, retired, traffic, other));
+        }
+        Plan plan = Planner.plan(topology, retired, traffic);
+        Forecast forecast = Forecast.of(topology, retired, traffic, plan);
+        Deployment deployment = Deployment.of(
+                topology, forecast, new Deployment.Goal(edges, newEdgesPerDay, machineCores, machineGib << 30));
+        output.print(
+                new Result(topology.settings().routing(), plan, forecast, alternatives, deployment),
+                () -> String.join(
+                        "\n",
+                        placement(topology, plan, forecast),
+                        links(topology, forecast),
+                        comparison(alternatives),
+                        sizes(deployment)));
+    }
+
+    private static String placement(Topology topology, Plan plan, Forecast forecast) {
+        Table table = new Table("REGION", "SITE", "PARTNER", ">SHARE", "COUNTS TRIANGLES OF", "ONLY KEEPS EDGES OF");
+        for (int site = 0; site < plan.regions(); site++) {
+            List<String> triples = new ArrayList<>();
+            List<String> kept = new ArrayList<>();
+            long keptClasses = plan.held().get(site) & ~plan.counted(site);
+            for (int a = 0; a < plan.regions(); a++) {
+                for (int b = a; b < plan.regions(); b++) {
+                    if ((keptClasses >>> Regions.edgeClass(a, b) & 1) != 0) {
+                        kept.add(letter(a) + letter(b));
+                    }
+                    for (int c = b; c < plan.regions(); c++) {
+                        if (plan.owner(a, b, c) == site) {
+                            triples.add(letter(a) + letter(b) + letter(c));
+                        }
+                    }
+                }
+            }
+            String partner = plan.partners().get(site).stream()
+                    .findFirst()
+                    .map(topology::siteName)
+                    .orElse(null);
+            table.row(
+                    letter(site),
+                    topology.siteName(site),
+                    partner,
+                    LoadText.percent(forecast.shares().get(site)),
+                    String.join(" ", triples),
+                    String.join(" ", kept));
+        }
+        return table
+                + "A share is of the memory and work of counting the whole graph. The partner has the second copy of a site's records.\n";
+    }
+
+    private static String links(Topology topology, Forecast forecast) {
+        Table table = new Table("LINK", ">ROUND TRIP MS", ">MBIT/S", ">THERE", ">BACK", ">USED");
+        for (Topology.Link link : topology.links()) {
+            int a = topology.site(link.between().getFirst());
+            int b = topology.site(link.between().getLast());
+            double there = forecast.mbitS().get(a).get(b);
+            double back = forecast.mbitS().get(b).get(a);
+            table.row(
+                    String.join(" - ", link.between()),
+                    Words.decimal(link.roundTripMs(), 0),
+                    Words.decimal(link.mbitS(), 0),
+                    Words.decimal(there, 1),
+                    Words.decimal(back, 1),
+                    LoadText.percent(Math.max(there, back) / link.mbitS()));
+        }
+        return table
+                + forecast.excesses().stream()
+                        .map(excess -> "Warning: " + excess + ".\n")
+                        .collect(Collectors.joining());
+    }
+
+    private static String comparison(Map<String, Forecast> alternatives) {
+        Table table = new Table("ROUTING", ">WAN COPIES", ">BYTES A RECORD", ">COST", ">LARGEST SHARE", ">ALL SHARES");
+        alternatives.forEach((routing, forecast) -> table.row(
+                routing,
+                Words.decimal(forecast.copies(), 2),
+                Words.decimal(forecast.bytesPerRecord(), 1),
+                Words.decimal(forecast.cost(), 1),
+                LoadText.percent(Collections.max(forecast.shares())),
+                LoadText.percent(
+                        forecast.shares().stream().mapToDouble(share -> share).sum())));
+        return table
+                + "Bytes are of edges and credits. Cost is bytes x (price + delay_weight x round trip / 100 ms).\n";
+    }
+
+    private String sizes(Deployment deployment) {
+        Table table = new Table("SITE", ">MACHINES", "SET BY", ">BUSY CORES", ">MEMORY", ">DISK");
+        deployment
+                .sites()
+                .forEach(site -> table.row(
+                        site.name(),
+                        site.machines(),
+                        site.limit(),
+                        Words.decimal(site.busyCores(), 1),
+                        Words.bytes(site.memoryBytes()),
+                        Words.bytes(site.diskBytes())));
+        table.row(
+                "all",
+                deployment.machines(),
+                "",
+                "",
+                Words.bytes(deployment.memoryBytes()),
+                Words.bytes(deployment.diskBytes()));
+        return table
+                + "For %s edges, on machines of %d cores and %d GiB, standbys included. Full at %s edges%s."
+                        .formatted(
+                                Words.number(edges),
+                                machineCores,
+                                machineGib,
+                                Words.number(deployment.edgesWhenFull()),
+                                deployment.daysUntilFull() == null
+                                        ? ""
+                                        : ": " + Words.decimal(deployment.daysUntilFull(), 0) + " days later at "
+                                                + Words.number(newEdgesPerDay) + " new edges a day");
+    }
+
+    private static String letter(int region) {
+        return Character.toString('A' + region);
+    }
+}

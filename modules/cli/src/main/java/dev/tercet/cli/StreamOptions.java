@@ -1,0 +1,117 @@
+package dev.tercet.cli;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.workload.Spec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import picocli.CommandLine.Option;
+
+/** Which records to generate, and how fast. */
+final class StreamOptions {
+    private static final int DEFAULT_SECONDS = 60;
+    private static final long UNPACED_PACE = 2_000_000;
+
+    @Option(
+            names = "--workload",
+            paramLabel = "NAME",
+            description = "carrier (the default), kronecker, hubs, or lattice, whose counts are known in closed form.")
+    private Spec.Kind kind = Spec.Kind.CARRIER;
+
+    @Option(
+            names = "--rate",
+            converter = Amount.Rate.class,
+            paramLabel = "N",
+            description = "Records a second over all sites, or max. Default: 100k.")
+    private long rate = Spec.DEFAULT_PACE;
+
+    @Option(
+            names = "--seconds",
+            paramLabel = "N",
+            description = "How long to send. Default: to the end of --records, or 60.")
+    private Integer seconds;
+
+    @Option(
+            names = "--records",
+            converter = Amount.class,
+            paramLabel = "N",
+            description =
+                    "The length of the whole stream, which sizes the graph: 20G make 10G edges. Default: what this run sends.")
+    private Long records;
+
+    @Option(
+            names = "--subscribers",
+            converter = Amount.class,
+            paramLabel = "N",
+            description = "Default: as many as the whole stream gives about 22 contacts each.")
+    private long subscribers;
+
+    @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
+    private long seed = 1;
+
+    @Option(
+            names = "--weights",
+            split = ",",
+            paramLabel = "W",
+            description = "Uneven sites, such as 8,4,2,1,1. Default: their records_per_s.")
+    private double[] weights;
+
+    @Option(
+            names = "--no-locality",
+            description = "A carrier whose people's homes have nothing to do with whom they call, or where.")
+    private boolean scattered;
+
+    @Option(
+            names = "--repeats",
+            paramLabel = "SHARE",
+            description = "Of a carrier's records, such as 0.95. Default: about half.")
+    private Double repeats;
+
+    @Option(
+            names = "--density",
+            paramLabel = "N",
+            description = "Makes a carrier's circles and degrees N times larger.")
+    private int density = 1;
+
+    /** 0 for as fast as possible. */
+    long rate() {
+        return rate;
+    }
+
+    Spec spec(Topology topology, long fromRecord) {
+        List<Spec.Site> sites = new ArrayList<>(Spec.sitesOf(topology));
+        if (weights != null && weights.length != sites.size()) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, "--weights needs one number for each of the " + sites.size() + " sites");
+        }
+        for (int site = 0; weights != null && site < weights.length; site++) {
+            sites.set(
+                    site, new Spec.Site(sites.get(site).name(), sites.get(site).prefix(), weights[site]));
+        }
+        return new Spec(
+                kind,
+                seed,
+                sites,
+                records != null
+                        ? records
+                        : fromRecord + recordsIn(Objects.requireNonNullElse(seconds, DEFAULT_SECONDS)),
+                subscribers,
+                rate == 0 ? UNPACED_PACE : rate,
+                repeats == null ? Spec.DEFAULT_NEW_SHARE : 1 - repeats,
+                !scattered,
+                density);
+    }
+
+    long untilRecord(Spec spec, long fromRecord) {
+        return seconds == null ? spec.records() : fromRecord + recordsIn(seconds);
+    }
+
+    private long recordsIn(int runSeconds) {
+        if (rate == 0) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "with --rate max, give --records and not --seconds");
+        }
+        return rate * runSeconds;
+    }
+}

@@ -1,0 +1,75 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tercet.model.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PlanAndLoadCommandsTest {
+    private final StringWriter out = new StringWriter();
+    private final StringWriter err = new StringWriter();
+
+    @Test
+    void planShowsThePlacementTheLinksTheAlternativesAndTheMachines() {
+        assertThat(run("plan")).isZero();
+        assertThat(out.toString()).contains("AAA", "virginia - singapore", "broadcast", "central", "days later");
+    }
+
+    @Test
+    void tenTimesTheEdgesNeedMoreMachines() throws IOException {
+        JsonNode usual = json("plan", "--json").get("deployment");
+        JsonNode large = json("plan", "--json", "--edges", "100G").get("deployment");
+        assertThat(large.get("machines").asInt())
+                .isGreaterThan(5 * usual.get("machines").asInt());
+        assertThat(large.get("edges_when_full").asLong()).isBetween(100_000_000_000L, 110_000_000_000L);
+    }
+
+    @Test
+    void planNamesTheMistakeInAFile(@TempDir Path folder) throws IOException {
+        assertThat(run(
+                        "plan",
+                        Files.writeString(folder.resolve("t.json"), "{\"site\": []}")
+                                .toString()))
+                .isEqualTo(Exit.BAD_INPUT.code());
+        assertThat(err.toString()).contains("unknown field site");
+    }
+
+    @Test
+    void loadWritesAFileForEachSiteAndWhatToWatch(@TempDir Path folder) throws IOException {
+        JsonNode export = json(
+                "load",
+                "--json",
+                "--rate",
+                "2.5k",
+                "--seconds",
+                "4",
+                "--weights",
+                "6,1,1,1,1",
+                "--out",
+                folder.toString());
+        assertThat(folder.resolve("oslo.bin")).hasSize(16 * 6_000);
+        assertThat(folder.resolve("singapore.bin")).hasSize(16 * 1_000);
+        assertThat(export.get("watch")).isNotEmpty();
+        assertThat(run("load", "--rate", "max", "--out", folder.toString())).isEqualTo(Exit.BAD_INPUT.code());
+    }
+
+    private JsonNode json(String... arguments) throws IOException {
+        out.getBuffer().setLength(0);
+        assertThat(run(arguments)).isZero();
+        return Json.MAPPER.readTree(out.toString());
+    }
+
+    private int run(String... arguments) {
+        return Main.commandLine()
+                .setOut(new PrintWriter(out, true))
+                .setErr(new PrintWriter(err, true))
+                .execute(arguments);
+    }
+}

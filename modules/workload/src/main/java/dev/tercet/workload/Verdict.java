@@ -1,0 +1,22 @@
+package dev.tercet.workload;
+
+import java.util.List;
+
+/**
+ * The result of a check.
+ *
+ * @param checked how many counts were compared with the truth
+ * @param unchecked counts that a sample cannot judge: the whole graph's, and those of surging strangers
+ * @param problems the first few of them, each starting with the promise that it breaks
+ * @param shape of the graph, if all of it was recounted
+ * @param rings null if nobody asked for rings
+ */
+public record Verdict(
+        boolean ok,
+        List<String> methods,
+        long checked,
+        long unchecked,
+        long problemCount,
+        List<String> problems,
+        GraphShape shape,
+        RingScore rings) {}
