@@ -37,6 +37,6 @@ maven() {
     echo "tercet: building needs Maven. Get it with 'sudo apt install maven', or from https://maven.apache.org" >&2
     exit 1
   fi
-  MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}" \
+  MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Djansi.passthrough=true ${MAVEN_OPTS:-}" \
     mvn --batch-mode --no-transfer-progress "$@"
 }

@@ -11,5 +11,5 @@ import picocli.CommandLine.ScopeType;
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         sortOptions = false,
-        usageHelpAutoWidth = true)
+        usageHelpWidth = 100)
 class Root {}

@@ -1,0 +1,154 @@
+package dev.tercet.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tercet.api.Answers;
+import dev.tercet.client.ClusterFile;
+import dev.tercet.model.Json;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator's first hour, through the commands alone. */
+class CommandLineTest {
+    private static final Clique CLIQUE = new Clique(15);
+
+    @TempDir
+    Path folder;
+
+    private Path cluster;
+
+    @BeforeEach
+    void up() throws Exception {
+        cluster = folder.resolve("cluster");
+        Path topology = Files.write(folder.resolve("three.json"), Json.write(Clique.threeSites()));
+        tercet("cluster", "up", cluster, "--topology", topology, "--nodes-per-site", 2)
+                .exitsWith(0);
+    }
+
+    @AfterEach
+    void down() throws Exception {
+        tercet("cluster", "down", cluster).exitsWith(0);
+    }
+
+    @Test
+    void ingestAskBreakAndRestart() throws Exception {
+        ingestFromAFileAndFromAPipe();
+        askEveryQuestion();
+        mistakesHaveTheirExitCodes();
+        aCutFreezesTheWatermarkAndStatusSaysWhy();
+        aRestartKeepsTheCount();
+    }
+
+    private void ingestFromAFileAndFromAPipe() throws Exception {
+        List<String> lines = CLIQUE.lines();
+        Path file = folder.resolve("calls.csv.gz");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+            out.write(bytes("# from, to\n" + String.join("\n", lines.subList(0, 60))));
+        }
+        assertThat(tercet("ingest", file, "--site", "madrid", "--wait")
+                        .exitsWith(0)
+                        .out())
+                .startsWith("60 records");
+
+        JsonNode sent = tercet("ingest", "--wait", "--json")
+                .reading(bytes(String.join("\r\n", lines.subList(50, lines.size()))))
+                .json(JsonNode.class);
+        assertThat(sent.at("/count/triangles").asLong()).isEqualTo(CLIQUE.triangles());
+    }
+
+    private void askEveryQuestion() throws Exception {
+        long member = CLIQUE.member(1);
+        assertThat(tercet("count").exitsWith(0).out()).startsWith("455 triangles among 105 edges");
+        assertThat(tercet("subscriber", member, 7, "--json")
+                        .json(Answers.Subscribers.class)
+                        .subscribers())
+                .containsExactly(
+                        new Answers.Subscriber(member, CLIQUE.trianglesOfMember(), 14, 1),
+                        new Answers.Subscriber(7, 0, 0, 0));
+
+        Answers.TrianglePage first =
+                tercet("triangles", member, "--limit", 50, "--json").json(Answers.TrianglePage.class);
+        Answers.TrianglePage rest =
+                tercet("triangles", member, "--cursor", first.next(), "--json").json(Answers.TrianglePage.class);
+        assertThat(Stream.concat(first.triangles().stream(), rest.triangles().stream()))
+                .doesNotHaveDuplicates()
+                .hasSize((int) CLIQUE.trianglesOfMember());
+
+        assertThat(tercet("surges", "--window", 900, "--json")
+                        .json(Answers.Surges.class)
+                        .subscribers())
+                .hasSize(CLIQUE.size());
+        assertThat(tercet("rings", "--window", 900, "--json")
+                        .json(Answers.Rings.class)
+                        .rings())
+                .containsExactly(new Answers.Ring(
+                        IntStream.range(0, CLIQUE.size())
+                                .mapToObj(CLIQUE::member)
+                                .sorted()
+                                .toList(),
+                        CLIQUE.triangles()));
+        assertThat(tercet("watch", member, "--events", 2).exitsWith(0).out())
+                .hasLineCount(2)
+                .contains("455 triangles", member + ": 91");
+    }
+
+    private void mistakesHaveTheirExitCodes() throws Exception {
+        Program bad = tercet("ingest")
+                .reading(bytes(CLIQUE.lines().getFirst() + "\n0,5\n"))
+                .exitsWith(2);
+        assertThat(bad.err()).contains("line 2");
+        assertThat(bad.out()).isEmpty();
+        tercet("count", "--url", "http://127.0.0.1:1", "--timeout", 0).exitsWith(3);
+        tercet("count", "--url", ClusterFile.read(cluster).nodes().getFirst().url(), "--token", "forged")
+                .exitsWith(4);
+        tercet("cluster", "kill", cluster, "atlantis-1").exitsWith(5);
+    }
+
+    private void aCutFreezesTheWatermarkAndStatusSaysWhy() throws Exception {
+        tercet("cluster", "cut", cluster, "virginia").exitsWith(0);
+        try (Program watch = tercet("watch")) {
+            watch.awaitOutput("site virginia");
+        }
+        assertThat(tercet("status", "--check").exitsWith(1).out()).contains("held back by site virginia");
+        assertThat(tercet("count").exitsWith(0).out()).startsWith("455 triangles");
+
+        tercet("cluster", "heal", cluster).exitsWith(0);
+        assertThat(tercet("status", "--wait", "--timeout", 120).exitsWith(0).out())
+                .contains("Redundancy is whole");
+    }
+
+    private void aRestartKeepsTheCount() throws Exception {
+        long pid = ClusterFile.read(cluster).node("oslo-2").pid();
+        tercet("cluster", "kill", cluster, "oslo-2").exitsWith(0);
+        tercet("cluster", "start", cluster, "oslo-2", "--wait").exitsWith(0);
+        assertThat(ClusterFile.read(cluster).node("oslo-2").pid()).isNotEqualTo(pid);
+
+        Answers.Count before = tercet("count", "--json").json(Answers.Count.class);
+        tercet("cluster", "down", cluster).exitsWith(0);
+        tercet("cluster", "up", cluster).exitsWith(0);
+        Answers.Count after = tercet("count", "--json").json(Answers.Count.class);
+        assertThat(after.watermark()).isGreaterThan(before.watermark());
+        assertThat(after.triangles()).isEqualTo(CLIQUE.triangles());
+    }
+
+    private Program tercet(Object... arguments) throws IOException {
+        return Program.tercet(folder, Map.of("TERCET_CLUSTER", cluster.toString()), arguments);
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(StandardCharsets.UTF_8);
+    }
+}
