@@ -25,9 +25,7 @@ class MetricsTest extends Served {
 
     @Test
     void showsNothingThatClientsChose() throws IOException {
-        get("/v1/subscribers/4791234567");
-        get("/4791234567");
-        assertThat(get("/metrics").text())
+        assertThat(scrapeAfter("/v1/subscribers/4791234567", "/4791234567"))
                 .contains("route=\"/v1/subscribers/{number}\"")
                 .doesNotContain("4791234567");
     }
@@ -35,9 +33,7 @@ class MetricsTest extends Served {
     @ParameterizedTest
     @ValueSource(strings = {"prometheus/alerts.yml", "grafana/dashboard.json"})
     void deployedFilesUseOnlyMetricsThatExist(String file) throws IOException {
-        get("/v1/count");
-        List<String> served = get("/metrics")
-                .text()
+        List<String> served = scrapeAfter("/v1/count")
                 .lines()
                 .map(line -> line.split("[{ ]")[0])
                 .toList();
@@ -46,5 +42,15 @@ class MetricsTest extends Served {
                 .map(MatchResult::group)
                 .toList();
         assertThat(used).isNotEmpty().isSubsetOf(served);
+    }
+
+    /** On one connection, because a request is timed only after its reply has gone. */
+    private String scrapeAfter(String... paths) throws IOException {
+        try (Wiretap wire = connect()) {
+            for (String path : paths) {
+                wire.send(Wiretap.head("GET " + path, operator)).reply();
+            }
+            return wire.send(Wiretap.head("GET /metrics", null)).reply().text();
+        }
     }
 }
