@@ -92,19 +92,17 @@ final class BigRows {
         return filterWord(block, slots(block) / Long.BYTES, filterHash(entry));
     }
 
-    /** Copies out those of {@code count} cells that may be in the block, empty ones too at times. Returns how many. */
-    int filter(long block, long cells, int count, int cellWidth, long[] passed) {
+    /** A bit for each of up to 64 cells, set if its entry may be in the block. */
+    long filter(long block, long cells, int count, int cellWidth) {
         long words = slots(block) / Long.BYTES;
         long mask = Raw.mask(cellWidth);
-        int size = 0;
-        for (int i = 0; i < count; i++, cells += cellWidth) {
-            long entry = Raw.getLong(cells) & mask;
-            long hash = filterHash(entry);
+        long passed = 0;
+        for (long cell = cells + (long) (count - 1) * cellWidth; cell >= cells; cell -= cellWidth) {
+            long hash = filterHash(Raw.getLong(cell) & mask);
             long word = Raw.getLong(filterWord(block, words, hash));
-            passed[size] = entry;
-            size += (int) (word >>> hash & word >>> (hash >>> 6)) & 1;
+            passed = 2 * passed + (word >>> hash & word >>> (hash >>> 6) & 1);
         }
-        return size;
+        return passed;
     }
 
     void free(long block) {

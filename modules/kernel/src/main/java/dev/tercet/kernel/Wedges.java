@@ -20,6 +20,7 @@ final class Wedges {
     private final Purse purse;
     private final Prefetch prefetch = new Prefetch();
     private final long[] passed = new long[RUN_CELLS];
+    private final long[] passedBits = new long[RUN_CELLS / Long.SIZE];
     /** For two short rows: by hash, one more than the last walked cell with that hash. */
     private final byte[] marks = new byte[1 << MARK_BITS];
     /** By walked cell: the mark that it replaced. */
@@ -50,18 +51,17 @@ final class Wedges {
             earlier[cell] = marks[hash];
             marks[hash] = (byte) (cell + 1);
         }
-        int size = 0;
+        long marked = 0;
         for (int cell = 0; cell < probed.cellCount; cell++) {
-            long entry = probed.entry(cell);
-            passed[size] = entry;
-            size += -marks[markHash(entry)] >>> 31;
+            marked |= (long) (-marks[markHash(probed.entry(cell))] >>> 31) << cell;
         }
         int closed = 0;
-        for (int i = 0; i < size; i++) {
-            for (int mark = marks[markHash(passed[i])]; mark != 0; mark = earlier[mark - 1]) {
+        for (; marked != 0; marked &= marked - 1) {
+            long candidate = probed.entry(Long.numberOfTrailingZeros(marked));
+            for (int mark = marks[markHash(candidate)]; mark != 0; mark = earlier[mark - 1]) {
                 long entry = walked.entry(mark - 1);
-                if (Entry.sameNumber(entry, passed[i])) {
-                    closed += credit(entry, passed[i]);
+                if (Entry.sameNumber(entry, candidate)) {
+                    closed += credit(entry, candidate);
                 }
             }
         }
@@ -74,11 +74,30 @@ final class Wedges {
     int walk(int from, int cells) {
         int closed = 0;
         for (int done = 0; done < cells; done += RUN_CELLS) {
-            int count = Math.min(RUN_CELLS, cells - done);
-            closed += verify(bigRows.filter(probed.block, walked.address(from + done), count, walked.width, passed));
+            closed += verify(filter(from + done, Math.min(RUN_CELLS, cells - done)));
         }
         probes += cells;
         return closed;
+    }
+
+    /** Copies out the walked entries that pass the probed row's filter, and returns how many there are. */
+    private int filter(int from, int cells) {
+        int words = Math.ceilDiv(cells, Long.SIZE);
+        for (int word = 0; word < words; word++) {
+            int done = word * Long.SIZE;
+            passedBits[word] = bigRows.filter(
+                    probed.block, walked.address(from + done), Math.min(Long.SIZE, cells - done), walked.width);
+        }
+        int size = 0;
+        for (int word = 0; word < words; word++) {
+            for (long bits = passedBits[word]; bits != 0; bits &= bits - 1) {
+                long entry = walked.entry(from + word * Long.SIZE + Long.numberOfTrailingZeros(bits));
+                if (entry != 0) {
+                    passed[size++] = entry;
+                }
+            }
+        }
+        return size;
     }
 
     private int verify(int size) {

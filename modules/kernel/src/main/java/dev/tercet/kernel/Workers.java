@@ -1,9 +1,11 @@
 package dev.tercet.kernel;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.concurrent.ForkJoinTask;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Shares numbered items among the calling thread and some of the common pool's. */
 record Workers(int threads) {
@@ -20,7 +22,10 @@ record Workers(int threads) {
         return new Workers(Math.min(threads, 1 + edges / EDGES_PER_THREAD));
     }
 
-    /** Returns only once no thread is at work, even on failure: the caller may then free what they used. */
+    /**
+     * Returns once every item is over, even on failure, so the caller may then free what they used. It never waits for a
+     * pool thread that has yet to start: on a busy machine the caller just does more of the items itself.
+     */
     void forEach(int items, Job job) {
         if (threads == 1 || items <= 1) {
             for (int item = 0; item < items; item++) {
@@ -29,18 +34,27 @@ record Workers(int threads) {
             return;
         }
         AtomicInteger next = new AtomicInteger();
-        List<ForkJoinTask<?>> tasks = new ArrayList<>();
-        for (int i = 0; i < Math.min(threads, items); i++) {
-            int worker = i;
-            tasks.add(ForkJoinTask.adapt(() -> {
-                for (int item; (item = next.getAndIncrement()) < items; ) {
+        Semaphore over = new Semaphore(1 - items);
+        AtomicReference<Throwable> failure = new AtomicReference<>();
+        IntConsumer work = worker -> {
+            int done = 0;
+            for (int item; (item = next.getAndIncrement()) < items; done++) {
+                try {
                     job.run(worker, item);
+                } catch (RuntimeException | Error e) {
+                    failure.compareAndSet(null, e);
                 }
-            }));
+            }
+            over.release(done);
+        };
+        IntStream.range(1, Math.min(threads, items))
+                .forEach(worker -> ForkJoinPool.commonPool().execute(() -> work.accept(worker)));
+        work.accept(0);
+        over.acquireUninterruptibly();
+        switch (failure.get()) {
+            case null -> {}
+            case Error error -> throw error;
+            case Throwable unchecked -> throw (RuntimeException) unchecked;
         }
-        tasks.subList(1, tasks.size()).forEach(ForkJoinTask::fork);
-        tasks.getFirst().quietlyInvoke();
-        tasks.reversed().forEach(ForkJoinTask::quietlyJoin);
-        tasks.forEach(ForkJoinTask::join);
     }
 }
