@@ -1,0 +1,8 @@
+#!/usr/bin/env bash
+# run.sh [WORKLOAD:RECORDS]...: the whole cluster's graph memory, and one slice's rates on six threads.
+source "$(dirname "$0")/../common.sh"
+build core
+for stream in ${*:-carrier:40000000}; do
+  record "${stream%:*}" "${stream#*:}"
+  pinned -Xms2g -Xmx2g -XX:+AlwaysPreTouch dev.tercet.experiments.core.Footprint "$scratch/records" "${SLICES:-4}" 6
+done
