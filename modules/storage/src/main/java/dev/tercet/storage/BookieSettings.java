@@ -13,7 +13,6 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 /** BookKeeper, set up for a small footprint, short-lived ledgers and long links. */
 final class BookieSettings {
     private static final int MIB = 1 << 20;
-    private static final long RESERVE_BYTES = 128 * MIB;
 
     private BookieSettings() {}
 
@@ -41,7 +40,6 @@ final class BookieSettings {
         server.setSkipReplayJournalInvalidRecord(true);
 
         server.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
-        server.setLedgerStorageClass(DbLedgerStorage.class.getName());
         server.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 32);
         server.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 8);
         server.setProperty("dbStorage_readAheadCacheBatchBytesSize", MIB);
@@ -54,12 +52,14 @@ final class BookieSettings {
         server.setGcWaitTime(30_000);
         server.setVerifyMetadataOnGc(false);
         server.setGcOverreplicatedLedgerWaitTime(0, TimeUnit.SECONDS);
+        // Compacts into files of its own, so that a failure cannot damage the log that new entries go to.
+        server.setUseTransactionalCompaction(true);
         server.setMinorCompactionInterval(60);
         server.setMajorCompactionInterval(300);
 
         // Refuse appends shortly before the disk is full, and take them again when there is room.
         long diskBytes = Files.getFileStore(folder).getTotalSpace();
-        float full = Math.clamp(1 - (float) RESERVE_BYTES / diskBytes, 0.5f, 0.9999f);
+        float full = Math.clamp(1 - (float) Folders.ROOM_BYTES / diskBytes, 0.5f, 0.9999f);
         server.setDiskUsageThreshold(full);
         server.setDiskUsageWarnThreshold(full);
         server.setDiskLowWaterMarkUsageThreshold(full);

@@ -1,5 +1,6 @@
 package dev.tercet.storage;
 
+import com.google.common.base.Throwables;
 import dev.tercet.model.Topology;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -11,7 +12,6 @@ import java.util.concurrent.ExecutionException;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.BookieResources;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
-import org.apache.bookkeeper.bookie.LedgerStorage;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieServer;
@@ -23,32 +23,25 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node's bookie running. It serves reads and fences as soon as its files are open, and appends once ZooKeeper
- * has told it which ledgers are newer than itself. Files that repeatedly fail to open are set aside.
+ * has told it which ledgers are newer than itself. Files that cannot be opened are set aside.
  */
 final class LocalBookie implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalBookie.class);
-    private static final int OPEN_ATTEMPTS = 2;
     private static final long POLL_MILLIS = 250;
     private static final int POLLS_PER_COLLECTION = 20;
-
-    /** The files could not be opened, as opposed to the port or the certificates. */
-    private static final class Unreadable extends IOException {
-        Unreadable(Throwable cause) {
-            super("cannot open the bookie's files", cause);
-        }
-    }
+    private static final long ROOM_TO_OPEN_BYTES = 8 << 20;
 
     private final Topology.Node self;
-    private final Path folder;
+    private final BookieFolders folders;
     private final Optional<Certificates> certificates;
     private final LedgerIds ids;
     private final CountDownLatch writable = new CountDownLatch(1);
     private final Supervisor supervisor;
-    private int failedOpens;
+    private boolean replayFailedBefore;
 
     LocalBookie(Topology.Node self, Path folder, Optional<Certificates> certificates, LedgerIds ids) {
         this.self = self;
-        this.folder = folder;
+        this.folders = new BookieFolders(folder);
         this.certificates = certificates;
         this.ids = ids;
         supervisor = new Supervisor("bookie", this::run);
@@ -59,27 +52,27 @@ final class LocalBookie implements AutoCloseable {
     }
 
     private void run() throws Exception {
-        Files.createDirectories(folder);
-        // By default RocksDB unpacks itself under a new temporary name, which every killed process leaves behind.
-        NativeLibraryLoader.getInstance().loadLibrary(folder.getParent().toString());
-        Doubt doubt = new Doubt();
-        BookieServer server;
-        try {
-            server = start(doubt);
-            failedOpens = 0;
-        } catch (Unreadable e) {
-            Folders.requireRoom(folder, e);
-            salvage();
-            throw e;
+        Path folder = folders.current();
+        if (Folders.freeBytes(folder) < ROOM_TO_OPEN_BYTES) {
+            throw new IOException("the disk of " + folder + " is full");
         }
+        // By default RocksDB unpacks itself under a new temporary name, which every killed process leaves behind.
+        NativeLibraryLoader.getInstance().loadLibrary(folders.root().getParent().toString());
+        Doubt doubt = new Doubt();
+        FailStopStorage storage = new FailStopStorage();
+        BookieServer server = start(folder, storage, doubt);
         try {
             doubt.beganAt(freshLedger());
             writable.countDown();
             for (long poll = 1; server.isRunning(); poll++) {
                 Thread.sleep(POLL_MILLIS);
+                boolean room = Folders.freeBytes(folder) >= Folders.ROOM_BYTES;
+                if (storage.hasFailed() && room) {
+                    return;
+                }
                 if (poll % POLLS_PER_COLLECTION == 0) {
                     // BookKeeper's own schedule begins one period later for each bookie that the process has had.
-                    server.getBookie().getLedgerStorage().forceGC(false, true);
+                    storage.forceGC(false, room);
                 }
             }
         } finally {
@@ -87,38 +80,30 @@ final class LocalBookie implements AutoCloseable {
         }
     }
 
-    private void salvage() throws IOException {
-        if (++failedOpens < OPEN_ATTEMPTS) {
-            // The mark says where to begin replaying the journal. Without it, all of the journal is replayed.
-            Files.deleteIfExists(folder.resolve("ledgers/current/lastMark"));
-        } else {
-            LOG.error("The bookie's files in {} are damaged, and are set aside", folder);
-            Folders.setAside(folder);
-            failedOpens = 0;
-        }
-    }
-
-    private BookieServer start(Doubt doubt) throws Exception {
+    private BookieServer start(Path folder, FailStopStorage storage, Doubt doubt) throws Exception {
         ServerConfiguration settings = BookieSettings.server(self, folder, certificates);
         ByteBufAllocator allocator = BookieResources.createAllocator(settings);
         DiskChecker disk = BookieResources.createDiskChecker(settings);
         BookieImpl.checkDirectoryStructure(BookieImpl.getCurrentDirectory(settings.getLedgerDirs()[0]));
-        LedgerDirsManager folders = BookieResources.createLedgerDirsManager(settings, disk, NullStatsLogger.INSTANCE);
-        LedgerStorage storage;
+        LedgerDirsManager dirs = BookieResources.createLedgerDirsManager(settings, disk, NullStatsLogger.INSTANCE);
         try {
-            storage = BookieResources.createLedgerStorage(
-                    settings, new LiveLedgers(ids), folders, folders, NullStatsLogger.INSTANCE, allocator);
+            storage.initialize(settings, new LiveLedgers(ids), dirs, dirs, NullStatsLogger.INSTANCE, allocator);
         } catch (IOException | RuntimeException e) {
-            throw new Unreadable(e);
+            // An earlier life's lock is no sign of damage.
+            if (!Throwables.getStackTraceAsString(e).contains("lock hold by current process")) {
+                setAside(folder, e);
+            }
+            throw e;
         }
         BookieServer server = null;
         try {
-            DoubtingBookie bookie = new DoubtingBookie(settings, storage, disk, folders, allocator, doubt);
+            DoubtingBookie bookie = new DoubtingBookie(settings, storage, disk, dirs, allocator, doubt);
             server = new BookieServer(
-                    settings, bookie, NullStatsLogger.INSTANCE, allocator, new UncleanShutdownDetectionImpl(folders));
-            replayAndServe(server);
+                    settings, bookie, NullStatsLogger.INSTANCE, allocator, new UncleanShutdownDetectionImpl(dirs));
+            replayAndServe(folder, server, storage);
             return server;
         } catch (Exception e) {
+            storage.stopFlushing();
             if (server != null) {
                 server.shutdown();
             }
@@ -127,18 +112,40 @@ final class LocalBookie implements AutoCloseable {
         }
     }
 
-    private static void replayAndServe(BookieServer server) throws IOException, InterruptedException {
+    private void replayAndServe(Path folder, BookieServer server, FailStopStorage storage)
+            throws IOException, InterruptedException {
+        RuntimeException cause = null;
         try {
             server.start();
         } catch (RuntimeException e) {
-            throw new Unreadable(e);
+            cause = e;
         }
         if (Thread.interrupted()) {
             throw new InterruptedException();
         }
-        if (!server.isRunning()) {
-            throw new Unreadable(new IOException("the journal could not be replayed"));
+        if (server.isRunning()) {
+            replayFailedBefore = false;
+            return;
         }
+        IOException failure = new IOException("cannot replay the journal in " + folder, cause);
+        if (storage.hasFailed()) {
+            throw failure; // the trouble is with writing, not with what was written
+        }
+        if (replayFailedBefore) {
+            setAside(folder, failure);
+        } else {
+            // The mark says where the replay begins. Without it, all of the journal is replayed.
+            Files.deleteIfExists(folder.resolve("ledgers/current/lastMark"));
+            replayFailedBefore = true;
+        }
+        throw failure;
+    }
+
+    private void setAside(Path folder, Exception failure) throws IOException {
+        Folders.requireRoom(folder, failure);
+        LOG.error("The bookie's files in {} are damaged, and are set aside", folder);
+        folders.startAfresh();
+        replayFailedBefore = false;
     }
 
     private long freshLedger() throws InterruptedException {

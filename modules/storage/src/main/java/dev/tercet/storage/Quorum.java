@@ -102,7 +102,7 @@ final class Quorum implements AutoCloseable {
     }
 
     private void sendAll() {
-        Optional<Session> best = nearest(Session::isPrompt).or(() -> nearest(Session::isReady));
+        Optional<Session> best = nearest(Session::isPrompt).or(() -> nearest(Session::isConnected));
         while (best.isPresent() && !unsent.isEmpty()) {
             send(best.get(), unsent.remove());
         }

@@ -18,7 +18,7 @@ import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.HostProvider;
 
 /**
- * One connection to one voter. It is ready once the voter has shown that it can commit, and is thrown away at the first
+ * One connection to one voter. It is proven once the voter has shown that it can commit, and is thrown away at the first
  * trouble, because ZooKeeper's own reconnection sleeps for up to two seconds. Thread-safe.
  */
 final class Session implements AutoCloseable {
@@ -38,7 +38,8 @@ final class Session implements AutoCloseable {
     private final CuratorFramework client;
     private final long openedNanos = System.nanoTime();
     private final Outstanding outstanding = new Outstanding();
-    private volatile boolean ready;
+    private volatile boolean connected;
+    private volatile boolean proven;
     private volatile boolean broken;
 
     Session(InetSocketAddress voter) {
@@ -56,7 +57,8 @@ final class Session implements AutoCloseable {
             if (state == ConnectionState.CONNECTED) {
                 create(ROOT);
                 create(DOCUMENTS);
-                create(LEDGERS).thenRun(() -> ready = true);
+                create(LEDGERS).thenRun(() -> proven = true);
+                connected = true;
             }
         });
         client.start();
@@ -106,18 +108,18 @@ final class Session implements AutoCloseable {
         });
     }
 
-    boolean isReady() {
-        return ready && !broken;
+    boolean isConnected() {
+        return connected && !broken;
     }
 
     boolean isPrompt() {
-        return isReady() && outstanding.oldestMillis() < SLOW_MILLIS;
+        return isConnected() && proven && outstanding.oldestMillis() < SLOW_MILLIS;
     }
 
     boolean isLost() {
         return broken
                 || outstanding.oldestMillis() > STALLED_MILLIS
-                || !ready && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos) > CONNECT_MILLIS;
+                || !connected && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - openedNanos) > CONNECT_MILLIS;
     }
 
     @Override

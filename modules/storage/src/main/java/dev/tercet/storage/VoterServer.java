@@ -1,5 +1,6 @@
 package dev.tercet.storage;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -13,12 +14,14 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.apache.zookeeper.util.ServiceUtils;
@@ -87,7 +90,7 @@ final class VoterServer implements AutoCloseable {
         Files.createDirectories(folder);
         FileTxnSnapLog files = new SyncedSnapshots(folder.toFile());
         database = new ZKDatabase(files);
-        peer = new QuorumPeer();
+        peer = new PatientPeer();
         peer.setTxnFactory(files);
         peer.setZKDatabase(database);
         peer.setMyid(voters.id(self));
@@ -171,6 +174,22 @@ final class VoterServer implements AutoCloseable {
             Supervisor.join(peer);
         } else if (database != null) {
             database.close();
+        }
+    }
+
+    /**
+     * A new leader opens its port about when its followers dial. They retry a refusal, but a proxy accepts and then hangs
+     * up, upon which they call another election, and so on for many seconds. So they give the leader a head start.
+     */
+    private static final class PatientPeer extends QuorumPeer {
+        private static final long HEAD_START_MILLIS = 300;
+
+        PatientPeer() throws IOException {}
+
+        @Override
+        protected Follower makeFollower(FileTxnSnapLog files) throws IOException {
+            Uninterruptibles.sleepUninterruptibly(HEAD_START_MILLIS, TimeUnit.MILLISECONDS);
+            return super.makeFollower(files);
         }
     }
 

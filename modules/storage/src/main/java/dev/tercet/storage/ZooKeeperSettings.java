@@ -26,6 +26,8 @@ final class ZooKeeperSettings {
         // With the defaults, a voter takes 20 to 40 s to rejoin after its links heal.
         set("fastleader.maxNotificationInterval", 800);
         set("cnxTimeout", 2000);
+        // A leader whose electors have gone back to voting gives up after this many ms.
+        set("leader.maxTimeToWaitForEpoch", 1000);
         // Closing a TLS socket to a silent peer blocks, and would hold up the election.
         set("learner.closeSocketAsync", true);
         set("leader.closeSocketAsync", true);

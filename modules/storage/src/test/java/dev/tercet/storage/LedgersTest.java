@@ -127,6 +127,55 @@ class LedgersTest {
     }
 
     @Test
+    void whatWasSyncedSurvivesThePiecesThatAPowerCutLeaves() throws Exception {
+        Writer writer = written(3);
+        cluster.backUp(1);
+        cluster.stop(1);
+        cluster.rollBack(1);
+        for (Path journal : cluster.files(1, bookie() + "/journal")) {
+            String content = Files.readString(journal, StandardCharsets.ISO_8859_1);
+            int tear = content.lastIndexOf("load 2");
+            Files.writeString(journal, tear < 0 ? content : content.substring(0, tear), StandardCharsets.ISO_8859_1);
+        }
+        for (String unsynced :
+                List.of("journal/current/fffffffffff.txn", "ledgers/current/ff.log", "ledgers/current/lastMark")) {
+            Files.write(bookie().resolve(unsynced), new byte[0]);
+        }
+        cluster.start(1);
+
+        assertThat(presence(writer, 1)).isEqualTo(Presence.FOUND);
+        assertThat(presence(writer, 2)).isNotEqualTo(Presence.ABSENT);
+        assertThat(presence(written(1), 0)).isEqualTo(Presence.FOUND);
+    }
+
+    @Test
+    void anEntryThatCouldNotBeFlushedIsKeptInTheJournal() throws Exception {
+        cluster.stop(1);
+        cluster.start(1);
+        // With a folder in this file's place the first entry log cannot be made, as on a full disk.
+        Path obstacle = bookie().resolve("ledgers/current/lastId");
+        Files.deleteIfExists(obstacle);
+        Files.createDirectory(obstacle);
+        Writer writer = written(1);
+        cluster.stop(1);
+        Files.delete(obstacle);
+        cluster.start(1);
+
+        assertThat(presence(writer, 0)).isEqualTo(Presence.FOUND);
+    }
+
+    @Test
+    void aDamagedIndexIsSetAside() throws Exception {
+        Writer writer = written(1);
+        cluster.stop(1);
+        Files.writeString(bookie().resolve("ledgers/current/locations/CURRENT"), "noise");
+        cluster.start(1);
+
+        assertThat(presence(writer, 0)).isEqualTo(Presence.UNSURE);
+        assertThat(presence(written(1), 0)).isEqualTo(Presence.FOUND);
+    }
+
+    @Test
     void aDiskFullOfNoiseIsSetAside() throws Exception {
         Writer writer = written(1);
         cluster.stop(1);
@@ -140,7 +189,6 @@ class LedgersTest {
         }
         cluster.start(1);
 
-        assertThat(cluster.data(1).resolve("bookie.damaged")).exists();
         assertThat(cluster.data(1).resolve("voter.damaged")).exists();
         assertThat(presence(writer, 0)).isEqualTo(Presence.UNSURE);
         assertThat(presence(written(1), 0)).isEqualTo(Presence.FOUND);
@@ -162,8 +210,12 @@ class LedgersTest {
         return answer(() -> ledgers.read("node1", writer.id(), entry)).presence();
     }
 
+    private static Path bookie() throws IOException {
+        return new BookieFolders(cluster.data(1).resolve("bookie")).current();
+    }
+
     private static long bookieBytes() throws IOException {
-        return cluster.files(1, "bookie").stream()
+        return cluster.files(1, bookie().toString()).stream()
                 .mapToLong(file -> file.toFile().length())
                 .sum();
     }

@@ -1,0 +1,97 @@
+package dev.tercet.storage;
+
+import java.io.IOException;
+import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.storage.EntryLogger;
+import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.stats.StatsLogger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * BookKeeper's storage, except that once a flush has failed all later ones do. In the original the next flush finds
+ * nothing to write and succeeds, whereupon the journal lets go of entries that are only in memory.
+ */
+final class FailStopStorage extends DbLedgerStorage {
+    private static final Logger LOG = LoggerFactory.getLogger(FailStopStorage.class);
+
+    private volatile boolean failed;
+
+    /** If so, the bookie needs to start again and replay its journal. */
+    boolean hasFailed() {
+        return failed;
+    }
+
+    /** Leaves the journal as it is, for a bookie that did not get to replay all of it. */
+    void stopFlushing() {
+        failed = true;
+    }
+
+    @Override
+    protected SingleDirectoryDbLedgerStorage newSingleDirectoryDbLedgerStorage(
+            ServerConfiguration settings,
+            LedgerManager ledgers,
+            LedgerDirsManager ledgerFolders,
+            LedgerDirsManager indexFolders,
+            EntryLogger entryLog,
+            StatsLogger stats,
+            long writeCacheBytes,
+            long readCacheBytes,
+            int readAheadEntries,
+            long readAheadBytes)
+            throws IOException {
+        return new SingleDirectoryDbLedgerStorage(
+                settings,
+                ledgers,
+                ledgerFolders,
+                indexFolders,
+                entryLog,
+                stats,
+                allocator,
+                writeCacheBytes,
+                readCacheBytes,
+                readAheadEntries,
+                readAheadBytes) {
+            private final Object flushing = new Object();
+            private volatile boolean closing;
+
+            @Override
+            public void checkpoint(Checkpoint checkpoint) throws IOException {
+                synchronized (flushing) {
+                    if (failed) {
+                        throw new IOException("an earlier flush failed");
+                    }
+                    try {
+                        super.checkpoint(checkpoint);
+                    } catch (IOException | RuntimeException | Error e) {
+                        failed = true;
+                        throw e;
+                    }
+                }
+            }
+
+            /** Shutting down begins with a flush, and would leave the files open if that threw. */
+            @Override
+            public void flush() throws IOException {
+                try {
+                    super.flush();
+                } catch (IOException e) {
+                    if (!closing) {
+                        throw e;
+                    }
+                    LOG.warn("The bookie closes with entries that are only in its journal: {}", e.getMessage());
+                }
+            }
+
+            @Override
+            public void shutdown() throws InterruptedException {
+                closing = true;
+                super.shutdown();
+            }
+        };
+    }
+}
