@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
  * A stamped batch holds T back until it is saved, however slow the link; one that waits here can still be refused.
  */
 final class Door {
-    private static final long MIN_WINDOW_BYTES = 1 << 20;
+    private static final long MIN_WINDOW_BYTES = 256 << 10;
     private static final long MAX_WINDOW_BYTES = 64 << 20;
     private static final long MAX_WAITING_BYTES = 96 << 20;
     private static final int MAX_WAITING = 4_096;
@@ -24,13 +24,16 @@ final class Door {
 
     private final Scheduler scheduler;
     private final LongSupplier inFlightBytes;
+    private final LongSupplier delayMillis;
     private final Deque<Confirmed> recent = new ArrayDeque<>();
     private final Deque<Signal> queue = new ArrayDeque<>();
     private long recentBytes;
     private long waitingBytes;
     private boolean shut;
 
-    Door(Scheduler scheduler, LongSupplier inFlightBytes) {
+    /** @param delayMillis how long the oldest record in flight has waited */
+    Door(Scheduler scheduler, LongSupplier inFlightBytes, LongSupplier delayMillis) {
+        this.delayMillis = delayMillis;
         this.scheduler = scheduler;
         this.inFlightBytes = inFlightBytes;
     }
@@ -68,7 +71,8 @@ final class Door {
 
     private boolean hasRoom() {
         forgetOld();
-        return inFlightBytes.getAsLong() < Math.clamp(recentBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        return delayMillis.getAsLong() < MEASURE_MILLIS
+                && inFlightBytes.getAsLong() < Math.clamp(recentBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
     }
 
     private void forgetOld() {

@@ -13,6 +13,9 @@ final class Epochs {
     /** @param place null if it cannot be referred to */
     record Piece(byte[] edges, LogRecord.Place place) {}
 
+    /** Small, so that a reader on a starved link hears something before it gives up and asks for the same bytes again. */
+    static final int CHUNK_BYTES = 128 << 10;
+
     private static final int PIECE_OVERHEAD_BYTES = 128;
 
     private final TreeMap<Long, List<Piece>> pieces = new TreeMap<>();
@@ -78,7 +81,7 @@ final class Epochs {
             size += epoch.getValue().stream()
                     .mapToLong(piece -> piece.edges.length)
                     .sum();
-            if (size >= Chunk.TARGET_BYTES) {
+            if (size >= CHUNK_BYTES) {
                 return new Chunk(epoch.getKey(), items);
             }
         }

@@ -69,7 +69,7 @@ final class Lane {
         this.log = log;
         stamper = new Stamper(scheduler, membership, log);
         feed = new LaneFeed(scheduler, membership, log);
-        door = new Door(scheduler, log::unconfirmedBytes);
+        door = new Door(scheduler, log::unconfirmedBytes, stamper::stalledMillis);
         pace = new Pace(platform.threads(), scheduler.monotonicMillis(), outlook.lagMillis());
         mix = new Mix(scheduler, membership.record().sites());
         loaded = new Signal(scheduler);

@@ -112,7 +112,7 @@ final class LaneFeed implements FeedSource {
                         record.place());
             }
         } while (scheduler.monotonicMillis() < deadlineMillis
-                && (epochs.bytes() < Chunk.TARGET_BYTES || epochs.sealed() == epochs.start()));
+                && (epochs.bytes() < Epochs.CHUNK_BYTES || epochs.sealed() == epochs.start()));
     }
 
     private byte[] payload(List<Epochs.Piece> pieces, long tags, int referencesFor) {

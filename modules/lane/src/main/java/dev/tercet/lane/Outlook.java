@@ -2,7 +2,6 @@ package dev.tercet.lane;
 
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
-import dev.tercet.membership.Progress;
 import dev.tercet.membership.Report;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.model.ErrorCode;
@@ -10,7 +9,9 @@ import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Scheduler;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** What gossip says about the cluster's ability to take more records. Worked out a few times a second, not per batch. */
@@ -18,17 +19,21 @@ final class Outlook {
     private static final double MAX_MEMORY_SHARE = 0.9;
     private static final long MIN_FREE_BYTES = 512 << 20;
     private static final long LATE_MILLIS = 1_500;
-    private static final long LOST_MILLIS = 10_000;
+    private static final long SILENT_MILLIS = 1_000;
+    private static final long LOST_MILLIS = 6_000;
     private static final long AFTERSHOCK_MILLIS = 10_000;
+
+    private record Run(String node, int boot) {}
+
+    private record Heard(Report report, long atMillis) {}
 
     private final Scheduler scheduler;
     private final Membership membership;
+    private final Map<LaneId, Heard> heard = new TreeMap<>();
     private List<Run> liveProcesses = List.of();
     private long changedMillis;
     private TercetException refusal;
     private Pace.Trouble trouble = Pace.Trouble.OUTAGE;
-
-    private record Run(String node, int boot) {}
 
     Outlook(Scheduler scheduler, Membership membership) {
         this.scheduler = scheduler;
@@ -89,38 +94,47 @@ final class Outlook {
         return Optional.empty();
     }
 
+    /** A lane that is merely late is no excuse: that is what a starved link looks like, and refusing does cure it. */
     private Pace.Trouble diagnose() {
         ClusterRecord record = membership.record();
-        Progress progress = membership.progress();
-        long sealed = LaneId.all(record).stream()
-                .mapToLong(id -> membership
-                        .lane(id.site(), id.index())
-                        .map(lane -> lane.report().sealed())
-                        .orElse(progress.watermark()))
+        long watermark = membership.progress().watermark();
+        long counted = record.generation(membership.progress().generation()).orElse(record.newest()).allParts().stream()
+                .mapToLong(this::counted)
                 .min()
                 .orElseThrow();
-        long counted = Long.MAX_VALUE;
-        for (Part part :
-                record.generation(progress.generation()).orElse(record.newest()).allParts()) {
-            long sliced = membership.slices(part).stream()
-                    .map(Membership.From::report)
-                    .filter(slice -> !slice.loading())
-                    .mapToLong(SliceReport::applied)
-                    .max()
-                    .orElse(0);
-            long tallied = membership.tallies(part).stream()
-                    .mapToLong(tally -> tally.report().applied())
-                    .max()
-                    .orElse(0);
-            counted = Math.min(counted, Math.min(sliced, tallied));
-        }
-        long sealLagMillis = membership.clock().nowMillis() - record.settings().stampOf(sealed);
-        boolean reloading = counted < progress.watermark() - record.epochs(LATE_MILLIS);
-        if (reloading || sealLagMillis > LOST_MILLIS) {
+        long silentMillis =
+                LaneId.all(record).stream().mapToLong(this::silentMillis).max().orElseThrow();
+        if (counted < watermark - record.epochs(LATE_MILLIS) || silentMillis > LOST_MILLIS) {
             return Pace.Trouble.OUTAGE;
         }
-        boolean unpublished = counted > progress.watermark() + record.epochs(LATE_MILLIS);
+        boolean unpublished = counted > watermark + record.epochs(LATE_MILLIS);
         boolean shaken = scheduler.monotonicMillis() - changedMillis < AFTERSHOCK_MILLIS;
-        return unpublished || shaken || sealLagMillis > LATE_MILLIS ? Pace.Trouble.HICCUP : Pace.Trouble.NONE;
+        return unpublished || shaken || silentMillis > SILENT_MILLIS ? Pace.Trouble.HICCUP : Pace.Trouble.NONE;
+    }
+
+    /** How far the part's live twins have got; 0 if none is at work. */
+    private long counted(Part part) {
+        long sliced = membership.slices(part).stream()
+                .map(Membership.From::report)
+                .filter(slice -> !slice.loading())
+                .mapToLong(SliceReport::applied)
+                .max()
+                .orElse(0);
+        long tallied = membership.tallies(part).stream()
+                .mapToLong(tally -> tally.report().applied())
+                .max()
+                .orElse(0);
+        return Math.min(sliced, tallied);
+    }
+
+    /** Since the last news from a node that runs the lane. */
+    private long silentMillis(LaneId id) {
+        long now = scheduler.monotonicMillis();
+        Report report =
+                Assignment.owner(membership, id).flatMap(membership::report).orElse(null);
+        if (!heard.containsKey(id) || (report != null && !report.equals(heard.get(id).report))) {
+            heard.put(id, new Heard(report, now));
+        }
+        return now - heard.get(id).atMillis;
     }
 }

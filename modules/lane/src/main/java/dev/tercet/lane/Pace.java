@@ -9,7 +9,7 @@ import java.util.TreeMap;
  * configured: a record that closes a million triangles, or crosses a starved link, slows T, and only that is looked at.
  *
  * <p>Normally the records above T must be fewer than T passed in the last six seconds, so they are about six seconds
- * of work. When T stands still for a reason that refusing would not cure, the lane is <i>excused</i>, and it stays so
+ * of work, or four once it has had to refuse. A floor lets a cold lane, which has no such history, start at full speed. When T stands still for a reason that refusing would not cure, the lane is <i>excused</i>, and it stays so
  * while T gains ground afterwards.
  */
 final class Pace {
@@ -23,6 +23,7 @@ final class Pace {
     }
 
     private static final long WINDOW_MILLIS = 6_000;
+    private static final long OVERLOAD_WINDOW_MILLIS = 4_000;
     private static final long STILL_MILLIS = 1_000;
     private static final long RESTART_MILLIS = 4_000;
     private static final long MIN_GAIN_MILLIS = 300;
@@ -69,9 +70,9 @@ final class Pace {
         while (window.getFirst().atMillis < atMillis - WINDOW_MILLIS) {
             window.removeFirst();
         }
-        boolean overloaded = atMillis - refusedMillis < OVERLOAD_MEMORY_MILLIS;
+
         if (atMillis - movedMillis >= STILL_MILLIS
-                && (trouble == Trouble.OUTAGE || (trouble == Trouble.HICCUP && !overloaded))) {
+                && (trouble == Trouble.OUTAGE || (trouble == Trouble.HICCUP && !isOverloaded()))) {
             excused = sample;
         } else if (excused != null
                 && lagMillis < (atMillis - excused.atMillis > WINDOW_MILLIS ? WINDOW_MILLIS : CAUGHT_UP_MILLIS)) {
@@ -82,8 +83,9 @@ final class Pace {
     /** Whether one more batch, of any size, may come in. A no is remembered as a sign of overload. */
     boolean allowsMore() {
         Sample now = window.getLast();
-        long floor = now.lagMillis < FRESH_MILLIS ? freshRecords : TRICKLE_RECORDS;
-        if (admittedRecords - passedRecords < Math.max(floor, passedRecords - window.getFirst().passedRecords)
+        long floor = now.lagMillis < FRESH_MILLIS && !isOverloaded() ? freshRecords : TRICKLE_RECORDS;
+        if (admittedRecords - passedRecords
+                        < Math.max(floor, passedWithin(isOverloaded() ? OVERLOAD_WINDOW_MILLIS : WINDOW_MILLIS))
                 || isRecovering(now)) {
             return true;
         }
@@ -97,6 +99,20 @@ final class Pace {
             admittedThroughStamp.pollLastEntry();
         }
         admittedThroughStamp.put(stamp, admittedRecords);
+    }
+
+    private long passedWithin(long millis) {
+        long fromMillis = window.getLast().atMillis - millis;
+        return passedRecords
+                - window.stream()
+                        .filter(sample -> sample.atMillis >= fromMillis)
+                        .findFirst()
+                        .orElseThrow()
+                        .passedRecords;
+    }
+
+    private boolean isOverloaded() {
+        return window.getLast().atMillis - refusedMillis < OVERLOAD_MEMORY_MILLIS;
     }
 
     private boolean isRecovering(Sample now) {

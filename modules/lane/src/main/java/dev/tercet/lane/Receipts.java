@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * A lane's retry table, and the second log that carries it past trimming and from owner to owner.
  *
- * <p>That log only repeats what the lane's own log has confirmed, a second or so later and off the path of any
+ * <p>That log only repeats what the lane's own log has confirmed, two seconds later and off the path of any
  * acknowledgement. A record's mark says that every receipt through that epoch is in it or before it. So a new owner
  * reads the receipts, then the lane's log from that mark on, and the lane is never trimmed past the mark.
  *
@@ -30,10 +30,10 @@ final class Receipts {
     private static final int RECEIPT_BYTES = 32;
     private static final int CAPACITY = 2_000_000;
     private static final long RETRY_MILLIS = 200;
-    private static final long BUSY_PERIOD_MILLIS = 1_000;
+    private static final long BUSY_PERIOD_MILLIS = 2_000;
     private static final long IDLE_PERIOD_MILLIS = 5_000;
 
-    static final ReplicatedLog.Rolling ROLLING = new ReplicatedLog.Rolling(600_000, 8 << 20);
+    static final ReplicatedLog.Rolling ROLLING = new ReplicatedLog.Rolling(1_800_000, 8 << 20);
 
     private final Scheduler scheduler;
     private final ReplicatedLog log;

@@ -9,6 +9,7 @@ import dev.tercet.runtime.Wire;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -93,6 +94,11 @@ final class Catalog {
     /** By number. None is empty. */
     NavigableMap<Long, Segment> closed() {
         return Collections.unmodifiableNavigableMap(closed);
+    }
+
+    long bytesOf(Segment segment) {
+        Map.Entry<Long, Segment> before = closed.lowerEntry(segment.number());
+        return segment.offsetBytes() - (before == null ? trimmed : before.getValue()).offsetBytes();
     }
 
     void setOpen(List<Segment> segments) {

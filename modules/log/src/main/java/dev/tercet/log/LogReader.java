@@ -39,7 +39,7 @@ public final class LogReader {
     public LogRecord next() {
         for (Segment segment = locate(); segment != null; segment = locate()) {
             if (reader == null || reader.ledger() != segment.ledger()) {
-                reader = new SegmentReader(platform, segment.ledger(), bookies.nearestFirst(segment.nodes()));
+                reader = new SegmentReader(platform, catalog, segment, bookies.nearestFirst(segment.nodes()));
             }
             if (entryId == 0) {
                 entryId = fromMark > catalog.trimmed().mark() ? reader.seek(fromMark, segment.last()) : 1;

@@ -54,7 +54,7 @@ final class Repair {
     }
 
     private boolean holdsAll(String node, Segment segment) {
-        SegmentReader reader = new SegmentReader(platform, segment.ledger(), List.of(node));
+        SegmentReader reader = new SegmentReader(platform, catalog, segment, List.of(node));
         try {
             for (long entryId = 0; entryId <= segment.last(); entryId++) {
                 reader.read(entryId, segment.last());
@@ -69,7 +69,7 @@ final class Repair {
     }
 
     private void copyElsewhere(Segment segment) {
-        SegmentReader reader = new SegmentReader(platform, segment.ledger(), bookies.nearestFirst(segment.nodes()));
+        SegmentReader reader = new SegmentReader(platform, catalog, segment, bookies.nearestFirst(segment.nodes()));
         Entry opening = reader.read(0, segment.last());
         Draft draft = new Draft(platform, bookies);
         try {

@@ -7,13 +7,14 @@ import dev.tercet.runtime.Platform;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads a segment's entries, ahead of the caller, from the nearer copy, and from the other when that one fails. */
 final class SegmentReader {
-    private static final int READ_AHEAD = 96;
+    private static final long READ_AHEAD_BYTES = 8 << 20;
+    private static final int MAX_READ_AHEAD = 1_024;
+    private static final int SCAN_ENTRIES = 48;
     private static final int PROBES = 16;
     private static final long FIRST_PATIENCE_MILLIS = 1_500;
     private static final int ATTEMPTS = 4;
@@ -21,12 +22,15 @@ final class SegmentReader {
     private final Platform platform;
     private final long ledger;
     private final List<String> nodes;
-    private final Map<Long, CompletableFuture<Entry>> reads = new TreeMap<>();
+    private final int readAhead;
+    private final TreeMap<Long, CompletableFuture<Entry>> reads = new TreeMap<>();
 
     /** @param nodes the bookies to ask, in order of preference */
-    SegmentReader(Platform platform, long ledger, List<String> nodes) {
+    SegmentReader(Platform platform, Catalog catalog, Segment segment, List<String> nodes) {
         this.platform = platform;
-        this.ledger = ledger;
+        this.ledger = segment.ledger();
+        long entryBytes = Math.max(1, catalog.bytesOf(segment) / Math.max(1, segment.last()));
+        readAhead = (int) Math.min(READ_AHEAD_BYTES / entryBytes, MAX_READ_AHEAD);
         this.nodes = new ArrayList<>(nodes);
     }
 
@@ -44,33 +48,35 @@ final class SegmentReader {
         return ledger;
     }
 
-    /** Returns one entry, and starts reading those after it, up to {@code last}. */
+    /** Entries must be asked for in order. Those after this one, up to {@code last}, are read ahead. */
     Entry read(long entryId, long last) {
-        return readFirstOf(entryId, 1, Math.min(last, entryId + READ_AHEAD));
+        return readFirstOf(entryId, 1, Math.min(last, entryId + readAhead));
     }
 
     /** An entry shortly before the first that has at least the given mark. Many are probed at once to save round trips. */
     long seek(long mark, long last) {
         long low = 1;
         long high = last;
-        while (high - low > READ_AHEAD / 2) {
+        while (high - low > SCAN_ENTRIES) {
             long step = Math.ceilDiv(high - low, PROBES);
             while (low + step < high && readFirstOf(low + step, step, high - 1).mark() < mark) {
                 low += step;
             }
             high = Math.min(high, low + step);
+            reads.clear();
         }
-        reads.clear();
         return low;
     }
 
     private Entry readFirstOf(long entryId, long step, long last) {
         for (int attempt = 0; ; attempt++) {
-            for (long id = entryId; id <= last; id += step) {
-                reads.computeIfAbsent(id, wanted -> read(platform.ledgers(), nodes.getFirst(), ledger, wanted));
+            for (long id = reads.isEmpty() ? entryId : reads.lastKey() + step; id <= last; id += step) {
+                reads.put(id, read(platform.ledgers(), nodes.getFirst(), ledger, id));
             }
             try {
-                return platform.scheduler().await(reads.remove(entryId), FIRST_PATIENCE_MILLIS << attempt);
+                Entry entry = platform.scheduler().await(reads.get(entryId), FIRST_PATIENCE_MILLIS << attempt);
+                reads.remove(entryId);
+                return entry;
             } catch (TercetException failed) {
                 reads.clear();
                 Collections.rotate(nodes, 1);
