@@ -1,0 +1,44 @@
+# Admission: refuse by work, and only when refusing helps
+
+T must stay within 15 s under any overload, yet a takeover or a ten-minute outage must refuse nothing. A rate limit
+cannot do the first, since one record may cost a million times another. A limit on T's age cannot either: by the time T
+is 10 s old under eightfold load, 80 s of work has been acknowledged. And it would break the second. Neither was built.
+
+## The rule (`Pace`)
+
+A lane admits while its records above T are fewer than T passed in the last 6 s, or 4 s once it has had to refuse. That
+is a backlog measured in seconds of real work, whatever makes the work slow. A cold lane has no history, so while T is
+under 4 s old it may also hold 500,000 records for each of the node's threads.
+
+When T stands still and gossip shows a cause that refusing would not cure (`Outlook`), the lane is excused, and it stays
+so while T gains ground afterwards. Only the backlog limit applies then. A takeover or an election does not excuse a lane
+that was already refusing, because overload makes nodes look dead too.
+
+Batches also wait *before* they are stamped (`Door`) while the log has a second's worth in flight. A stamped batch holds
+T back until it is saved; one at the door can still be refused.
+
+## Measured
+
+`AdmissionTest`: real lanes and feeds on the fake network, batches of 20,000 records, and stand-in counters of a set
+speed. Times are virtual. Run it with `mvn test -pl modules/lane -am`; the rows in italics had that rule switched off.
+
+| Load | Saved | Refused | T's worst age |
+|---|---|---|---|
+| 8 times capacity for 40 s (capacity is 1,000 batches) | 1,101 | 6,899 | 5.0 s |
+| *the same without `Pace`* | 7,992 | 0 | 35 s and growing |
+| Costly records: a low rate, but 2.5 times capacity, 60 s | 253 | 347 | 10.0 s |
+| A node loses power at 400,000 records/s a site | 480 | 0 | 3.2 s |
+| *the same without excuses* | 458 | 22 | 3.2 s |
+| A site is down for 60 s, then 70 s with it back | 5,200 | 0 | 63 s, and fresh at the end |
+| Both of a site's links cut to 2 Mbit/s, 60 s | 496 | 671 | 9.1 s |
+
+The last row failed at first, with 34.8 s: see [bugs/starved-links.md](bugs/starved-links.md).
+
+## What it cannot do
+
+An acknowledged record cannot be taken back. If capacity drops suddenly to 1/k of the offered rate, up to about 4 s of
+that rate is in before the rule bites, and T's age peaks once near 4k seconds (the 10.0 s above, at k = 2.5). So a
+sudden drop to under a quarter can pass 15 s, unless the offered rate is high enough to meet the floor early, as in the
+first row. A shorter allowance would refuse during every pause of a garbage collector.
+
+The floor and the time constants have been tried only against stand-in counters.

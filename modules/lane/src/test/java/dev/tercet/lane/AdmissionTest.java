@@ -1,0 +1,127 @@
+package dev.tercet.lane;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Batches of 20,000 records, of which few are distinct so that the test is cheap, against readers of a set speed. */
+class AdmissionTest {
+    private final Map<String, Integer> outcomes = new TreeMap<>();
+    private long batches;
+
+    /** Open loop, at the first two sites. */
+    private void offer(Cluster cluster, int batchesPerSecond, int seconds, int distinct) {
+        outcomes.clear();
+        for (int i = 0; i < batchesPerSecond * seconds; i++) {
+            Edges records = Cluster.batch(null, ++batches, distinct).records();
+            long[] ends = new long[40_000];
+            Arrays.fill(ends, 1);
+            for (int edge = 0; edge < distinct; edge++) {
+                ends[2 * edge] = records.first(edge);
+                ends[2 * edge + 1] = records.second(edge);
+            }
+            cluster.send(i % 2 == 0 ? "a-1" : "b-1", new Ingest.Batch("p" + i % 17, batches, Edges.wrap(ends)))
+                    .whenComplete((_, failure) -> outcomes.merge(
+                            failure == null
+                                    ? "saved"
+                                    : ((TercetException) failure).code().id(),
+                            1,
+                            Integer::sum));
+            cluster.world.runFor(1_000 / batchesPerSecond);
+        }
+    }
+
+    @Test
+    void overloadIsRefusedBeforeTheWatermarkIsFifteenSecondsOld() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            cluster.millisPerBatch = 40;
+            offer(cluster, 20, 10, 1);
+            assertThat(outcomes).containsOnlyKeys("saved");
+            offer(cluster, 200, 40, 1);
+            assertThat(outcomes).containsOnlyKeys("saved", "falling_behind");
+            assertThat(outcomes.get("saved"))
+                    .as("most of what the readers can take")
+                    .isGreaterThan(900);
+            offer(cluster, 10, 15, 1);
+            offer(cluster, 10, 5, 1);
+            assertThat(outcomes).containsOnlyKeys("saved");
+            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+        }
+    }
+
+    @Test
+    void costlyRecordsAreRefusedAtARateThatCheapOnesAreNot() {
+        try (Cluster cluster = new Cluster(2, Topologies.of(3, 2))) {
+            cluster.millisPerBatch = 250;
+            offer(cluster, 10, 60, 1);
+            assertThat(outcomes).containsOnlyKeys("saved", "falling_behind");
+            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+        }
+    }
+
+    @Test
+    void nothingIsRefusedThroughATakeoverAnOutageOrTheCatchingUp() {
+        try (Cluster cluster = new Cluster(3, Topologies.of(3, 2))) {
+            cluster.millisPerBatch = 10;
+            offer(cluster, 40, 12, 1);
+            assertThat(outcomes).containsOnlyKeys("saved");
+            cluster.world.machine("b-2").losePower();
+            offer(cluster, 40, 12, 1);
+            assertThat(outcomes).containsOnlyKeys("saved");
+            cluster.world.machines(2).forEach(Machine::losePower);
+            offer(cluster, 40, 60, 1);
+            assertThat(outcomes).containsOnlyKeys("saved");
+            cluster.world.machines(2).forEach(cluster::boot);
+            offer(cluster, 40, 70, 1);
+            assertThat(outcomes).containsOnlyKeys("saved");
+            assertThat(cluster.lagMillis()).isLessThan(1_500);
+        }
+    }
+
+    @Test
+    void batchesAreRefusedWhenNoLinkIsWideEnough() {
+        try (Cluster cluster = new Cluster(4, Topologies.of(3, 2))) {
+            offer(cluster, 20, 10, 10_000);
+            cluster.world.starveLink(0, 1, 2);
+            cluster.world.starveLink(0, 2, 2);
+            offer(cluster, 20, 60, 10_000);
+            assertThat(outcomes.keySet()).containsAnyOf("falling_behind", "buffers_full");
+            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+        }
+    }
+
+    @Test
+    void aFullBacklogDiskOrMemoryRefusesUntilThereIsRoom() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, new Settings(null, 1, 1L, null, null)))) {
+            cluster.world.cutSite(2);
+            offer(cluster, 4, 20, 10_000);
+            assertThat(outcomes).containsOnlyKeys("saved", "buffers_full");
+            cluster.world.heal();
+            cluster.world.runFor(15_000);
+
+            Machine machine = cluster.world.machine("c-2");
+            machine.fillDisk(100 << 20);
+            assertThat(outcomeSoon(cluster)).isEqualTo(ErrorCode.DISK_FULL);
+            machine.freeDisk();
+            assertThat(outcomeSoon(cluster)).isNull();
+            machine.setMemoryBytes(1_050);
+            cluster.boot(machine);
+            assertThat(outcomeSoon(cluster)).isEqualTo(ErrorCode.MEMORY_FULL);
+        }
+    }
+
+    private ErrorCode outcomeSoon(Cluster cluster) {
+        cluster.world.runFor(2_000);
+        return Cluster.failureOf(() -> cluster.save("a-1", Cluster.batch(null, ++batches, 1)));
+    }
+}
