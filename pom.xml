@@ -15,6 +15,7 @@
     <module>modules/kernel</module>
     <module>modules/runtime</module>
     <module>modules/fakes</module>
+    <module>modules/host</module>
     <module>modules/membership</module>
     <module>modules/log</module>
     <module>modules/route</module>
@@ -23,7 +24,6 @@
     <module>modules/tally</module>
     <module>modules/answer</module>
     <module>modules/engine</module>
-    <module>modules/host</module>
     <module>modules/storage</module>
     <module>modules/console</module>
     <module>modules/http</module>

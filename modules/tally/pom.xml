@@ -20,5 +20,10 @@
       <artifactId>tercet-fakes</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-host</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
