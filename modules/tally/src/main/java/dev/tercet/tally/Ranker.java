@@ -11,8 +11,8 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * Answers surge questions from a few {@link Window}s. A window is built when first asked for, slides only when asked
- * again, and is forgotten when nobody asks; so surges cost nothing until someone wants them, and askers share the work.
+ * Answers surge questions from a few {@link Window}s. A window is built when first asked for, follows T while
+ * it is in use, and is forgotten when nobody asks; so surges cost nothing until someone wants them, and askers share the work.
  */
 final class Ranker {
     private static final long IDLE_MS = 60_000;
@@ -38,6 +38,9 @@ final class Ranker {
         private long through;
         private long usedMillis;
         private boolean busy;
+
+        /** Last asked about the present, rather than pinned to the past. */
+        private boolean live;
 
         View(long length, Window window) {
             this.length = length;
@@ -74,6 +77,7 @@ final class Ranker {
         View view = Objects.requireNonNullElseGet(
                 nearest(length, epochs.getFirst()), () -> open(length, epochs.getFirst()));
         view.usedMillis = scheduler.monotonicMillis();
+        view.live = store.applied() - epochs.getLast() <= RECENT_EPOCHS;
         List<Long> missing =
                 epochs.stream().filter(epoch -> !view.has(epoch, limit)).toList();
         if (!missing.isEmpty()) {
@@ -87,8 +91,16 @@ final class Ranker {
         return tops;
     }
 
-    void forgetIdle() {
+    /** Forgets windows that nobody asks about, and slides the other live ones to T, so that an occasional asker waits little. */
+    void keepUp(long watermark) {
         views.removeIf(view -> !view.busy && scheduler.monotonicMillis() - view.usedMillis > IDLE_MS);
+        long epoch = Math.min(watermark, store.applied());
+        for (View view : List.copyOf(views)) {
+            if (view.live && !view.busy && view.through < epoch && view == nearest(view.length, epoch)) {
+                view.rankings.clear();
+                rank(view, List.of(epoch), MIN_DEPTH);
+            }
+        }
     }
 
     private boolean canServe(View view, int limit, List<Long> epochs) {

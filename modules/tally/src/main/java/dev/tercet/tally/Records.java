@@ -2,6 +2,7 @@ package dev.tercet.tally;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import dev.tercet.kernel.NativePool;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
@@ -14,7 +15,7 @@ import java.util.Arrays;
  *
  * One thread writes. A number never changes, so other threads may read those of earlier records meanwhile.
  */
-final class Records implements AutoCloseable {
+final class Records {
     static final int NUMBER = 0;
     static final int TRIANGLES = 1;
     static final int CONTACTS = 2;
@@ -25,10 +26,14 @@ final class Records implements AutoCloseable {
     private static final int PAGE_BITS = 11;
     private static final int PAGE_RECORDS = 1 << PAGE_BITS;
 
-    private final Memory memory = new Memory();
-    private volatile MemorySegment[] pages = {memory.allocate(0)};
+    private final NativePool memory;
+    private volatile MemorySegment[] pages = {MemorySegment.NULL};
     private int capacity;
     private int size;
+
+    Records(NativePool memory) {
+        this.memory = memory;
+    }
 
     int size() {
         return size;
@@ -61,19 +66,14 @@ final class Records implements AutoCloseable {
         return size++;
     }
 
-    @Override
-    public void close() {
-        memory.close();
-    }
-
     /** The first page doubles until it is whole. After that nothing is ever copied. */
     private void grow() {
         if (capacity < PAGE_RECORDS) {
             capacity = Math.max(4, 2 * capacity);
-            pages = new MemorySegment[] {memory.allocate(bytes()).copyFrom(pages[0])};
+            pages = new MemorySegment[] {memory.keep(bytes()).copyFrom(pages[0])};
         } else {
             MemorySegment[] more = Arrays.copyOf(pages, pages.length + 1);
-            more[pages.length] = memory.allocate((long) PAGE_RECORDS * BYTES);
+            more[pages.length] = memory.keep((long) PAGE_RECORDS * BYTES);
             capacity += PAGE_RECORDS;
             pages = more;
         }

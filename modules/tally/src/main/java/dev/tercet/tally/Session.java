@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import java.util.function.LongSupplier;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.TallyReport;
 import dev.tercet.model.ErrorCode;
@@ -25,6 +26,7 @@ final class Session {
     private final Store store;
     private final Scope scope;
     private final Follower follower;
+    private final LongSupplier watermark;
     private final Upkeep upkeep;
     private final Lookup lookup;
     private final Ranker ranker;
@@ -37,7 +39,8 @@ final class Session {
         this.store = store;
         this.scope = scope;
         follower = new Follower(platform, membership, feeds, identity, store, scope);
-        upkeep = new Upkeep(identity, store, () -> membership.progress().watermark());
+        watermark = () -> membership.progress().watermark();
+        upkeep = new Upkeep(identity, store, watermark);
         lookup = new Lookup(scheduler, store, identity.origin());
         ranker = new Ranker(scheduler, store, identity.origin());
     }
@@ -46,10 +49,8 @@ final class Session {
     String run() {
         spawn("apply", () -> outcome.complete(follower.run()));
         repeat("sync", store::sync);
-        repeat("upkeep", () -> {
-            ranker.forgetIdle();
-            upkeep.run();
-        });
+        repeat("upkeep", upkeep::run);
+        repeat("surges", () -> ranker.keepUp(watermark.getAsLong()));
         return scheduler.await(outcome);
     }
 

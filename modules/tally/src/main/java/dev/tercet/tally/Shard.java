@@ -2,6 +2,7 @@ package dev.tercet.tally;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.tercet.kernel.NativePool;
 import dev.tercet.model.Numbers;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -13,23 +14,26 @@ import java.util.Arrays;
  * slot = 8 bits of the hash | id + 1 (24 bits), or 0 if free
  * </pre>
  */
-final class Shard implements AutoCloseable {
+final class Shard {
     private static final int ID_MASK = (1 << 24) - 1;
 
     /** Rows are looked up this many at a time, one level after the other, so that their cache misses overlap. */
     private static final int BATCH = 128;
 
-    private final Records records = new Records();
+    private final NativePool memory;
+    private final Records records;
     private final long seed;
-    private Memory indexMemory = new Memory();
     private MemorySegment index;
     private int slots;
+    private int indexed;
 
     /** @param slots differs from shard to shard, so that they do not all double in the same epoch */
-    Shard(long seed, int slots) {
+    Shard(NativePool memory, long seed, int slots) {
+        this.memory = memory;
+        this.records = new Records(memory);
         this.seed = seed;
         this.slots = slots;
-        index = indexMemory.allocate((long) slots * Integer.BYTES);
+        index = memory.allocate((long) slots * Integer.BYTES);
     }
 
     Records records() {
@@ -56,9 +60,13 @@ final class Shard implements AutoCloseable {
 
     /** Turns credits, keyed by number, into a {@link Block}, whose bytes do not depend on their order. Changes nothing. */
     byte[] prepare(long epoch, Rows credits) {
-        Rows known = new Rows(credits.size);
-        Rows unknown = new Rows(0);
         int[] ids = findAll(credits.keys, credits.size);
+        int missing = 0;
+        for (int id : ids) {
+            missing += id >>> 31;
+        }
+        Rows known = new Rows(credits.size - missing);
+        Rows unknown = new Rows(missing);
         for (int i = 0; i < credits.size; i++) {
             if (ids[i] >= 0) {
                 known.add(ids[i], credits.closed[i], credits.contacts[i]);
@@ -88,8 +96,9 @@ final class Shard implements AutoCloseable {
             throw Checksums.corrupt("the tally's log at epoch " + epoch + " does not follow from its table");
         }
         for (int i = 0; i < block.newcomers(); i++) {
-            add(block.newcomer(i));
+            records.add(block.newcomer(i));
         }
+        indexNewRecords();
         long[] changed = new long[Math.min(BATCH, block.rows())];
         for (int start = 0; start < block.rows(); start += BATCH) {
             int end = Math.min(block.rows(), start + BATCH);
@@ -104,22 +113,35 @@ final class Shard implements AutoCloseable {
         }
     }
 
-    int add(long number) {
-        if (records.size() + 1 == ID_MASK) {
+    /** Makes the records that were added since the last call findable. */
+    void indexNewRecords() {
+        int size = records.size();
+        if (size >= ID_MASK) {
             throw new IllegalStateException("one tally cannot hold more than a billion subscribers");
         }
-        if (records.size() >= slots - slots / 4) {
-            growIndex();
+        if (size > slots - slots / 4) {
+            while (size > slots - slots / 4) {
+                slots *= 2;
+            }
+            MemorySegment old = index;
+            index = memory.allocate((long) slots * Integer.BYTES);
+            memory.free(old);
+            indexed = 0;
         }
-        int id = records.add(number);
-        link(number, id);
-        return id;
-    }
-
-    @Override
-    public void close() {
-        records.close();
-        indexMemory.close();
+        long[] hashes = new long[Math.min(BATCH, size - indexed)];
+        int[] cells = new int[hashes.length];
+        while (indexed < size) {
+            int count = Math.min(BATCH, size - indexed);
+            for (int i = 0; i < count; i++) {
+                hashes[i] = Numbers.hash(records.get(indexed + i, Records.NUMBER), seed);
+            }
+            for (int i = 0; i < count; i++) {
+                cells[i] = index.getAtIndex(JAVA_INT, home(hashes[i]));
+            }
+            for (int i = 0; i < count; i++) {
+                link(hashes[i], cells[i] == 0 ? home(hashes[i]) : next(home(hashes[i])), indexed++);
+            }
+        }
     }
 
     private int[] findAll(long[] numbers, int size) {
@@ -156,23 +178,12 @@ final class Shard implements AutoCloseable {
         }
     }
 
-    private void link(long number, int id) {
-        long hash = Numbers.hash(number, seed);
-        int slot = home(hash);
+    private void link(long hash, int firstSlot, int id) {
+        int slot = firstSlot;
         while (index.getAtIndex(JAVA_INT, slot) != 0) {
             slot = next(slot);
         }
         index.setAtIndex(JAVA_INT, slot, tag(hash) | (id + 1));
-    }
-
-    private void growIndex() {
-        indexMemory.close();
-        indexMemory = new Memory();
-        slots *= 2;
-        index = indexMemory.allocate((long) slots * Integer.BYTES);
-        for (int id = 0; id < records.size(); id++) {
-            link(records.get(id, Records.NUMBER), id);
-        }
     }
 
     private int home(long hash) {

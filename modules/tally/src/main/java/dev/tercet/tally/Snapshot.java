@@ -59,14 +59,16 @@ record Snapshot(long began, long ended) {
         long began = header.varint();
         for (int index = 0; index < Table.SHARDS; index++) {
             Shard shard = table.shard(index);
-            for (long size = header.varint(); shard.records().size() < size; ) {
+            long size = header.varint();
+            while (shard.records().size() < size) {
                 for (PackedReader in = frames.next(); in.hasMore(); ) {
-                    int id = shard.add(in.varint());
+                    int id = shard.records().add(in.varint());
                     for (int field = Records.NUMBER + 1; field < Records.FIELDS; field++) {
                         shard.records().set(id, field, in.varint());
                     }
                 }
             }
+            shard.indexNewRecords();
         }
         return new Snapshot(began, frames.next().varint());
     }

@@ -1,8 +1,10 @@
 package dev.tercet.tally;
 
+import dev.tercet.kernel.NativePool;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -21,8 +23,10 @@ final class Table implements AutoCloseable {
 
     private static final int GROUPS = SHARDS / GROUP_SHARDS;
     private static final int PARALLEL_FROM_BYTES = 64 << 10;
+    private static final int LEAST_USUAL_ROW_BYTES = 3;
 
     private final Shard[] shards = new Shard[SHARDS];
+    private final NativePool[] memoryByGroup = new NativePool[GROUPS];
     private final long seed;
     private final int threads;
 
@@ -30,7 +34,8 @@ final class Table implements AutoCloseable {
         // The cluster's seed and the next few already choose homes and parts.
         this.seed = Numbers.hash(SHARDS, clusterSeed);
         this.threads = threads;
-        Arrays.setAll(shards, shard -> new Shard(seed, SHARDS + shard));
+        Arrays.setAll(memoryByGroup, _ -> new NativePool());
+        Arrays.setAll(shards, shard -> new Shard(memoryByGroup[shard / GROUP_SHARDS], seed, SHARDS + shard));
     }
 
     int shardOf(long number) {
@@ -42,13 +47,17 @@ final class Table implements AutoCloseable {
     }
 
     long bytes() {
-        return Arrays.stream(shards).mapToLong(Shard::bytes).sum();
+        long bytes = 0;
+        for (Shard shard : shards) {
+            bytes += shard.bytes();
+        }
+        return bytes;
     }
 
     /** @return null if the credits hold nothing for this tally */
     byte[] prepare(Part part, long epoch, List<byte[]> credits, long previousEpoch, Counts previousGlobal) {
         int creditBytes = credits.stream().mapToInt(payload -> payload.length).sum();
-        Sorter sorter = new Sorter(previousGlobal, creditBytes / SHARDS / 16);
+        Sorter sorter = new Sorter(previousGlobal, creditBytes / SHARDS / LEAST_USUAL_ROW_BYTES);
         credits.forEach(payload -> CreditCodec.decode(payload, part, sorter));
         Counts global = new Counts(sorter.triangles, sorter.edges);
         if (global.equals(previousGlobal) && Arrays.stream(sorter.byShard).allMatch(Objects::isNull)) {
@@ -79,16 +88,27 @@ final class Table implements AutoCloseable {
     void forEachGroup(long inputBytes, IntConsumer work) {
         int stripes = inputBytes < PARALLEL_FROM_BYTES ? 1 : Math.clamp(threads, 1, GROUPS);
         IntStream all = IntStream.range(0, stripes);
+        // A failure waits for the other threads, since whoever catches it may free the memory that they are using.
+        TercetException[] failures = new TercetException[stripes];
         (stripes == 1 ? all : all.parallel()).forEach(stripe -> {
-            for (int group = stripe; group < GROUPS; group += stripes) {
-                work.accept(group * GROUP_SHARDS);
+            try {
+                for (int group = stripe; group < GROUPS; group += stripes) {
+                    work.accept(group * GROUP_SHARDS);
+                }
+            } catch (TercetException e) {
+                failures[stripe] = e;
             }
         });
+        for (TercetException failure : failures) {
+            if (failure != null) {
+                throw failure;
+            }
+        }
     }
 
     @Override
     public void close() {
-        Arrays.stream(shards).forEach(Shard::close);
+        Arrays.stream(memoryByGroup).forEach(NativePool::close);
     }
 
     private final class Sorter implements CreditCodec.Sink {

@@ -13,6 +13,9 @@ final class WindowShard {
     private static final char LARGE = Character.MAX_VALUE;
     private static final int PAGE_BITS = 7;
 
+    /** Counts are fetched this many at a time, so that their cache misses overlap. */
+    private static final int BATCH = 256;
+
     private final Map<Integer, Long> large = new HashMap<>();
     private char[] small = {};
     private long[] ceilings = {};
@@ -20,20 +23,30 @@ final class WindowShard {
     /** @param sign 1 as the block's epoch enters the window, -1 as it leaves */
     void add(Block block, int sign) {
         reserve(block.firstNewcomer() + block.newcomers());
-        char[] counts = small;
-        for (int row = 0; row < block.rows(); row++) {
-            int id = block.id(row);
-            long change = sign * block.closed(row);
-            long closed = counts[id] + change;
-            if (counts[id] == LARGE || closed >= LARGE) {
-                closed = addLarge(id, change);
-            } else {
-                counts[id] = (char) closed;
+        int[] ids = new int[Math.min(BATCH, block.rows())];
+        char[] before = new char[ids.length];
+        for (int start = 0; start < block.rows(); start += BATCH) {
+            int count = Math.min(BATCH, block.rows() - start);
+            for (int i = 0; i < count; i++) {
+                ids[i] = block.id(start + i);
             }
-            if (closed > ceilings[id >>> PAGE_BITS]) {
-                ceilings[id >>> PAGE_BITS] = closed;
+            for (int i = 0; i < count; i++) {
+                before[i] = small[ids[i]];
+            }
+            for (int i = 0; i < count; i++) {
+                add(ids[i], before[i], sign * block.closed(start + i));
             }
         }
+    }
+
+    private void add(int id, char before, long change) {
+        long closed = before + change;
+        if (before == LARGE || closed >= LARGE) {
+            closed = addLarge(id, change);
+        } else {
+            small[id] = (char) closed;
+        }
+        ceilings[id >>> PAGE_BITS] = Math.max(closed, ceilings[id >>> PAGE_BITS]);
     }
 
     /** @param best holds up to {@code limit} ranks, the worst at its head */

@@ -59,14 +59,14 @@ class StoreTest {
     }
 
     @Test
-    void outgrowsTheHeapAndComesBack() {
-        try (Run run = new Run(1, 400_000, 80_000)) {
+    void growsPastItsFirstPagesAndComesBack() {
+        try (Run run = new Run(1, 200_000, 50_000)) {
             for (int life = 0; life < 2; life++) {
                 run.boot();
-                run.work(4);
+                run.work(2);
                 run.machine.run(run.store::takeSnapshot);
             }
-            assertThat(run.store.memoryBytes()).isGreaterThan(8 << 20);
+            assertThat(run.store.memoryBytes()).isGreaterThan(6 << 20);
         }
     }
 
@@ -157,7 +157,7 @@ class StoreTest {
                 return null;
             });
             List<CompletableFuture<Object>> tasks = new ArrayList<>(List.of(applying));
-            for (Runnable chore : List.<Runnable>of(this::sync, this::tidy, this::ask, this::ask)) {
+            for (Runnable chore : List.<Runnable>of(this::sync, this::tidy, () -> ranker.keepUp(store.applied() - 3), this::ask, this::ask)) {
                 tasks.add(machine.start(() -> {
                     while (!applying.isDone()) {
                         scheduler.sleep(random.nextInt(100));

@@ -29,6 +29,7 @@ final class TallyBenchmark {
     private final Store store;
     private long encodeNanos;
     private long creditBytes;
+    private long applyCpuNanos;
 
     private TallyBenchmark(Platform platform, int subscribers, int rowsPerS, int seconds) {
         this.platform = platform;
@@ -69,7 +70,9 @@ final class TallyBenchmark {
         for (int i = 0; i < epochs; i++) {
             List<byte[]> payloads =
                     IntStream.range(0, SLICES).mapToObj(_ -> credits()).toList();
+            applyCpuNanos -= cpuNanos();
             times[i] = millis(() -> store.apply(store.applied() + 1, payloads));
+            applyCpuNanos += cpuNanos();
         }
         double rows = (double) epochs * rowsPerEpoch;
         long held = IntStream.range(0, Table.SHARDS)
@@ -80,8 +83,8 @@ final class TallyBenchmark {
                 .sum();
         System.out.printf("encode %.1fM rows/s, %.2f bytes a row%n", rows * 1e3 / encodeNanos, creditBytes / rows);
         System.out.printf(
-                "apply %.1fM rows/s; an epoch: %s%n",
-                rows / 1e3 / Arrays.stream(times).sum(), spread(times));
+                "apply %.1fM rows/s, %.0f ns of CPU a row; an epoch: %s%n",
+                rows / 1e3 / Arrays.stream(times).sum(), applyCpuNanos / rows, spread(times));
         System.out.printf(
                 "%d subscribers at %.1f bytes; log %.2f bytes a row%n",
                 held, (double) store.memoryBytes() / held, logBytes / rows);
@@ -100,9 +103,12 @@ final class TallyBenchmark {
     private void surges(int windowS) {
         Ranker ranker = new Ranker(platform.scheduler(), store, OneTally.ORIGIN);
         long first = store.applied() - 50;
+        long cpuBefore = cpuNanos();
         double coldMs = millis(() -> ranker.top(10L * windowS, 20, List.of(first)));
+        long coldCpuMs = (cpuNanos() - cpuBefore) / 1_000_000;
         String warm = repeat(50, i -> ranker.top(10L * windowS, 20, List.of(first + 1 + i)));
-        System.out.printf("surges over %d s: first %.0f ms; each next epoch %s%n", windowS, coldMs, warm);
+        System.out.printf(
+                "surges over %d s: first %.0f ms (%d of CPU); each next epoch %s%n", windowS, coldMs, coldCpuMs, warm);
     }
 
     /** Subscriber 0 is a hub, and changes in every epoch. */
@@ -139,6 +145,10 @@ final class TallyBenchmark {
     private static String spread(double[] millis) {
         double[] sorted = Arrays.stream(millis).sorted().toArray();
         return "median %.2f ms, max %.1f ms".formatted(sorted[sorted.length / 2], sorted[sorted.length - 1]);
+    }
+
+    private static long cpuNanos() {
+        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
     }
 
     private static double millis(Runnable action) {
