@@ -98,12 +98,12 @@ class AnswererTest {
     void historyEndsAtTheWatermark() {
         rig.world.runFor(5_000);
         for (long number : List.of(0L, AT_C)) {
-            Answers.History history = rig.ask("a-2", answers -> answers.history(number, 5, 8, Moment.LATEST));
+            Answers.History history = rig.ask("a-2", answers -> answers.history(number, 10, 8, Moment.LATEST));
             assertThat(history.points())
                     .hasSize(8)
                     .allSatisfy(point -> assertThat(List.of(point.triangles(), point.edges()))
                             .isEqualTo(rig.counts(number, point.stamp())));
-            assertThat(history.points().getFirst().stamp()).isEqualTo(history.watermark() - 5_000);
+            assertThat(history.points().getFirst().stamp()).isEqualTo(history.watermark() - 10_000);
             assertThat(history.points().getLast().stamp()).isEqualTo(history.watermark());
         }
     }

@@ -44,7 +44,7 @@ import java.util.stream.Stream;
  * two seconds of it before what is tallied. Each site's first node hosts no part; a-1 publishes T.
  */
 final class Rig implements AutoCloseable {
-    static final int HISTORY_S = 6;
+    static final int HISTORY_S = 12;
     private static final long SEED = 77;
     private static final int KEPT_EPOCHS = 20;
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Tallies under faults, judged by the answers. A twin has recovered when it can answer with the other one dead. */
 class TallyFaultsTest {
-    private static final long BEYOND_THE_LOG_MILLIS = 3_000L * Rig.HISTORY_S;
+    private static final long BEYOND_THE_LOG_MILLIS = 4_000L * Rig.HISTORY_S;
 
     enum Fault {
         KILL,
@@ -28,7 +28,7 @@ class TallyFaultsTest {
         POWER_LOSS_WHILE_COPYING
     }
 
-    @Property(tries = 1, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 2, shrinking = ShrinkingMode.OFF)
     void aTwinRecoversFromEachFault(@ForAll long seed) {
         for (Fault fault : Fault.values()) {
             try (Rig rig = new Rig(seed)) {
@@ -47,7 +47,7 @@ class TallyFaultsTest {
         }
     }
 
-    @Property(tries = 3, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 6, shrinking = ShrinkingMode.OFF)
     void aCorruptDiskNeverGivesAWrongAnswer(@ForAll long seed) {
         try (Rig rig = new Rig(seed)) {
             rig.world.runFor(BEYOND_THE_LOG_MILLIS);
@@ -63,7 +63,7 @@ class TallyFaultsTest {
         }
     }
 
-    @Property(tries = 3, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 4, shrinking = ShrinkingMode.OFF)
     void powerLossEverywhereLosesNothing(@ForAll long seed) {
         try (Rig rig = new Rig(seed)) {
             rig.world.runFor(rig.world.random().nextLong(BEYOND_THE_LOG_MILLIS));
@@ -95,7 +95,7 @@ class TallyFaultsTest {
         try (Rig rig = new Rig(4)) {
             rig.world.runFor(BEYOND_THE_LOG_MILLIS);
             long settled = rig.world.machine("a-2").fileBytes();
-            rig.world.runFor(2 * BEYOND_THE_LOG_MILLIS);
+            rig.world.runFor(3 * BEYOND_THE_LOG_MILLIS);
             assertThat(rig.world.machine("a-2").fileBytes()).isLessThan(2 * settled);
         }
     }

@@ -1,6 +1,5 @@
 package dev.tercet.tally;
 
-import java.util.function.LongSupplier;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.TallyReport;
 import dev.tercet.model.ErrorCode;
@@ -12,6 +11,7 @@ import dev.tercet.runtime.Scope;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** A loaded store at work. Whatever uses the store runs in this scope, so the store may be closed once that has ended. */

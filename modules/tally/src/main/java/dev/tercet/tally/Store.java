@@ -159,7 +159,11 @@ final class Store implements AutoCloseable {
         }
     }
 
+    /** Does nothing if the disk has no room for one: trying would only take the last of it from the logs. */
     void takeSnapshot() {
+        if (scheduler.offload(disk::freeBytes) < memoryBytes) {
+            return;
+        }
         String path = identity.path(NEW_SNAPSHOT);
         try (Disk.File file = scheduler.offload(() -> disk.open(path))) {
             scheduler.offload(() -> file.truncate(0));

@@ -157,7 +157,8 @@ class StoreTest {
                 return null;
             });
             List<CompletableFuture<Object>> tasks = new ArrayList<>(List.of(applying));
-            for (Runnable chore : List.<Runnable>of(this::sync, this::tidy, () -> ranker.keepUp(store.applied() - 3), this::ask, this::ask)) {
+            for (Runnable chore : List.<Runnable>of(
+                    this::sync, this::tidy, () -> ranker.keepUp(store.applied() - 3), this::ask, this::ask)) {
                 tasks.add(machine.start(() -> {
                     while (!applying.isDone()) {
                         scheduler.sleep(random.nextInt(100));
