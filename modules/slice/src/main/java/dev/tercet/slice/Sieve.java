@@ -67,6 +67,11 @@ final class Sieve {
     }
 
     private void siftArchives(Merge merge) {
+        if (held == 0) {
+            // A plan may give a site no edges at all. Its past is empty, so there is no archive to look for.
+            sift(new Merge.Step(membership.progress().archived(), List.of()));
+            return;
+        }
         Map<FeedId, Long> sources =
                 new Archives(membership, slice.part(), held).after(slice.log().through());
         if (sources.isEmpty()) {
