@@ -28,16 +28,11 @@ final class FakeLedgers implements Ledgers {
     @Override
     public CompletableFuture<Writer> create(String firstNode, String secondNode) {
         List<Machine> pair = List.of(world.machine(firstNode), world.machine(secondNode));
-        return world.ensemble
-                .agree(machine, process, world::nextLedgerId)
-                .thenCompose(id -> create(pair.getFirst(), id)
-                        .thenCombine(create(pair.getLast(), id), (_, _) -> new PairWriter(id, pair)));
-    }
-
-    private CompletableFuture<Void> create(Machine host, long ledger) {
-        return ask(host, 0, () -> {
-            host.bookie.create(ledger);
-            return null;
+        // No bookie is asked. One that is down will find, when it starts, that the ledger is from before its time.
+        return world.ensemble.agree(machine, process, () -> {
+            long id = world.nextLedgerId();
+            pair.forEach(host -> host.bookie.create(id));
+            return new PairWriter(id, pair);
         });
     }
 

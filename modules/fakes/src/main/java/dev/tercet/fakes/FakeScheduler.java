@@ -23,6 +23,7 @@ final class FakeScheduler implements Scheduler {
     private final RandomGenerator random;
     private final long monotonicOriginMillis;
     private final List<Runnable> missedWhilePaused = new ArrayList<>();
+    int slowness = 1;
     private boolean alive = true;
     private boolean paused;
 
@@ -93,7 +94,7 @@ final class FakeScheduler implements Scheduler {
 
     private void linger(Task task) {
         if (alive) {
-            post(loop.skewedMicros(OFFLOAD_MICROS), task.waker());
+            post(loop.skewedMicros(slowness * OFFLOAD_MICROS), task.waker());
             task.giveWay();
         }
         if (!alive) {

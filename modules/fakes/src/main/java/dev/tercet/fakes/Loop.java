@@ -14,10 +14,15 @@ final class Loop {
         }
     }
 
+    private static final long SOON_MICROS = 5_000;
     private static final int MAX_EVENTS_AT_ONE_INSTANT = 1_000_000;
 
     final SplittableRandom random;
-    private final PriorityQueue<Event> events = new PriorityQueue<>();
+    private final PriorityQueue<Event> soon = new PriorityQueue<>();
+
+    /** Mostly timeouts that will find their wait over. Kept apart, they do not slow the many events that are near. */
+    private final PriorityQueue<Event> later = new PriorityQueue<>();
+
     private long nowMicros;
     private long order;
     private long trace;
@@ -36,7 +41,8 @@ final class Loop {
     }
 
     void after(long delayMicros, Runnable action) {
-        events.add(new Event(nowMicros + Math.max(0, delayMicros), order++, action));
+        (delayMicros < SOON_MICROS ? soon : later)
+                .add(new Event(nowMicros + Math.max(0, delayMicros), order++, action));
     }
 
     /** Runs the next event, or moves to the deadline and returns false if there is none before it. */
@@ -44,6 +50,8 @@ final class Loop {
         if (running != null) {
             throw new IllegalStateException("a task cannot run the world; it must wait through its scheduler");
         }
+        PriorityQueue<Event> events =
+                soon.isEmpty() || !later.isEmpty() && later.peek().compareTo(soon.peek()) < 0 ? later : soon;
         Event event = events.peek();
         if (event == null || event.atMicros > deadlineMicros) {
             nowMicros = Math.max(nowMicros, deadlineMicros);

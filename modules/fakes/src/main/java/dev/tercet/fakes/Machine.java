@@ -167,6 +167,13 @@ public final class Machine {
         clockOffsetMillis = millis;
     }
 
+    /** Offloaded work takes that many times as long, until the next boot. */
+    public void setSlowness(int factor) {
+        if (process != null) {
+            process.slowness = factor;
+        }
+    }
+
     /** Takes effect at the next boot. */
     public void setMemoryBytes(long bytes) {
         memoryBytes = bytes;
