@@ -1,0 +1,67 @@
+package dev.tercet.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** One batch, and all that its producer ever learnt about it. */
+final class Batch {
+    /** @param stamp null unless acknowledged */
+    record Attempt(long sentMillis, long repliedMillis, Long stamp, boolean refused) {}
+
+    /** @param stamp null if the reply was that the batch is not saved */
+    record Lookup(long askedMillis, long repliedMillis, Long stamp) {}
+
+    final int site;
+    final String producer;
+    final long sequence;
+    final long[] ends;
+
+    /** A number that occurs in this batch only, so that its contacts show whether the batch counts. */
+    final long marker;
+
+    /** It reuses the producer and sequence of a batch that was already acknowledged. */
+    final boolean isImpostor;
+
+    /** When each attempt that is still without an outcome was sent. */
+    final List<Long> awaited = new ArrayList<>();
+
+    final List<Attempt> attempts = new ArrayList<>();
+    final List<Lookup> lookups = new ArrayList<>();
+
+    /** The stamp from which the marker is counted once all faults have ended, or null if it is not. */
+    Long countedFrom;
+
+    Batch(int site, String producer, long sequence, long[] ends, boolean isImpostor) {
+        this.site = site;
+        this.producer = producer;
+        this.sequence = sequence;
+        this.ends = ends;
+        this.marker = ends[0];
+        this.isImpostor = isImpostor;
+    }
+
+    Optional<Attempt> acknowledgement() {
+        return attempts.stream().filter(attempt -> attempt.stamp() != null).findFirst();
+    }
+
+    /** The moments at which it may have been saved unbeknown to its producer. */
+    Stream<Long> doubts() {
+        return acknowledgement().isPresent()
+                ? Stream.empty()
+                : Stream.concat(
+                        awaited.stream(),
+                        attempts.stream().filter(attempt -> !attempt.refused()).map(Attempt::sentMillis));
+    }
+
+    boolean wasOnlyRefused() {
+        return attempts.stream().allMatch(Attempt::refused);
+    }
+
+    @Override
+    public String toString() {
+        return "batch " + producer + "/" + sequence + " of site " + site + " (marker " + marker + ", counted from "
+                + countedFrom + ") " + attempts + " " + lookups;
+    }
+}

@@ -1,0 +1,191 @@
+package dev.tercet.simulation;
+
+import static dev.tercet.simulation.Faults.tell;
+
+import dev.tercet.api.Operations;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Topology;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Plays the acts: makes the faults, does the operator's part, and notes what may be demanded meanwhile. */
+final class Director {
+    private static final Logger LOG = LoggerFactory.getLogger(Director.class);
+
+    /** Longer than the 15 s within which T must stay, so that waiting a fault out is not enough. */
+    private static final long LASTING_FAULT_MILLIS = 20_000;
+
+    private static final long OUTAGE_MILLIS = 60_000;
+    private static final long OPERATOR_PATIENCE_MILLIS = 60_000;
+
+    private final Cluster cluster;
+    private final World world;
+    private final History history;
+    private final Faults faults;
+    private final Recovery recovery;
+
+    Director(Cluster cluster, History history) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.history = history;
+        this.faults = new Faults(cluster);
+        this.recovery = new Recovery(cluster);
+    }
+
+    /** Now and then the faults do not wait for the cluster to be founded. */
+    void open() {
+        if (cluster.oneIn(10)) {
+            cluster.heal();
+            new Storm(cluster, faults, false).blow();
+        }
+        recovery.healAndAwait();
+    }
+
+    void play(Act act) {
+        faults.backUp();
+        cluster.sleep(cluster.random.nextLong(3_000));
+        awaitFreshAnswer();
+        LOG.info("Act {}", act);
+        switch (act) {
+            case NODE_FAULT -> mildly(this::failNode);
+            case LINK_FAULT -> mildly(() -> lasting(faults.spoilLink()));
+            case CLOCK_FAULT ->
+                mildly(() -> lasting(cluster.canSpareASite() ? faults.stepClocks(anySite()) : "nothing happens"));
+            case CUT -> cut();
+            case STORM -> new Storm(cluster, faults, true).blow();
+            case SITE_DISKS -> world.machines(anySite()).forEach(machine -> tell(faults.spoilDisk(machine)));
+            case OUTAGE -> outage();
+            case REPLAN -> replan();
+            case RETIRE -> retire();
+        }
+        recovery.healAndAwait();
+    }
+
+    /** Freshness during an act is judged by the analysts' answers, so they must have one that is fresh when it begins. */
+    private void awaitFreshAnswer() {
+        long sinceMillis = cluster.now();
+        while (history.answers.stream()
+                .noneMatch(answer -> answer.isDefault() && answer.receivedMillis() >= sinceMillis)) {
+            cluster.sleep(200);
+        }
+    }
+
+    /** With no site to spare, one voter or one link is all that stands between the cluster and a freeze. */
+    private void mildly(Supplier<String> fault) {
+        long fromMillis = cluster.now();
+        String what = fault.get();
+        if (cluster.canSpareASite()) {
+            recovery.healAndAwait();
+            history.mildFaults.add(new History.Span(what, fromMillis, cluster.now(), cluster.liveSites()));
+        }
+    }
+
+    private String lasting(String fault) {
+        tell(fault);
+        cluster.sleep(LASTING_FAULT_MILLIS);
+        return fault;
+    }
+
+    private String failNode() {
+        Machine machine = cluster.pick(cluster.liveMachines());
+        String fault = tell(faults.stopNode(machine));
+        cluster.sleep(cluster.oneIn(2) ? LASTING_FAULT_MILLIS : cluster.random.nextLong(6_000));
+        return cluster.oneIn(2) ? fault + ", then " + tell(faults.spoilDisk(machine)) : fault;
+    }
+
+    private void cut() {
+        List<Integer> side = cluster.liveSites().size() == 5 && cluster.oneIn(2)
+                ? Stream.generate(this::anySite).distinct().limit(2).toList()
+                : List.of(anySite());
+        long fromMillis = cluster.now();
+        String what = lasting(faults.split(side));
+        history.cuts.add(new History.Span(what, fromMillis, cluster.now(), side));
+        List<Integer> others = cluster.liveSites().stream()
+                .filter(site -> !side.contains(site))
+                .toList();
+        if (2 * others.size() > cluster.sites()) {
+            history.majorities.add(new History.Span(what, fromMillis, cluster.now(), others));
+        }
+    }
+
+    private void outage() {
+        List<Machine> down =
+                cluster.oneIn(2) ? world.machines(anySite()) : List.of(cluster.pick(cluster.liveMachines()));
+        tell(faults.cutPower(down));
+        cluster.sleep(OUTAGE_MILLIS);
+        cluster.heal();
+        cluster.sleep(cluster.random.nextLong(6_000));
+        tell(faults.cutPower(down));
+    }
+
+    private void replan() {
+        long fromMillis = cluster.now();
+        Machine added = cluster.oneIn(2) ? cluster.addNode(anySite()) : null;
+        if (added != null && cluster.oneIn(2)) {
+            cluster.boot(added);
+        }
+        Topology wanted = added == null ? null : cluster.topology();
+        tell("generation "
+                + cluster.insist(
+                        "replans",
+                        OPERATOR_PATIENCE_MILLIS,
+                        engine -> engine.operations().replan(wanted)) + " is planned");
+        if (cluster.oneIn(2)) {
+            new Storm(cluster, faults, true).blow();
+        } else {
+            recovery.healAndAwait();
+            history.mildFaults.add(new History.Span("a new plan", fromMillis, cluster.now(), cluster.liveSites()));
+        }
+    }
+
+    private void retire() {
+        if (!cluster.canSpareASite()) {
+            new Storm(cluster, faults, true).blow();
+            return;
+        }
+        int site = anySite();
+        String name = cluster.topology().siteName(site);
+        tell(cluster.oneIn(2) ? faults.cutPower(world.machines(site)) : faults.split(List.of(site)));
+        cluster.giveUp(site);
+
+        cluster.sleep(cluster.random.nextLong(10_000));
+        operate("retires", operations -> operations.retire(name));
+        long retiredMillis = cluster.now();
+        tell("site " + name + " is retired");
+        if (cluster.oneIn(2)) {
+            cluster.sleep(cluster.random.nextLong(5_000));
+            tell("site " + name + " reappears");
+            world.heal();
+            world.machines(site).stream().filter(machine -> !machine.isUp()).forEach(cluster::boot);
+        }
+        if (cluster.oneIn(3)) {
+            new Storm(cluster, faults, false).blow();
+        }
+        recovery.healAndAwait();
+        boolean restores = cluster.oneIn(2);
+        history.retirements.add(
+                new History.Span(name, retiredMillis, restores ? cluster.now() : Long.MAX_VALUE, List.of(site)));
+        if (restores) {
+            world.machines(site).forEach(cluster.oneIn(3) ? Machine::kill : Machine::wipe);
+            operate("restores", operations -> operations.restore(name));
+            tell("site " + name + " is restored");
+            cluster.takeBack(site);
+        }
+    }
+
+    private void operate(String promise, Consumer<Operations> order) {
+        cluster.insist(promise, OPERATOR_PATIENCE_MILLIS, engine -> {
+            order.accept(engine.operations());
+            return true;
+        });
+    }
+
+    private int anySite() {
+        return cluster.pick(cluster.liveSites());
+    }
+}

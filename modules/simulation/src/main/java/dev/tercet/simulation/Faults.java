@@ -1,0 +1,121 @@
+package dev.tercet.simulation;
+
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.World;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Single faults, each of which returns what it did. None ends by itself. */
+final class Faults {
+    private static final Logger LOG = LoggerFactory.getLogger(Faults.class);
+    private static final List<Long> CLOCK_ERRORS_MILLIS =
+            List.of(3_000L, -3_000L, 40_000L, -40_000L, 7_200_000L, -7_200_000L);
+
+    private final Cluster cluster;
+    private final World world;
+    private final Map<String, Machine.Backup> backups = new HashMap<>();
+
+    Faults(Cluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+    }
+
+    /** Keeps some disks as they are now, to bring them back later. */
+    void backUp() {
+        for (Machine machine : cluster.liveMachines()) {
+            if (!backups.containsKey(machine.name()) || cluster.oneIn(2)) {
+                backups.put(machine.name(), machine.backUp());
+            }
+        }
+    }
+
+    String stopNode(Machine machine) {
+        return machine.name()
+                + switch (machine.isUp() ? cluster.random.nextInt(5) : 0) {
+                    case 0 -> did(machine::kill, " is killed");
+                    case 1 -> did(machine::pause, " is paused");
+                    case 2 -> did(machine::isolate, " is isolated");
+                    case 3 -> did(machine::losePower, " loses power");
+                    default ->
+                        did(
+                                () -> machine.losePowerAtWrite(1 + cluster.random.nextInt(30)),
+                                " will lose power in mid-write");
+                };
+    }
+
+    String reviveNode(Machine machine) {
+        machine.reconnect();
+        machine.freeDisk();
+        return machine.name()
+                + (machine.isUp() ? did(machine::resume, " is back") : did(() -> cluster.boot(machine), " restarts"));
+    }
+
+    /** Kills the node too. */
+    String spoilDisk(Machine machine) {
+        Machine.Backup backup = backups.get(machine.name());
+        return machine.name()
+                + switch (cluster.random.nextInt(backup == null ? 2 : 4)) {
+                    case 0 -> did(machine::wipe, " loses its disk");
+                    case 1 -> did(machine::corrupt, " has a corrupt disk");
+                    default -> did(() -> machine.rollBack(backup), " gets an old disk");
+                };
+    }
+
+    String fillDisk(Machine machine) {
+        machine.fillDisk(cluster.random.nextInt(2_000));
+        return machine.name() + " runs out of disk";
+    }
+
+    String spoilLink() {
+        int a = cluster.pick(cluster.liveSites());
+        int b = cluster.pick(
+                cluster.liveSites().stream().filter(site -> site != a).toList());
+        return "link " + a + "-" + b
+                + switch (cluster.random.nextInt(3)) {
+                    case 0 -> did(() -> world.cutLink(a, b), " is cut");
+                    case 1 -> did(() -> world.cutOneWay(a, b), " is cut one way");
+                    default ->
+                        did(() -> world.starveLink(a, b, cluster.pick(List.of(0.002, 0.01, 0.03))), " is starved");
+                };
+    }
+
+    String split(List<Integer> side) {
+        for (int inside : side) {
+            IntStream.range(0, cluster.sites())
+                    .filter(site -> !side.contains(site))
+                    .forEach(site -> world.cutLink(inside, site));
+        }
+        return "sites " + side + " are cut off";
+    }
+
+    String cutPower(List<Machine> machines) {
+        machines.forEach(Machine::losePower);
+        return machines.stream().map(Machine::name).toList() + " lose power";
+    }
+
+    String stepClocks(int site) {
+        long errorMillis = cluster.pick(CLOCK_ERRORS_MILLIS);
+        List<Machine> machines = cluster.oneIn(3) ? List.of(cluster.pick(world.machines(site))) : world.machines(site);
+        machines.forEach(machine -> machine.setClockOffset(errorMillis));
+        return "the clocks of " + machines.stream().map(Machine::name).toList() + " are off by " + errorMillis + " ms";
+    }
+
+    String slowDown(Machine machine) {
+        machine.setSlowness(cluster.pick(List.of(30, 300)));
+        return machine.name() + " computes and writes slowly";
+    }
+
+    static String tell(String event) {
+        LOG.info("Fault: {}", event);
+        return event;
+    }
+
+    private static String did(Runnable fault, String description) {
+        fault.run();
+        return description;
+    }
+}

@@ -1,0 +1,52 @@
+package dev.tercet.simulation;
+
+import dev.tercet.api.Moment;
+import java.util.ArrayList;
+import java.util.List;
+
+/** All that clients sent and got back, and the spans in which the faults were mild or known enough to promise more. */
+final class History {
+    record Answer(
+            String node,
+            int site,
+            Question question,
+            Moment moment,
+            long askedMillis,
+            long receivedMillis,
+            Question.Result result) {
+        /** Whether it takes part in the promise that T never goes backward for anybody. */
+        boolean isDefault() {
+            return !moment.local() && moment.at() == null;
+        }
+
+        long watermark() {
+            return result.watermark();
+        }
+    }
+
+    /** @param sites those that must go on serving, or those that were cut off, or the one that was retired */
+    record Span(String fault, long fromMillis, long untilMillis, List<Integer> sites) {
+        boolean covers(long startMillis, long endMillis) {
+            return startMillis > fromMillis && endMillis < untilMillis;
+        }
+    }
+
+    /** False if the run broke off, so that nobody found out what became of the batches in doubt. */
+    boolean isAudited;
+
+    final List<Batch> batches = new ArrayList<>();
+
+    /** In the order received. */
+    final List<Answer> answers = new ArrayList<>();
+
+    /** One node or one link was at fault, and nothing else. */
+    final List<Span> mildFaults = new ArrayList<>();
+
+    final List<Span> cuts = new ArrayList<>();
+
+    /** The other side of each cut, where it had a quorum. */
+    final List<Span> majorities = new ArrayList<>();
+
+    /** From the operator's being told that the site is retired until it was restored. */
+    final List<Span> retirements = new ArrayList<>();
+}

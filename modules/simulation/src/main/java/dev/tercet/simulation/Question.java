@@ -1,0 +1,174 @@
+package dev.tercet.simulation;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** What an analyst can ask. Each kind knows how to ask itself and how to judge the reply by a recount. */
+sealed interface Question {
+    /** @param value as the API returned it */
+    record Result(long watermark, Object value) {}
+
+    Result ask(Answers answers, Moment moment);
+
+    /** What is wrong with the reply, if anything. */
+    Optional<String> fault(Result result, Recount truth);
+
+    private static Optional<String> unlessEqual(Object expected, Object actual) {
+        return expected.equals(actual) ? Optional.empty() : Optional.of("the recount gives " + expected);
+    }
+
+    private static Optional<String> unlessWindowFits(long since, long watermark, int windowS) {
+        boolean fits = Math.abs(watermark - 1000L * windowS - since) <= Math.max(1_000, 20L * windowS);
+        return fits ? Optional.empty() : Optional.of("the window starts at the wrong time");
+    }
+
+    record Count() implements Question {
+        @Override
+        public Result ask(Answers answers, Moment moment) {
+            Answers.Count count = answers.count(moment);
+            return new Result(count.watermark(), count);
+        }
+
+        @Override
+        public Optional<String> fault(Result result, Recount truth) {
+            long at = result.watermark();
+            return unlessEqual(
+                    new Answers.Count(at, truth.triangles(Recount.EVERYONE, at), truth.edges(Recount.EVERYONE, at)),
+                    result.value());
+        }
+    }
+
+    record Subscribers(List<Long> numbers) implements Question {
+        @Override
+        public Result ask(Answers answers, Moment moment) {
+            Answers.Subscribers reply = answers.subscribers(numbers, moment);
+            return new Result(reply.watermark(), reply.subscribers());
+        }
+
+        @Override
+        public Optional<String> fault(Result result, Recount truth) {
+            List<Answers.Subscriber> expected = new ArrayList<>();
+            for (long number : numbers) {
+                long triangles = truth.triangles(number, result.watermark());
+                long contacts = truth.edges(number, result.watermark());
+                double clustering = contacts < 2 ? 0 : 2.0 * triangles / (contacts * (contacts - 1));
+                expected.add(new Answers.Subscriber(number, triangles, contacts, clustering));
+            }
+            return unlessEqual(expected, result.value());
+        }
+    }
+
+    /** Every page, one after another. */
+    record Triangles(long number, int limit) implements Question {
+        @Override
+        public Result ask(Answers answers, Moment moment) {
+            List<Answers.TrianglePage> pages = new ArrayList<>(List.of(answers.triangles(number, limit, null, moment)));
+            while (pages.getLast().next() != null) {
+                pages.add(answers.triangles(number, limit, pages.getLast().next(), moment));
+            }
+            return new Result(pages.getFirst().watermark(), pages.toArray(Answers.TrianglePage[]::new));
+        }
+
+        @Override
+        public Optional<String> fault(Result result, Recount truth) {
+            List<Answers.TrianglePage> pages = List.of((Answers.TrianglePage[]) result.value());
+            if (pages.stream()
+                    .anyMatch(page -> page.watermark() != result.watermark()
+                            || page.triangles().size() > limit)) {
+                return Optional.of("the pages differ in watermark, or are too long: " + pages);
+            }
+            List<String> listed = pages.stream()
+                    .flatMap(page -> page.triangles().stream())
+                    .map(triangle -> triangle.members().toString())
+                    .sorted()
+                    .toList();
+            List<String> expected = truth.closed(Long.MIN_VALUE, result.watermark())
+                    .filter(members -> members.contains(number))
+                    .map(Object::toString)
+                    .sorted()
+                    .toList();
+            return unlessEqual(expected, listed).map(fault -> fault + ", not " + listed);
+        }
+    }
+
+    record Surges(int windowS, int limit) implements Question {
+        @Override
+        public Result ask(Answers answers, Moment moment) {
+            Answers.Surges surges = answers.surges(windowS, limit, moment);
+            return new Result(surges.watermark(), surges);
+        }
+
+        /** Ties may be broken either way, so the ranks and each subscriber's own figure are checked apart. */
+        @Override
+        public Optional<String> fault(Result result, Recount truth) {
+            Answers.Surges surges = (Answers.Surges) result.value();
+            Map<Long, Long> closed = truth.closed(surges.since(), surges.watermark())
+                    .flatMap(List::stream)
+                    .collect(Collectors.groupingBy(number -> number, Collectors.counting()));
+            List<Long> top = closed.values().stream()
+                    .sorted(Comparator.reverseOrder())
+                    .limit(limit)
+                    .toList();
+            List<Long> ofThoseNamed = surges.subscribers().stream()
+                    .map(Answers.Surge::subscriber)
+                    .distinct()
+                    .map(number -> closed.getOrDefault(number, 0L))
+                    .toList();
+            return unlessWindowFits(surges.since(), surges.watermark(), windowS)
+                    .or(() -> unlessEqual(
+                            top,
+                            surges.subscribers().stream()
+                                    .map(Answers.Surge::closed)
+                                    .toList()))
+                    .or(() -> unlessEqual(top, ofThoseNamed));
+        }
+    }
+
+    record Rings(int windowS, int limit) implements Question {
+        @Override
+        public Result ask(Answers answers, Moment moment) {
+            Answers.Rings rings = answers.rings(windowS, limit, moment);
+            return new Result(rings.watermark(), rings);
+        }
+
+        @Override
+        public Optional<String> fault(Result result, Recount truth) {
+            Answers.Rings rings = (Answers.Rings) result.value();
+            List<Long> expected = rings.rings().stream()
+                    .map(ring -> truth.closed(rings.since(), rings.watermark())
+                            .filter(ring.members()::containsAll)
+                            .count())
+                    .toList();
+            return unlessWindowFits(rings.since(), rings.watermark(), windowS)
+                    .or(() -> unlessEqual(
+                            expected,
+                            rings.rings().stream().map(Answers.Ring::closed).toList()));
+        }
+    }
+
+    record Past(long number, int windowS, int points) implements Question {
+        @Override
+        public Result ask(Answers answers, Moment moment) {
+            Answers.History history = answers.history(number, windowS, points, moment);
+            return new Result(history.watermark(), history);
+        }
+
+        @Override
+        public Optional<String> fault(Result result, Recount truth) {
+            List<Answers.Point> given = ((Answers.History) result.value()).points();
+            List<Answers.Point> expected = given.stream()
+                    .map(point -> new Answers.Point(
+                            point.stamp(), truth.triangles(number, point.stamp()), truth.edges(number, point.stamp())))
+                    .toList();
+            return given.isEmpty() || given.getLast().stamp() != result.watermark()
+                    ? Optional.of("the points do not end at the watermark")
+                    : unlessEqual(expected, given);
+        }
+    }
+}

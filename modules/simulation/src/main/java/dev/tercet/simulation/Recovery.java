@@ -1,0 +1,67 @@
+package dev.tercet.simulation;
+
+import dev.tercet.api.Status;
+import dev.tercet.fakes.Machine;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A frozen T is always safe, so after the faults the cluster must also catch up, and say that its copies are whole. */
+final class Recovery {
+    static final String PROMISE = "catches up";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
+    private static final long PATIENCE_MILLIS = 120_000;
+
+    /** Status comes from gossip, so for a moment it may still describe the time before the heal. */
+    private static final long GOSSIP_MILLIS = 3_000;
+
+    private final Cluster cluster;
+
+    Recovery(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    void healAndAwait() {
+        LOG.info("Healing");
+        cluster.heal();
+        long healedMillis = cluster.now();
+        cluster.sleep(GOSSIP_MILLIS);
+        for (Optional<String> lack = lack(healedMillis); lack.isPresent(); lack = lack(healedMillis)) {
+            if (cluster.now() - healedMillis > PATIENCE_MILLIS) {
+                throw new Violation(PROMISE, lack.get());
+            }
+            cluster.sleep(500);
+        }
+        LOG.info("Recovered after {} ms", cluster.now() - healedMillis);
+    }
+
+    private Optional<String> lack(long healedMillis) {
+        for (Machine machine : cluster.liveMachines()) {
+            Cluster.Reply<Status> reply =
+                    cluster.ask(machine, engine -> engine.operations().status());
+            if (!reply.isOk()) {
+                return Optional.of(machine.name() + " gives no status: " + reply.detail());
+            }
+            Status status = reply.value();
+            boolean isReady = Boolean.TRUE.equals(
+                    cluster.ask(machine, engine -> engine.operations().isReady())
+                            .value());
+            if (status.watermark() < healedMillis + GOSSIP_MILLIS
+                    || !status.redundant()
+                    || status.nextGeneration() != null
+                    || !isReady) {
+                return Optional.of(
+                        "%s (ready: %s) has T %d ms old, held back by %s, with repairs %s and next generation %s"
+                                .formatted(
+                                        machine.name(),
+                                        isReady,
+                                        cluster.now() - status.watermark(),
+                                        status.heldBackBy(),
+                                        status.repairs(),
+                                        status.nextGeneration()));
+            }
+        }
+        return Optional.empty();
+    }
+}

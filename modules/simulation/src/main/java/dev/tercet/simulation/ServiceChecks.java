@@ -1,0 +1,74 @@
+package dev.tercet.simulation;
+
+import dev.tercet.simulation.History.Span;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** What must go on working during a fault. Saying nothing would pass every other checker. */
+final class ServiceChecks {
+    private static final long FRESH_MILLIS = 15_000;
+
+    private ServiceChecks() {}
+
+    /** At every moment, the best T that any analyst has been given is recent. */
+    static Stream<String> freshThroughOneFault(History history) {
+        return history.mildFaults.stream().flatMap(span -> {
+            long best = 0;
+            for (History.Answer answer : history.answers) {
+                long now = Math.min(answer.receivedMillis(), span.untilMillis());
+                if (now > span.fromMillis() && now - best > FRESH_MILLIS) {
+                    return Stream.of("T was " + (now - best) + " ms old at " + now + " in " + span);
+                }
+                best = answer.isDefault() ? Math.max(best, answer.watermark()) : best;
+            }
+            return Stream.empty();
+        });
+    }
+
+    static Stream<String> ingestGoesOn(History history) {
+        return history.mildFaults.stream()
+                .flatMap(span -> span.sites().stream()
+                        .flatMap(site ->
+                                silence(span, "acknowledgement at site " + site, acknowledgements(history, site))));
+    }
+
+    /** Every site answers from what it knows. A majority also goes on acknowledging, and giving default answers. */
+    static Stream<String> servesWhileCut(History history) {
+        Stream<String> cutOff = history.cuts.stream()
+                .flatMap(cut -> cut.sites().stream()
+                        .flatMap(site -> silence(cut, "local answer at site " + site, answers(history, site, true))));
+        Stream<String> others = history.majorities.stream()
+                .flatMap(span -> span.sites().stream()
+                        .flatMap(site -> Stream.concat(
+                                silence(span, "default answer at site " + site, answers(history, site, false)),
+                                silence(span, "acknowledgement at site " + site, acknowledgements(history, site)))));
+        return Stream.concat(cutOff, others);
+    }
+
+    private static LongStream acknowledgements(History history, int site) {
+        return history.batches.stream()
+                .filter(batch -> batch.site == site)
+                .flatMap(batch -> batch.acknowledgement().stream())
+                .mapToLong(Batch.Attempt::repliedMillis);
+    }
+
+    private static LongStream answers(History history, int site, boolean local) {
+        return history.answers.stream()
+                .filter(answer -> answer.site() == site && answer.moment().local() == local)
+                .mapToLong(History.Answer::receivedMillis);
+    }
+
+    private static Stream<String> silence(Span span, String what, LongStream moments) {
+        long last = span.fromMillis();
+        for (long moment : LongStream.concat(
+                        moments.filter(at -> span.covers(at, at)), LongStream.of(span.untilMillis()))
+                .sorted()
+                .toArray()) {
+            if (moment - last > FRESH_MILLIS) {
+                return Stream.of("no " + what + " from " + last + " to " + moment + " in " + span);
+            }
+            last = moment;
+        }
+        return Stream.empty();
+    }
+}

@@ -1,0 +1,71 @@
+package dev.tercet.simulation;
+
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+
+/** Draws a cluster: mostly small, since small ones run fast and leave the protocol the least room. */
+final class Shapes {
+    /** Tallies take snapshots and trim their logs only once history has expired, which a run must live to see. */
+    private static final int SHORT_HISTORY_S = 6;
+
+    private Shapes() {}
+
+    static boolean forgetsSoon(Topology topology) {
+        return topology.settings().historyS() == SHORT_HISTORY_S;
+    }
+
+    static Topology draw(RandomGenerator random) {
+        int sites = pick(random, List.of(2, 3, 3, 3, 3, 3, 4, 5));
+        List<Integer> nodes = IntStream.range(0, sites)
+                .mapToObj(_ -> pick(random, List.of(2, 2, 2, 2, 2, 2, 3, 3, 4)))
+                .toList();
+        Settings settings = new Settings(
+                pick(random, List.of(100, 200, 250, 500, 500, 500)),
+                pick(random, List.of(1, 1, 2)),
+                null,
+                random.nextInt(4) == 0 ? SHORT_HISTORY_S : null,
+                pick(
+                        random,
+                        List.of(
+                                Settings.Routing.PLAN,
+                                Settings.Routing.PLAN,
+                                Settings.Routing.PLAN,
+                                Settings.Routing.PLAN,
+                                Settings.Routing.PLAN,
+                                Settings.Routing.PLAN,
+                                Settings.Routing.BROADCAST,
+                                Settings.Routing.CENTRAL)));
+        Topology line = Topologies.of(nodes, settings);
+        List<Topology.Link> links = line.links().stream()
+                .map(link -> new Topology.Link(
+                        link.between(), pick(random, List.of(10, 40, 90, 170, 250)), pick(random, List.of(300, 1_000))))
+                .toList();
+        List<Topology.Site> sliced = line.sites().stream()
+                .map(site -> new Topology.Site(
+                        site.name(),
+                        site.prefix(),
+                        site.subscribers(),
+                        site.recordsPerS(),
+                        pick(random, List.of(0, 0, 0, 2)),
+                        site.nodes()))
+                .toList();
+        return new Topology(sliced, links, settings);
+    }
+
+    static Topology withOneMoreNode(Topology topology, int site) {
+        List<Topology.Site> sites = new ArrayList<>(topology.sites());
+        List<Topology.Node> nodes = new ArrayList<>(sites.get(site).nodes());
+        nodes.add(Topologies.node(site, nodes.size()));
+        sites.set(site, sites.get(site).withNodes(nodes));
+        return new Topology(sites, topology.links(), topology.settings());
+    }
+
+    static <T> T pick(RandomGenerator random, List<T> choices) {
+        return choices.get(random.nextInt(choices.size()));
+    }
+}

@@ -1,0 +1,115 @@
+package dev.tercet.simulation;
+
+import dev.tercet.fakes.World;
+import dev.tercet.model.Topology;
+import dev.tercet.runtime.Platform;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One seed: a cluster, its clients, a few acts of faults, and then the judgement. */
+final class Simulation {
+    /** @param trace the same whenever the seed is run again */
+    record Outcome(
+            long seed,
+            List<Act> acts,
+            List<Violation> violations,
+            long trace,
+            long virtualMillis,
+            int batches,
+            int answers) {
+        @Override
+        public String toString() {
+            return "seed " + seed + " " + acts + ": "
+                    + (violations.isEmpty()
+                            ? "every promise held"
+                            : violations.stream().map(Violation::getMessage).collect(Collectors.joining("\n  ")));
+        }
+    }
+
+    private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
+    private static final long MAX_VIRTUAL_MILLIS = 900_000;
+
+    private final Cluster cluster;
+    private final History history = new History();
+
+    private Simulation(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    static Outcome run(long seed) {
+        RandomGenerator random = new SplittableRandom(~seed);
+        List<Act> acts = Stream.generate(() -> Act.draw(random))
+                .limit(Shapes.pick(random, List.of(1, 1, 2, 2, 3)))
+                .toList();
+        return run(seed, Shapes.draw(random), acts, UnaryOperator.identity());
+    }
+
+    /** @param sabotage stands between each engine and its platform */
+    static Outcome run(long seed, Topology topology, List<Act> acts, UnaryOperator<Platform> sabotage) {
+        try (World world = new World(seed, topology)) {
+            VirtualLog.follow(world);
+            LOG.info("Seed {} plays {} on {}", seed, acts, topology);
+            Simulation simulation = new Simulation(new Cluster(world, sabotage));
+            History history = simulation.history;
+            List<Violation> violations = Stream.concat(
+                            simulation.perform(acts).stream(), Checker.judge(history).stream())
+                    .toList();
+            return new Outcome(
+                    seed,
+                    acts,
+                    violations,
+                    world.trace(),
+                    world.elapsedMillis(),
+                    history.batches.size(),
+                    history.answers.size());
+        }
+    }
+
+    /** Returns what broke the run off, if anything did. */
+    private List<Violation> perform(List<Act> acts) {
+        World world = cluster.world;
+        try {
+            CompletableFuture<History> played = world.scope().async(() -> play(acts));
+            if (!world.runUntil(played::isDone, MAX_VIRTUAL_MILLIS)) {
+                return List.of(new Violation(Recovery.PROMISE, "the run did not end"));
+            }
+            world.await(played);
+            return List.of();
+        } catch (Violation violation) {
+            return List.of(violation);
+        } catch (AssertionError | RuntimeException broken) {
+            LOG.error("An invariant broke", broken);
+            Throwable cause = Objects.requireNonNullElse(broken.getCause(), broken);
+            return List.of(new Violation(
+                    "no node halts",
+                    broken + " at "
+                            + Stream.of(cause.getStackTrace())
+                                    .filter(frame -> frame.getClassName().startsWith("dev.tercet"))
+                                    .limit(3)
+                                    .toList()));
+        }
+    }
+
+    private History play(List<Act> acts) {
+        Traffic traffic = new Traffic(cluster);
+        Producers producers = new Producers(cluster, traffic, history);
+        Analysts analysts = new Analysts(cluster, traffic, history);
+        producers.start();
+        analysts.start();
+        Director director = new Director(cluster, history);
+        director.open();
+        acts.forEach(director::play);
+        producers.stop();
+        new Audit(cluster, history).run(producers, analysts);
+        analysts.stop();
+        return history;
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tercet.simulation;
+
+import dev.tercet.fakes.Machine;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Faults of every kind, overlapping. Only one node's disk is ever destroyed, and only one site's clocks are wrong.
+ *
+ * <p>Each storm uses a random few of the kinds and may keep to one or two sites. A storm of everything soon leaves
+ * nothing running, whereas the rare cases are a second fault in the middle of the recovery from the first.
+ */
+final class Storm {
+    private final Cluster cluster;
+    private final Faults faults;
+    private final List<Machine> targets;
+    private final List<Function<Machine, String>> harms = new ArrayList<>();
+
+    Storm(Cluster cluster, Faults faults, boolean mayDestroy) {
+        this.cluster = cluster;
+        this.faults = faults;
+        List<Integer> sites = cluster.oneIn(3)
+                ? cluster.liveSites()
+                : List.of(cluster.pick(cluster.liveSites()), cluster.pick(cluster.liveSites()));
+        targets = cluster.liveMachines().stream()
+                .filter(machine -> sites.contains(machine.site()))
+                .toList();
+        harms.add(faults::stopNode);
+        perhaps(2, faults::stopNode);
+        perhaps(2, machine -> faults.cutPower(List.of(machine)) + ", and " + faults.reviveNode(machine));
+        perhaps(2, _ -> faults.spoilLink());
+        perhaps(3, machine -> faults.split(List.of(machine.site())));
+        perhaps(
+                4,
+                machine -> faults.cutPower(
+                        cluster.oneIn(3) ? cluster.liveMachines() : cluster.world.machines(machine.site())));
+        perhaps(5, faults::fillDisk);
+        perhaps(4, faults::slowDown);
+        if (cluster.canSpareASite()) {
+            int drifting = cluster.pick(cluster.liveSites());
+            perhaps(4, _ -> faults.stepClocks(drifting));
+        }
+        if (mayDestroy) {
+            Machine doomed = cluster.pick(targets);
+            perhaps(2, _ -> faults.spoilDisk(doomed) + ", and " + faults.reviveNode(doomed));
+        }
+    }
+
+    private void perhaps(int oneIn, Function<Machine, String> harm) {
+        if (cluster.oneIn(oneIn)) {
+            harms.add(harm);
+        }
+    }
+
+    void blow() {
+        long paceMillis = cluster.pick(List.of(500L, 2_000L, 3_000L, 5_000L));
+        for (int step = 6 + cluster.random.nextInt(18); step > 0; step--) {
+            Faults.tell(cluster.oneIn(2) ? relent() : cluster.pick(harms).apply(cluster.pick(targets)));
+            if (cluster.oneIn(6)) {
+                faults.backUp();
+            }
+            cluster.sleep(cluster.random.nextLong(paceMillis));
+        }
+    }
+
+    private String relent() {
+        if (cluster.oneIn(2)) {
+            cluster.world.heal();
+            return "the network heals";
+        }
+        return cluster.liveMachines().stream()
+                .filter(machine -> !machine.isRunning() && !cluster.oneIn(4))
+                .map(faults::reviveNode)
+                .collect(Collectors.joining(", ", "relief: ", ""));
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tercet.simulation;
+
+import dev.tercet.model.Numbers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Draws numbers and edges. Most fall among a few recent numbers, so triangles keep closing, within and across regions. */
+final class Traffic {
+    private static final int CROWD = 14;
+    private static final int MAX_EDGES = 6;
+    private static final int BULK_EDGES = 90;
+    private static final int BULK_NUMBERS_PER_REGION = 50;
+    private static final long FIRST_CALLER = 100_000;
+    private static final long FIRST_CALLEE = 200_000;
+    private static final long FIRST_MARKER = 1_000_000_000L;
+
+    private final Cluster cluster;
+    private final List<Long> numbers = new ArrayList<>();
+    private final List<long[]> sent = new ArrayList<>();
+    private long markers;
+
+    Traffic(Cluster cluster) {
+        this.cluster = cluster;
+        numbers.add(Numbers.MAX);
+        numbers.add(1L);
+        while (numbers.size() < CROWD) {
+            numbers.add(inAnyRegion(1_000 + numbers.size()));
+        }
+    }
+
+    /** The first end is the batch's marker. */
+    long[] nextBatch() {
+        if (cluster.oneIn(3)) {
+            numbers.add(inAnyRegion(1_000 + numbers.size()));
+        }
+        long[] ends = new long[2 * (1 + cluster.random.nextInt(MAX_EDGES))];
+        ends[0] = inAnyRegion(FIRST_MARKER + markers++);
+        ends[1] = anyNumber();
+        for (int i = 2; i < ends.length; i += 2) {
+            long[] edge =
+                    !sent.isEmpty() && cluster.oneIn(4) ? cluster.pick(sent) : new long[] {anyNumber(), anyNumber()};
+            sent.add(edge);
+            int first = cluster.random.nextInt(2);
+            ends[i] = edge[first];
+            ends[i + 1] = edge[1 - first];
+        }
+        boolean isBulky = Shapes.forgetsSoon(cluster.topology()) || cluster.oneIn(15);
+        return isBulky ? LongStream.concat(LongStream.of(ends), bulk()).toArray() : ends;
+    }
+
+    /** Enough bytes to be passed by reference and to fill logs. Callers only call callees, so the recount stays cheap. */
+    private LongStream bulk() {
+        return IntStream.range(0, 2 * BULK_EDGES)
+                .mapToLong(end -> inAnyRegion((end % 2 == 0 ? FIRST_CALLER : FIRST_CALLEE)
+                        + cluster.random.nextInt(BULK_NUMBERS_PER_REGION)));
+    }
+
+    /** The first number is a hub, which everybody calls. */
+    long anyNumber() {
+        return switch (cluster.random.nextInt(12)) {
+            case 0 -> numbers.getFirst();
+            case 1 ->
+                cluster.oneIn(3)
+                        ? inAnyRegion(FIRST_CALLER + cluster.random.nextInt(BULK_NUMBERS_PER_REGION))
+                        : cluster.pick(numbers);
+            default -> numbers.get(numbers.size() - 1 - cluster.random.nextInt(CROWD));
+        };
+    }
+
+    /** One leading digit matches no site's prefix, so that some homes come from the hash. */
+    private long inAnyRegion(long suffix) {
+        return Long.parseLong("" + (1 + cluster.random.nextInt(cluster.sites() + 1)) + suffix);
+    }
+}
