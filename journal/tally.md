@@ -1,0 +1,80 @@
+# The tally: totals, history and recovery
+
+## The problem
+
+One tally may hold 45M subscribers and take 3M credit rows a second. It runs ahead of T, so even an ordinary question is
+about the past, and `at=` reaches 15 minutes back: 2.7 billion rows at that rate. That cannot live in memory, and a
+question must not read it all. The tally must also restart without a recount, and rebuild its twin while it works.
+
+## What we chose
+
+**One log does three jobs.** Each epoch becomes an entry of bit-packed changes. The entries are the redo log, the
+history of every subscriber, and the input of surges (see [surges.md](surges.md)).
+
+- **Dense ids.** A subscriber gets the next id of its shard when first seen; those first seen together go in the order
+  of their numbers. So the ids follow from the credits alone, and one twin can apply the other's entries.
+- **Back pointers.** A record says when it last changed, and each change says when the one before it was. A past count
+  is the present count less the changes on that chain: the cost follows how often the subscriber changed, not the
+  distance. A hub costs one small read an epoch.
+- **Fuzzy snapshots.** The same "last changed" field makes replay idempotent, so a snapshot is copied 4,096 records at a
+  time between epochs, and never stops the applying. A full copy for a twin is the same snapshot, sent and not saved.
+- **Prepare, write, commit.** The table changes only after the entry is written, so a full disk leaves nothing half done.
+  Live epochs, replay and a twin's entries share the one commit.
+- **No cache of our own.** The newest entries are in the operating system's cache; the heap holds only their headers.
+
+We reasoned about two alternatives and built neither. Merging epochs into longer sorted runs bounds a hub's cost, but
+writes every row once per level. Keeping versions in the table needs memory for the whole window.
+
+## Measured
+
+```
+mvn -pl modules/tally -am test-compile
+java -Xmx400m --enable-native-access=ALL-UNNAMED -cp CLASSPATH dev.tercet.tally.TallyBenchmark DIR 45000000 3000000 20 4
+```
+
+CLASSPATH is the module's test class path. The arguments are the population, rows a second, seconds and threads. Credits
+are spread evenly, the worst case for caches, and 42% to 55% of the rows below are first sights. **These are single runs on
+32 cores that were shared, at a load average of about 110**, so they are floors. A quiet machine has not been measured.
+
+| | 20M, 0.6M rows/s, 70 s | 45M, 3M rows/s, 20 s |
+|---|---|---|
+| Encoding credits, one thread | 15.2M rows/s | 9.0M rows/s |
+| Credits on the wire | 3.91 bytes a row | 3.61 |
+| Applying, four threads | 2.9M rows/s | 3.1M rows/s |
+| CPU of the whole process while applying | 691 ns a row | 651 |
+| One epoch, median and worst | 17 ms, 224 ms | 85 ms, 796 ms |
+| Subscribers held, and memory for each | 17.6M, 39.7 bytes | 33.2M, 39.6 bytes |
+| Log | 6.46 bytes a row | 7.31 |
+| A subscriber 5 epochs back, median | 0.02 ms | 0.02 ms |
+| A subscriber at the start of the run | 0.14 ms | 0.17 ms |
+| A hub 5 epochs back | 0.19 ms | 0.49 ms |
+| A hub at the start of the run | 5.0 ms | 4.1 ms |
+| Snapshot, and restart from it | 5.1 s, 2.3 s | 9.2 s, 6.9 s |
+
+Both fit a 400 MB heap. A 70 s run at 3M rows/s, of an earlier version with the same format, wrote 5.56 bytes a row.
+From that, 990 s of history at the top rate would take 16.5 GB of disk for each twin; no run was that long.
+
+## Wrong guesses
+
+- We expected about 70 ns a row, from counting instructions and assuming that cache misses overlap. The first version
+  took about 1,000 ns on one thread. In a profile, a third of the time went on putting newcomers into the index, one miss
+  after another. Fetching their slots 128 at a time took the run `20000000 2000000 16 1` from 998 to 690 ns of CPU a row.
+  The load average fell from about 180 to about 130 between the two runs, so part of that may be noise. The largest item
+  left is the first touch of fresh pages.
+- The first version took its memory from an `Arena`, which gets no huge pages. It now uses the kernel's allocator. We could
+  not separate that change's effect from the noise.
+
+## Recovery
+
+An old disk is harmless here, since a tally is a pure function of the credits: it is merely behind. Damage is treated as
+an empty disk. A replica tries the slices, then its twin's log, then a full copy. The sender verifies all that it sends;
+otherwise damage that it had not yet noticed would be copied again and again. If neither twin can go on, the replica
+reports itself stuck and the counts are recomputed. `StoreTest` and `TallyFaultsTest` hold all this to a naive model.
+
+Nothing scrubs old entries: damage to one is found when a question or a copy reads it.
+
+## The barrier and the journey
+
+Confirming T and reaching a subscriber's home each cost a round trip, and one after the other they would exceed 500 ms
+between the farthest sites. Tallies are ahead of T, so `Gather` asks for the last known T and the next nine epochs while
+the barrier runs, and then picks the one that the quorum named. Nothing above that epoch is ever shown.
