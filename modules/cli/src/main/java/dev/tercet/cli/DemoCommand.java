@@ -3,6 +3,7 @@ package dev.tercet.cli;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.client.TercetClient;
+import dev.tercet.local.ClusterOptions;
 import dev.tercet.local.LocalCluster;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -60,13 +61,19 @@ final class DemoCommand implements Callable<Void> {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(directory)));
         output.note("Starting the sites as separate processes, behind delayed and capped links...");
         try {
-            show(shape.up(directory, true));
+            show(LocalCluster.up(directory, shape.topology(), options()));
         } catch (TercetException | UncheckedIOException e) {
             if (!stopping) {
                 throw e;
             }
         }
         return null;
+    }
+
+    /** Standbys show nothing new, and on a small machine they double the wait. */
+    private ClusterOptions options() {
+        ClusterOptions given = shape.options(true);
+        return given.nodesPerSite() > 0 ? given : given.withNodesPerSite(ClusterOptions.isSmallMachine() ? 1 : 2);
     }
 
     private void show(LocalCluster cluster) throws InterruptedException {

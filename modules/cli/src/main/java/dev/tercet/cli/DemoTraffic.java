@@ -14,7 +14,7 @@ import java.util.concurrent.TimeUnit;
 /** Carrier traffic at a steady rate, for as long as the process lives. A site that is refused waits, then catches up. */
 final class DemoTraffic {
     private static final long SEED = 1;
-    private static final long TICK_MS = 100;
+    private static final long TICK_MS = 250;
     /** Sets the population: small enough that circles fill, and triangles close, from the first seconds. */
     private static final long LOADED_AFTER_S = 600;
 

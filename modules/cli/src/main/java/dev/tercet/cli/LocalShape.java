@@ -48,8 +48,11 @@ final class LocalShape {
     }
 
     LocalCluster up(Path directory, Topology sites, boolean owned) {
-        return LocalCluster.up(
-                directory, sites, new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned));
+        return LocalCluster.up(directory, sites, options(owned));
+    }
+
+    ClusterOptions options(boolean owned) {
+        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned);
     }
 
     static String console(ClusterFile cluster) {

@@ -34,7 +34,7 @@ final class Words {
     static String span(long millis) {
         long seconds = Math.abs(millis) / 1000;
         if (seconds < 120) {
-            return decimal(millis / 1e3, 1) + " s";
+            return decimal(Math.round(millis / 100.0) / 10.0, 1) + " s";
         }
         return seconds < 7200 ? millis / 60_000 + " min" : number(millis / 3_600_000) + " h";
     }
@@ -48,7 +48,7 @@ final class Words {
     }
 
     static String watermark(long stamp, long now) {
-        return "T = " + stamp + " (" + clock(stamp) + ", " + span(now - stamp) + " ago)";
+        return stamp == 0 ? "no T yet" : "T = " + stamp + " (" + clock(stamp) + ", " + span(now - stamp) + " ago)";
     }
 
     static String numbers(List<Long> numbers) {

@@ -23,6 +23,11 @@ public record ClusterOptions(
         }
     }
 
+    /** Whether this machine has so few cores that a second node at each site is a burden. */
+    public static boolean isSmallMachine() {
+        return Sizing.isSmallMachine();
+    }
+
     public ClusterOptions withNodesPerSite(int nodesPerSite) {
         return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned);
     }

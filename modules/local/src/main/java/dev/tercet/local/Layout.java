@@ -32,7 +32,8 @@ record Layout(Topology topology, boolean isolatable) {
             }
             sites.add(with(site, options.slices() > 0 ? options.slices() : site.slices(), nodes));
         }
-        return new Layout(new Topology(sites, given.links(), given.settings()), options.isolatable());
+        return new Layout(
+                new Topology(sites, given.links(), Sizing.affordable(given.settings())), options.isolatable());
     }
 
     Layout movedTo(Block block) {

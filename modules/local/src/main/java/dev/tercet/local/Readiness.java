@@ -25,7 +25,7 @@ final class Readiness {
     /** Ten JVMs start slowly on two cores, and a large graph takes a while to load. */
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
-    private static final long FRESH_MS = 3_000;
+    private static final long FRESH_MS = 5_000;
 
     private final Launcher launcher;
     private final Map<String, NodeClient> clients = new LinkedHashMap<>();

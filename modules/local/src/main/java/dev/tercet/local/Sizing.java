@@ -1,6 +1,7 @@
 package dev.tercet.local;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.tercet.model.Settings;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +11,14 @@ record Sizing(int cores, long machineMb, int nodes) {
     private static final int LARGE_MACHINE_CORES = 16;
     private static final int SMALL_MACHINE_CORES = 4;
 
+    private static final int SMALL_MACHINE_EPOCH_MS = 500;
+    /** There, starting ten JVMs is most of the work. They run only our own jars, which need no verifying. */
+    private static final List<String> SMALL_MACHINE_FLAGS = List.of(
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-BytecodeVerificationRemote");
+
     static Sizing ofThisMachine(int nodes) {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         return new Sizing(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, nodes);
@@ -17,6 +26,17 @@ record Sizing(int cores, long machineMb, int nodes) {
 
     static int defaultNodesPerSite() {
         return Runtime.getRuntime().availableProcessors() >= LARGE_MACHINE_CORES ? 4 : 2;
+    }
+
+    static boolean isSmallMachine() {
+        return Runtime.getRuntime().availableProcessors() <= SMALL_MACHINE_CORES;
+    }
+
+    /** Every lane's every epoch costs messages, even when empty. A small machine gets fewer, unless told otherwise. */
+    static Settings affordable(Settings given) {
+        boolean chosen = !given.epochMs().equals(Settings.DEFAULT.epochMs())
+                || !given.lanesPerSite().equals(Settings.DEFAULT.lanesPerSite());
+        return chosen || !isSmallMachine() ? given : given.withEpochs(SMALL_MACHINE_EPOCH_MS, 1);
     }
 
     /** Twice a fair share, since nodes work in bursts. */
@@ -34,13 +54,13 @@ record Sizing(int cores, long machineMb, int nodes) {
         List<String> flags = new ArrayList<>(List.of(
                 "-Xms" + heapMb / 2 + "m",
                 "-Xmx" + heapMb + "m",
+                "-XX:+UseTransparentHugePages",
+                // Or loading the libraries would bring on several full collections.
+                "-XX:MetaspaceSize=160m",
                 "-XX:MaxDirectMemorySize=" + (budgetMb + 1024) + "m",
                 // Sizes the threads of the collector, the compiler, the common pool and Netty.
                 "-XX:ActiveProcessorCount=" + threads()));
-        flags.addAll(
-                cores <= SMALL_MACHINE_CORES
-                        ? List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
-                        : List.of("-XX:+UseG1GC"));
+        flags.addAll(isSmallMachine() ? SMALL_MACHINE_FLAGS : List.of("-XX:+UseG1GC"));
         return flags;
     }
 

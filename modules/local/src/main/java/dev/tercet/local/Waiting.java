@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /** Polls for something that another process brings about. */
 final class Waiting {
-    private static final long LONGEST_PAUSE_MS = 250;
+    private static final long LONGEST_PAUSE_MS = 500;
 
     interface Condition {
         boolean holds() throws IOException;

@@ -18,7 +18,8 @@ import java.util.function.BiConsumer;
  * and now and then passes on what third sites said, so that news goes round a dead link.
  */
 final class Gossip {
-    private static final long TICK_MILLIS = 100;
+    private static final long SHORTEST_TICK_MILLIS = 100;
+    private static final long LONGEST_TICK_MILLIS = 250;
     private static final long CALL_TIMEOUT_MILLIS = 2_000;
     private static final long LINK_SILENCE_MILLIS = 4_000;
     private static final long RETARGET_MILLIS = 1_000;
@@ -60,10 +61,13 @@ final class Gossip {
 
     void start() {
         platform.network().serve(TELL, this::receive);
+        // With long epochs there is less news, but liveness still needs several ticks a second.
+        long tickMillis = Math.clamp(
+                membership.record().topology().settings().epochMs() / 2, SHORTEST_TICK_MILLIS, LONGEST_TICK_MILLIS);
         platform.scope().spawn("gossip", () -> {
             for (long tick = 0; ; tick++) {
                 speak(tick);
-                scheduler.sleep(TICK_MILLIS);
+                scheduler.sleep(tickMillis);
             }
         });
         platform.scope().spawn("record watch", this::followRecord);

@@ -46,6 +46,10 @@ public record Settings(
         this(epochMs, lanesPerSite, backlogMb, historyS, routing, null, null);
     }
 
+    public Settings withEpochs(int otherEpochMs, int otherLanesPerSite) {
+        return new Settings(otherEpochMs, otherLanesPerSite, backlogMb, historyS, routing, delayWeight, locality);
+    }
+
     public Settings withLocality(double other) {
         return new Settings(epochMs, lanesPerSite, backlogMb, historyS, routing, delayWeight, other);
     }
