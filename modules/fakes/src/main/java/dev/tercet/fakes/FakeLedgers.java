@@ -26,14 +26,25 @@ final class FakeLedgers implements Ledgers {
     }
 
     @Override
-    public CompletableFuture<Writer> create(String firstNode, String secondNode) {
+    public CompletableFuture<Writer> create(Author author, String firstNode, String secondNode) {
         List<Machine> pair = List.of(world.machine(firstNode), world.machine(secondNode));
         // No bookie is asked. One that is down will find, when it starts, that the ledger is from before its time.
         return world.ensemble.agree(machine, process, () -> {
             long id = world.nextLedgerId();
+            world.ledgerAuthors.put(id, author);
             pair.forEach(host -> host.bookie.create(id));
             return new PairWriter(id, pair);
         });
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> leftBefore(Author author) {
+        return world.ensemble.agree(
+                machine,
+                process,
+                () -> world.ledgerAuthors.keySet().stream()
+                        .filter(id -> world.ledgerAuthors.get(id).precedes(author))
+                        .toList());
     }
 
     @Override
@@ -51,6 +62,7 @@ final class FakeLedgers implements Ledgers {
     @Override
     public CompletableFuture<Void> delete(long ledger) {
         return world.ensemble.agree(machine, process, () -> {
+            world.ledgerAuthors.remove(ledger);
             world.machines().forEach(host -> host.bookie.delete(ledger));
             return null;
         });

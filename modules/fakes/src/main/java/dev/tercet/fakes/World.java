@@ -1,6 +1,7 @@
 package dev.tercet.fakes;
 
 import dev.tercet.model.Topology;
+import dev.tercet.runtime.Ledgers;
 import dev.tercet.runtime.Registry;
 import dev.tercet.runtime.Scheduler;
 import dev.tercet.runtime.Scope;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -30,6 +32,7 @@ public final class World implements AutoCloseable {
     private final Topology topology;
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final FakeScheduler outside;
+    final Map<Long, Ledgers.Author> ledgerAuthors = new TreeMap<>();
     private long nextLedgerId;
 
     public World(long seed, Topology topology) {

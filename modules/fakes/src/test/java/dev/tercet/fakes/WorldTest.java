@@ -120,7 +120,7 @@ class WorldTest {
     @Test
     void aFencedOrRestartedBookieTakesNoAppendsAndARestartedOneVouchesForNoGap() {
         Ledgers ledgers = a.platform().ledgers();
-        Ledgers.Writer writer = world.await(ledgers.create("a-2", "b-2"));
+        Ledgers.Writer writer = world.await(ledgers.create(new Ledgers.Author("log", 1), "a-2", "b-2"));
         Machine.Backup empty = b.backUp();
         world.await(writer.append(BYTES));
         world.await(writer.append(BYTES));

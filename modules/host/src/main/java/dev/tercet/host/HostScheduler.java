@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 public final class HostScheduler implements Scheduler, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HostScheduler.class);
     private static final ThreadLocal<HostTask> CURRENT = new ThreadLocal<>();
-    private static final long LONG_TURN_MILLIS = 100;
+    private static final long LONG_TURN_MILLIS = 500;
+    private static final long WARNING_GAP_MILLIS = 30_000;
     private static final long CLOSE_SECONDS = 5;
     private static final int MAX_OFFLOADS = 256;
     private static final int HALT_STATUS = 70;
@@ -44,6 +45,7 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     private final LongSupplier clockOffsetMillis;
     private final Runnable halt;
     private long turnTakenMillis;
+    private long quietUntilMillis = Long.MIN_VALUE;
 
     /** @param clockOffsetMillis added to the wall clock, so that fault tests can make it wrong */
     public HostScheduler(LongSupplier clockOffsetMillis) {
@@ -168,9 +170,17 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
 
     private void giveTurn(HostTask task) {
         long heldMillis = monotonicMillis() - turnTakenMillis;
+        // On a starved machine every task is slow, and one line says so as well as a thousand.
+        boolean warn = heldMillis > LONG_TURN_MILLIS && turnTakenMillis >= quietUntilMillis;
+        if (warn) {
+            quietUntilMillis = turnTakenMillis + WARNING_GAP_MILLIS;
+        }
         turn.unlock();
-        if (heldMillis > LONG_TURN_MILLIS) {
-            LOG.warn("Task '{}' kept all other tasks waiting for {} ms", task.name(), heldMillis);
+        if (warn) {
+            LOG.warn(
+                    "This node stood still for {} ms in task '{}'; is the machine short of CPU or memory?",
+                    heldMillis,
+                    task.name());
         }
     }
 

@@ -2,6 +2,7 @@ package dev.tercet.log;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Ledgers;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Registry;
 import dev.tercet.runtime.Signal;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * A log's document in the registry, as its writer wants it to be.
@@ -81,6 +83,10 @@ final class Catalog {
 
     long term() {
         return term;
+    }
+
+    Ledgers.Author author() {
+        return new Ledgers.Author(key, term);
     }
 
     Segment trimmed() {
@@ -167,6 +173,17 @@ final class Catalog {
         }
         version = stored.version();
         return false;
+    }
+
+    /** An earlier writer can list nothing more, so a ledger of its that is not listed by now never will be. */
+    void discardStrays() {
+        List<Long> strays =
+                new ArrayList<>(platform.scheduler().await(platform.ledgers().leftBefore(author())));
+        Stream.concat(closed.values().stream(), open.stream())
+                .map(Segment::ledger)
+                .forEach(strays::remove);
+        strays.removeAll(garbage);
+        garbage.addAll(strays);
     }
 
     boolean hasGarbage() {

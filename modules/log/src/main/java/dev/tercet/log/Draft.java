@@ -23,7 +23,7 @@ final class Draft {
     private long inFlightBytes;
 
     /** Creates the ledger on the best pair of bookies. Fails if there is none, or the registry is away. */
-    Draft(Platform platform, Bookies bookies) {
+    Draft(Platform platform, Bookies bookies, Ledgers.Author author) {
         this.platform = platform;
         this.bookies = bookies;
         copies = bookies.best()
@@ -31,7 +31,7 @@ final class Draft {
         try {
             writer = platform.scheduler()
                     .await(platform.ledgers()
-                            .create(copies.get(0).node(), copies.get(1).node()));
+                            .create(author, copies.get(0).node(), copies.get(1).node()));
         } catch (TercetException failed) {
             if (failed.code() != ErrorCode.NO_QUORUM) {
                 bookies.blame(copies);
@@ -62,7 +62,7 @@ final class Draft {
         }
     }
 
-    /** Nobody waits for the deletion: if it fails, an unlisted ledger is left behind, which harms nothing. */
+    /** Nobody waits for the deletion: if it fails, the log's next writer collects the ledger. */
     void discard() {
         writer.abandon();
         platform.ledgers().delete(writer.id());

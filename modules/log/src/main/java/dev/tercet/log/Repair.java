@@ -71,7 +71,7 @@ final class Repair {
     private void copyElsewhere(Segment segment) {
         SegmentReader reader = new SegmentReader(platform, catalog, segment, bookies.nearestFirst(segment.nodes()));
         Entry opening = reader.read(0, segment.last());
-        Draft draft = new Draft(platform, bookies);
+        Draft draft = new Draft(platform, bookies, catalog.author());
         try {
             draft.append(opening);
             for (long entryId = 1; entryId <= segment.last(); entryId++) {

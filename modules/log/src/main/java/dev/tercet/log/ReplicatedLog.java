@@ -29,6 +29,7 @@ public final class ReplicatedLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
     private static final long CHECK_MILLIS = 100;
     private static final long UPKEEP_MILLIS = 1_000;
+    private static final long SWEEP_AFTER_MILLIS = 20_000;
     private static final int SEGMENTS_PER_DOUBLING = 16;
 
     /** When a healthy ledger is closed, so that it can be trimmed. */
@@ -45,6 +46,7 @@ public final class ReplicatedLog implements AutoCloseable {
     private final Repair repair;
     private long openedMillis;
     private long blamedLedger = -1;
+    private long sweepAtMillis;
 
     private ReplicatedLog(
             Platform platform, Scope scope, String key, Rolling rolling, Bookies bookies, Takeover.Result taken) {
@@ -63,6 +65,7 @@ public final class ReplicatedLog implements AutoCloseable {
                 bookies.windowBytes(taken.segment().copies()));
         repair = new Repair(platform, bookies, catalog);
         openedMillis = scheduler.monotonicMillis();
+        sweepAtMillis = openedMillis + SWEEP_AFTER_MILLIS;
         repeat("log-move", CHECK_MILLIS, this::moveIfDue);
         repeat("log-repair", UPKEEP_MILLIS, repair::mendAll);
         repeat("log-collect", UPKEEP_MILLIS, this::collectGarbage);
@@ -168,6 +171,10 @@ public final class ReplicatedLog implements AutoCloseable {
     }
 
     private void collectGarbage() {
+        if (scheduler.monotonicMillis() >= sweepAtMillis) {
+            catalog.discardStrays();
+            sweepAtMillis = Long.MAX_VALUE;
+        }
         if (catalog.hasGarbage()) {
             catalog.collectGarbage();
         }
@@ -197,7 +204,7 @@ public final class ReplicatedLog implements AutoCloseable {
     }
 
     private void move() {
-        Draft next = new Draft(platform, bookies);
+        Draft next = new Draft(platform, bookies, catalog.author());
         Segment present = catalog.open().getFirst();
         catalog.setOpen(List.of(present, present.next(next.writer().id(), next.copies())));
         try {

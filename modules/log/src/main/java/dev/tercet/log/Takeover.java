@@ -33,15 +33,16 @@ final class Takeover {
 
     Result run(Scope parent, String key) {
         try (Scope scope = parent.child()) {
-            CompletableFuture<Draft> early = scope.async(() -> unlisted = new Draft(platform, bookies));
             Catalog catalog = new Catalog(platform, key);
+            CompletableFuture<Draft> early =
+                    scope.async(() -> unlisted = new Draft(platform, bookies, catalog.author()));
             List<Tail> tails = catalog.open().stream()
                     .map(open -> new Tail(platform, scope, bookies, open))
                     .toList();
             catalog.save();
             Tail.End end = settle(catalog, tails);
             Futures.succeeds(scheduler, early, Scheduler.FOREVER);
-            Segment segment = copy(end);
+            Segment segment = copy(end, catalog);
             Ledgers.Writer writer = unlisted.writer();
             catalog.setOpen(List.of(end.confirmed().next(segment.ledger(), segment.copies())));
             unlisted = null;
@@ -76,11 +77,11 @@ final class Takeover {
         return new Tail.End(open.isEmpty() ? Segment.ORIGIN : open.getFirst(), List.of());
     }
 
-    private Segment copy(Tail.End end) {
+    private Segment copy(Tail.End end, Catalog catalog) {
         while (true) {
             try {
                 if (unlisted == null) {
-                    unlisted = new Draft(platform, bookies);
+                    unlisted = new Draft(platform, bookies, catalog.author());
                 }
                 Segment segment = end.confirmed().next(unlisted.writer().id(), unlisted.copies());
                 unlisted.append(Entry.opening(end.confirmed()));

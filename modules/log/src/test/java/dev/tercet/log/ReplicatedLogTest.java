@@ -8,6 +8,7 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.runtime.Ledgers;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,28 @@ class ReplicatedLogTest {
                         .map(link -> new Topology.Link(link.between(), 250, 300))
                         .toList(),
                 null);
+    }
+
+    @Test
+    void aLedgerThatItsWriterNeverListedIsCollectedByTheNext() {
+        try (Writers writers = new Writers(1, Topologies.of(3, 2))) {
+            Writers.Writer first = writers.takeOver("a-1");
+            writers.write(first, 0, 20);
+            Ledgers ledgers = writers.world.machine("a-2").platform().ledgers();
+            Ledgers.Author successor = new Ledgers.Author(Writers.KEY, 2);
+            long stray = writers.world
+                    .await(ledgers.create(new Ledgers.Author(Writers.KEY, 1), "a-1", "b-1"))
+                    .id();
+            Writers.Writer second = writers.takeOver("a-2");
+            assertThat(writers.world.await(ledgers.leftBefore(successor))).contains(stray);
+
+            writers.world.runFor(25_000);
+
+            assertThat(writers.world.await(ledgers.leftBefore(successor)))
+                    .isNotEmpty()
+                    .doesNotContain(stray);
+            assertThat(writers.marks(second, 0)).isEqualTo(Writers.range(0, 20));
+        }
     }
 
     @Test

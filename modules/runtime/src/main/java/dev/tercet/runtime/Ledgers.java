@@ -1,10 +1,11 @@
 package dev.tercet.runtime;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Append-only ledgers, each on the bookies of two named nodes for its whole life. Every future is done within a bounded
- * time. Only {@link #create} and {@link #delete} need the registry's quorum.
+ * time. Only {@link #create}, {@link #leftBefore} and {@link #delete} need the registry's quorum.
  *
  * <p>A bookie cannot tell that its disk is old. So once it has restarted, it takes no more appends to the ledgers from
  * before, and never again claims that one of their entries is absent.
@@ -35,7 +36,17 @@ public interface Ledgers {
 
     record Entry(Presence presence, byte[] bytes) {}
 
-    CompletableFuture<Writer> create(String firstNode, String secondNode);
+    /** Whom a ledger is for, so that one whose creator died before recording it can be found. */
+    record Author(String log, long term) {
+        public boolean precedes(Author other) {
+            return log.equals(other.log) && term < other.term;
+        }
+    }
+
+    CompletableFuture<Writer> create(Author author, String firstNode, String secondNode);
+
+    /** The ledgers that the same log's earlier writers created, and nobody has deleted. */
+    CompletableFuture<List<Long>> leftBefore(Author author);
 
     /**
      * Makes one bookie refuse further appends. Returns an entry that the writer had seen confirmed by both bookies, not

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -82,10 +83,16 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Writer> create(String firstNode, String secondNode) {
+    public CompletableFuture<Writer> create(Author author, String firstNode, String secondNode) {
         return with(
                 firstNode,
-                first -> with(secondNode, second -> ids.create().thenApply(id -> new PairWriter(id, first, second))));
+                first -> with(
+                        secondNode, second -> ids.create(author).thenApply(id -> new PairWriter(id, first, second))));
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> leftBefore(Author author) {
+        return ids.leftBefore(author);
     }
 
     @Override

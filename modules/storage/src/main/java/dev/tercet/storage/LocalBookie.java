@@ -2,6 +2,7 @@ package dev.tercet.storage;
 
 import com.google.common.base.Throwables;
 import dev.tercet.model.Topology;
+import dev.tercet.runtime.Ledgers;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -149,13 +150,16 @@ final class LocalBookie implements AutoCloseable {
     }
 
     private long freshLedger() throws InterruptedException {
-        while (true) {
+        for (boolean first = true; ; first = false) {
             try {
-                long ledger = ids.create().get();
+                long ledger = ids.create(new Ledgers.Author("start of " + self.name(), 0))
+                        .get();
                 ids.delete(ledger);
                 return ledger;
             } catch (ExecutionException noQuorum) {
-                LOG.info("The bookie of {} takes no appends until the registry has a quorum", self.name());
+                if (first) {
+                    LOG.info("The bookie of {} takes no appends until the registry has a quorum", self.name());
+                }
                 Thread.sleep(POLL_MILLIS);
             }
         }

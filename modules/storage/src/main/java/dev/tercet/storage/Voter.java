@@ -101,18 +101,26 @@ final class Voter implements AutoCloseable {
                 return;
             }
             if (ColdStart.mayStart(voters.all().size(), own, others) && stopWaiting(asked)) {
-                LOG.info("Voter {} starts without a leader: it has {}, others have {}", self.name(), own, others);
+                LOG.info("Voter {} starts without a leader, having heard from {} others", self.name(), others.size());
                 // An old disk may also have forgotten a promise to a would-be leader.
                 server.promise(
                         others.stream().mapToLong(Report::acceptedEpoch).max().orElse(0));
                 return;
             }
             if (round % 50 == 0) {
-                LOG.warn("Voter {} is waiting for more voters: it has {}, others have {}", self.name(), own, others);
+                LOG.warn("Voter {} cannot vote yet, and has not heard from {}", self.name(), silent(others));
             }
             write = write.isDone() ? write() : write;
             Thread.sleep(POLL_MILLIS);
         }
+    }
+
+    private List<String> silent(List<Report> others) {
+        return voters.all().stream()
+                .filter(voter ->
+                        !voter.equals(self) && others.stream().noneMatch(other -> other.voter() == voters.id(voter)))
+                .map(Topology.Node::name)
+                .toList();
     }
 
     /** Gives the number of restarts that had been heard of when the write began. */

@@ -176,6 +176,23 @@ class LedgersTest {
     }
 
     @Test
+    void ledgersAreFoundByTheirAuthor() throws Exception {
+        List<Long> ids = new ArrayList<>();
+        for (long term = 1; term <= 3; term++) {
+            Ledgers.Author author = new Ledgers.Author("sought", term);
+            ids.add(answer(() -> ledgers.create(author, "node0", "node1")).id());
+        }
+        written(0);
+        answer(() -> ledgers.delete(ids.getFirst()));
+
+        assertThat(answer(() -> ledgers.leftBefore(new Ledgers.Author("sought", 3))))
+                .contains(ids.get(1))
+                .doesNotContain(ids.get(0), ids.get(2));
+        assertThat(answer(() -> ledgers.leftBefore(new Ledgers.Author("other", 3))))
+                .isEmpty();
+    }
+
+    @Test
     void aDiskFullOfNoiseIsSetAside() throws Exception {
         Writer writer = written(1);
         cluster.stop(1);
@@ -195,7 +212,7 @@ class LedgersTest {
     }
 
     private static Writer written(int entries) throws InterruptedException {
-        Writer writer = answer(() -> ledgers.create("node0", "node1"));
+        Writer writer = answer(() -> ledgers.create(new Ledgers.Author("log", 1), "node0", "node1"));
         for (int entry = 0; entry < entries; entry++) {
             writer.append(payload(entry)).join();
         }

@@ -56,8 +56,10 @@ class RegistryTest {
         cluster.stop(0, 1);
         read(2);
         write(2, 1);
-        Ledgers.Writer writer =
-                cluster.node(3).ledgers().create("node3", "node4").join();
+        Ledgers.Writer writer = cluster.node(3)
+                .ledgers()
+                .create(new Ledgers.Author("log", 1), "node3", "node4")
+                .join();
         writer.append(new byte[] {7}).join();
 
         cluster.stop(2);

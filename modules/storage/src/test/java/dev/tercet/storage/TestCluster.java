@@ -36,6 +36,7 @@ final class TestCluster implements AutoCloseable {
     private final Path secrets;
     private final Map<String, Function<Object, Object>> handlers = new ConcurrentHashMap<>();
     private final Map<Integer, java.util.concurrent.Future<Storage>> nodes = new HashMap<>();
+    private final Map<Integer, Object> folderLocks = new HashMap<>();
     private final ExecutorService threads = Executors.newCachedThreadPool();
 
     TestCluster(int size, Path root, Path secrets) {
@@ -77,10 +78,13 @@ final class TestCluster implements AutoCloseable {
     /** Does not wait, since a node may need the others. */
     void launch(int... which) {
         for (int node : which) {
-            nodes.put(
-                    node,
-                    threads.submit(
-                            () -> Storage.start(topology, name(node), data(node), secrets, new Calls(name(node)))));
+            Object folderInUse = folderLocks.computeIfAbsent(node, _ -> new Object());
+            nodes.put(node, threads.submit(() -> {
+                // A start that was cancelled takes a moment to let go of the folder.
+                synchronized (folderInUse) {
+                    return Storage.start(topology, name(node), data(node), secrets, new Calls(name(node)));
+                }
+            }));
         }
     }
 

@@ -35,7 +35,8 @@ class TlsTest {
                             .join())
                     .isTrue();
             assertThat(cluster.node(1).registry().read("key").join().bytes()).containsExactly(1);
-            Ledgers.Writer writer = answer(() -> first.ledgers().create("node0", "node1"));
+            Ledgers.Writer writer =
+                    answer(() -> first.ledgers().create(new Ledgers.Author("log", 1), "node0", "node1"));
             writer.append(new byte[] {2}).join();
             assertThat(first.ledgers().read("node1", writer.id(), 0).join().bytes())
                     .containsExactly(2);
