@@ -1,0 +1,70 @@
+// Questions to the node that served this page.
+
+const PATIENCE_MS = 15_000;
+const STATUS_PATIENCE_MS = 4_000;
+
+let highestWatermark = Number(sessionStorage.getItem('watermark'));
+let local = false;
+
+/** A failed request. Its code is the server's, or `no_reply`. */
+class Problem extends Error {
+  constructor(code, detail) {
+    super(detail);
+    this.code = code;
+  }
+}
+
+export const hasToken = () => sessionStorage.getItem('token') !== null;
+export const keepToken = token => sessionStorage.setItem('token', token);
+export const isLocal = () => local;
+
+/** Reloading is what takes every subscriber's number off the screen. */
+export function signOut(reason = '') {
+  sessionStorage.removeItem('token');
+  sessionStorage.setItem('reason', reason);
+  location.reload();
+}
+
+export const whySignedOut = () => sessionStorage.getItem('reason');
+
+export const status = () => get('/v1/status', {}, STATUS_PATIENCE_MS);
+
+/** Never answers at a T below one that this tab has seen, unless `at` asks for it. */
+export async function ask(path, parameters = {}) {
+  const consistency = local ? 'local' : null;
+  try {
+    const answer = await get(path, {...parameters, consistency, min_watermark: highestWatermark});
+    highestWatermark = Math.max(highestWatermark, answer.watermark);
+    sessionStorage.setItem('watermark', highestWatermark);
+    return answer;
+  } catch (problem) {
+    if (problem.code !== 'no_quorum' || consistency) throw problem;
+    local = true;
+    return ask(path, parameters);
+  }
+}
+
+/** Finding that there is no quorum takes seconds, so it is done beside the questions and not before each. */
+export async function seekQuorum() {
+  if (local) {
+    local = await get('/v1/count', {min_watermark: highestWatermark}).then(() => false, () => true);
+  }
+}
+
+async function get(path, parameters, patienceMs = PATIENCE_MS) {
+  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null));
+  let response, body;
+  try {
+    response = await fetch(`${path}?${query}`, {
+      headers: {Authorization: `Bearer ${sessionStorage.getItem('token')}`},
+      cache: 'no-store',
+      signal: AbortSignal.timeout(patienceMs),
+    });
+    body = await response.json();
+  } catch {
+    throw new Problem('no_reply', 'this node does not answer');
+  }
+  if (response.status === 401 || response.status === 403) signOut(`That token was refused: ${body.detail}`);
+  if (!response.ok) throw new Problem(body.code, body.detail);
+  return body;
+}

@@ -1,0 +1,64 @@
+// Drawings of triangles, each given as its three members.
+
+import {linkToNumber} from './view.js';
+import {phone} from './words.js';
+
+const RADIUS = 170;
+const MAX_LABELS = 24;
+const LAYOUT_STEPS = 250;
+
+/** The members on a circle, joined by the edges of the triangles among them. */
+export function drawRing(members, triangles) {
+  const people = members.map((number, i) => {
+    const angle = (2 * Math.PI * (i + 0.5)) / members.length;
+    return {number, x: RADIUS * Math.sin(angle), y: -RADIUS * Math.cos(angle), kind: 'member'};
+  });
+  return draw(people, triangles);
+}
+
+/** One subscriber in the middle, with the circles of contacts who know each other falling into clumps. */
+export function drawAround(centre, triangles) {
+  const people = [...new Set(triangles.flat())].map(number =>
+    (number === centre ? {number, fx: 0, fy: 0, kind: 'centre'} : {number, kind: 'contact'}));
+  const touchesCentre = ({source, target}) => source.number === centre || target.number === centre;
+  const springs = d3.forceLink(edgesOf(triangles)).id(person => person.number)
+    .distance(edge => (touchesCentre(edge) ? RADIUS : RADIUS / 3));
+  d3.forceSimulation(people).force('springs', springs).force('spread', d3.forceManyBody().strength(-250))
+    .stop().tick(LAYOUT_STEPS);
+  const scale = RADIUS / d3.max(people, person => Math.hypot(person.x, person.y));
+  return draw(people.map(person => ({...person, x: person.x * scale, y: person.y * scale})), triangles);
+}
+
+function edgesOf(triangles) {
+  const pairs = triangles.flatMap(([a, b, c]) => [[a, b], [a, c], [b, c]]);
+  return [...new Map(pairs.map(([source, target]) => [`${source} ${target}`, {source, target}])).values()];
+}
+
+function draw(people, triangles) {
+  const place = d3.index(people, person => person.number);
+  const path = numbers => d3.line(number => place.get(number).x, number => place.get(number).y)(numbers);
+  const crowded = people.length > MAX_LABELS;
+  const svg = d3.create('svg').attr('viewBox', '-290 -195 580 390').classed('crowded', crowded)
+    .attr('aria-label', `${triangles.length} triangles among ${people.length} subscribers`);
+  const canvas = svg.append('g');
+  svg.call(d3.zoom().scaleExtent([0.5, 8]).on('zoom', event => canvas.attr('transform', event.transform)));
+
+  canvas.append('g').attr('class', 'faces').attr('fill-opacity', Math.min(0.07, 2 / triangles.length))
+    .selectAll().data(triangles).join('path').attr('d', path);
+  const edges = canvas.append('g').selectAll().data(edgesOf(triangles)).join('path')
+    .attr('class', 'edge').attr('d', edge => path([edge.source, edge.target]));
+  const light = number => edges.classed('lit', edge => edge.source === number || edge.target === number);
+
+  const dots = canvas.append('g').selectAll().data(people).join('a')
+    .attr('class', person => `person ${person.kind}`)
+    .attr('href', person => linkToNumber(person.number))
+    .attr('transform', person => `translate(${person.x} ${person.y})`)
+    .on('pointerenter focus', (event, person) => light(person.number))
+    .on('pointerleave blur', () => light(null));
+  dots.append('circle').attr('r', person => (person.kind === 'centre' ? 9 : crowded ? 3.5 : 6));
+  dots.append('text').text(person => phone(person.number))
+    .attr('text-anchor', person => (person.x < 0 ? 'end' : 'start'))
+    .attr('x', person => (person.x < 0 ? -12 : 12))
+    .attr('y', person => 4 + (8 * person.y) / RADIUS);
+  return svg.node();
+}

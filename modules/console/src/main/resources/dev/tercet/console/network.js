@@ -1,0 +1,74 @@
+// The map of sites and links, and what holds T back.
+
+import {byId, element} from './dom.js';
+import {Table} from './table.js';
+import {age, cause} from './words.js';
+
+const RADIUS = 108;
+
+const table = new Table(byId('sites'), [
+  {title: 'Site', cell: row => element('span', {className: `dot ${row.health}`}, row.site)},
+  {title: 'Nodes up', numeric: true, cell: row => `${row.nodes_up} of ${row.nodes}`},
+  {title: 'Counted to', numeric: true, cell: row => (row.behind_ms === null ? '–' : `${age(row.behind_ms)} ago`)},
+]);
+
+export function showNetwork(status) {
+  const rows = status.sites.map(site => {
+    const nodes = status.nodes.filter(node => node.site === site.name);
+    return {
+      site: site.name,
+      health: healthOf(site, nodes, status.held_back_by),
+      nodes_up: nodes.filter(node => node.up).length,
+      nodes: nodes.length,
+      behind_ms: site.reachable && site.counted > 0 ? status.now - site.counted : null,
+    };
+  });
+  table.show({rows, name: 'sites', context: {watermark: status.watermark}});
+  drawMap(rows, status);
+
+  const item = (health, text) => element('li', {className: `dot ${health}`}, text);
+  const causes = status.held_back_by.map(held => item('down', cause(held)));
+  byId('causes').replaceChildren(
+    ...(status.state === 'fresh' ? [item('well', 'Nothing holds T back.')] : causes),
+    ...(status.redundant ? [item('well', 'Redundancy is whole.')] : status.repairs.map(repair => item('ailing', repair))));
+}
+
+function healthOf(site, nodes, causes) {
+  if (site.retired) return 'retired';
+  if (!site.reachable || causes.some(({kind, name}) => kind === 'site' && name === site.name)) return 'down';
+  return nodes.every(node => node.up && !causes.some(({name}) => name === node.name)) ? 'well' : 'ailing';
+}
+
+function drawMap(rows, status) {
+  const sites = rows.map((row, i) => {
+    const angle = (2 * Math.PI * i) / rows.length;
+    return {...row, x: 1.15 * RADIUS * Math.sin(angle), y: -RADIUS * Math.cos(angle)};
+  });
+  const live = sites.filter(site => site.health !== 'retired');
+  const links = live.flatMap((a, i) => live.slice(i + 1).map(b => linkBetween(a, b, status)));
+  const map = d3.select('#map').html(null);
+
+  const lines = map.selectAll().data(links).join('g').attr('class', link => `link ${link.health}`);
+  lines.append('path').attr('d', ({a, b}) => `M${a.x} ${a.y}L${b.x} ${b.y}`);
+  lines.append('title').text(link => `${link.a.site} and ${link.b.site}: ${link.mbitS.toFixed(1)} Mbit/s`);
+  lines.append('text').text(link => (link.health === 'down' ? '✕' : `${link.roundTripMs} ms`))
+    .attr('x', ({a, b}) => (a.x + b.x) / 2).attr('y', ({a, b}) => (a.y + b.y) / 2 + 3);
+
+  const dots = map.selectAll().data(sites).join('g')
+    .attr('class', site => `site ${site.health}`).attr('transform', site => `translate(${site.x} ${site.y})`);
+  dots.append('circle').attr('r', 15);
+  dots.append('text').attr('class', 'nodes').attr('y', 3.5).text(site => `${site.nodes_up}/${site.nodes}`);
+  dots.append('text').attr('y', site => (site.y > 0 ? 31 : -22)).text(site => site.site);
+}
+
+function linkBetween(a, b, status) {
+  const ways = status.links.filter(({from, to}) => (from === a.site && to === b.site) || (from === b.site && to === a.site));
+  const blamed = status.held_back_by.some(({kind, name}) => kind === 'link' && name === `${a.site}-${b.site}`);
+  return {
+    a,
+    b,
+    health: ways.some(way => !way.up) ? 'down' : blamed ? 'ailing' : 'well',
+    roundTripMs: d3.max(ways, way => way.round_trip_ms),
+    mbitS: d3.sum(ways, way => way.mbit_s),
+  };
+}

@@ -1,0 +1,27 @@
+// The tables of rings and surges.
+
+import {numberLink} from './detail.js';
+import {byId, element} from './dom.js';
+import {Table} from './table.js';
+import {currentView, linkTo} from './view.js';
+import {clock, phone, span, whole} from './words.js';
+
+const closed = {
+  title: 'Triangles closed',
+  numeric: true,
+  cell: (row, rows) => element('div', {className: 'bar', style: `--share: ${row.closed / rows[0].closed}`}, whole(row.closed)),
+};
+
+const ringLink = ({members}) => element('a', {href: linkTo({ring: members, number: null})},
+  element('span', {className: 'number'}, phone(members[0])), ` and ${members.length - 1} more`);
+
+export const ringTable = new Table(byId('rings'), [{title: 'Members', cell: ringLink}, closed]);
+export const surgeTable = new Table(byId('surges'), [{title: 'Number', cell: row => numberLink(row.subscriber)}, closed]);
+
+export const showRings = answer => show(ringTable, 'rings', answer.rings, answer, 'No ring closed');
+export const showSurges = answer => show(surgeTable, 'surges', answer.subscribers, answer, 'No triangle closed');
+
+function show(table, name, rows, {since, watermark}, nothing) {
+  const empty = `${nothing} in the ${span(currentView().window)} before T.`;
+  table.show({rows, name, context: {since, watermark}, note: `${clock(since)} to ${clock(watermark)}`, empty});
+}

@@ -1,0 +1,68 @@
+import {element, placeholder} from './dom.js';
+import {explain} from './words.js';
+
+/** A titled table that exports itself. A column is {title, cell(row, rows), numeric}. */
+export class Table {
+  #columns;
+  #body;
+  #note;
+  #export;
+
+  /** The section holds a `.head` with a `.note` and a button, and `.rows`. */
+  constructor(section, columns) {
+    this.#columns = columns;
+    this.#body = section.querySelector('.rows');
+    this.#note = section.querySelector('.note');
+    this.#export = section.querySelector('.head button');
+    this.loading();
+  }
+
+  static section(title) {
+    return element('div', {className: 'list'},
+      element('div', {className: 'head'},
+        element('h2', {}, title), element('span', {className: 'note'}), element('button', {}, 'CSV')),
+      element('div', {className: 'rows'}));
+  }
+
+  loading() {
+    this.#instead(placeholder('loading', 'Loading…'));
+  }
+
+  fail(problem) {
+    this.#instead(placeholder('problem', explain(problem)));
+  }
+
+  /** The export holds the rows' own fields, each row with the `context` (its watermark, at least) beside it. */
+  show({rows, name, context, note = '', empty}) {
+    if (rows.length === 0) {
+      this.#instead(placeholder('empty', empty));
+    } else {
+      const table = this.#table(rows);
+      // An unchanged table keeps the reader's selection and focus.
+      if (!table.isEqualNode(this.#body.firstChild)) this.#body.replaceChildren(table);
+      this.#export.disabled = false;
+      this.#export.onclick = () => download(`${name}-${context.watermark}.csv`, rows.map(row => ({...row, ...context})));
+    }
+    this.#note.textContent = note;
+  }
+
+  #table(rows) {
+    const line = (tag, content) => element('tr', {},
+      ...this.#columns.map(column => element(tag, {className: column.numeric ? 'numeric' : ''}, content(column))));
+    return element('table', {},
+      element('thead', {}, line('th', column => column.title)),
+      element('tbody', {}, ...rows.map(row => line('td', column => column.cell(row, rows)))));
+  }
+
+  #instead(message) {
+    this.#body.replaceChildren(message);
+    this.#note.textContent = '';
+    this.#export.disabled = true;
+  }
+}
+
+function download(name, rows) {
+  const href = URL.createObjectURL(new Blob([`${d3.csvFormat(rows)}\n`], {type: 'text/csv'}));
+  element('a', {href, download: name}).click();
+  URL.revokeObjectURL(href);
+}
