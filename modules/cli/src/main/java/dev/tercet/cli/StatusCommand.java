@@ -67,8 +67,12 @@ final class StatusCommand implements Callable<Integer> {
             lines.add(
                     "Generation " + status.generation() + " answers while " + status.nextGeneration() + " catches up.");
         }
+        List<String> retired = status.sites().stream()
+                .filter(Status.Site::retired)
+                .map(Status.Site::name)
+                .toList();
         status.links().stream()
-                .filter(link -> !link.up())
+                .filter(link -> !link.up() && !retired.contains(link.from()) && !retired.contains(link.to()))
                 .collect(Collectors.groupingBy(
                         Status.Link::from,
                         LinkedHashMap::new,
@@ -104,7 +108,7 @@ final class StatusCommand implements Callable<Integer> {
             table.row(
                     node.name(),
                     node.up() ? "up" : "DOWN",
-                    Words.span(node.lagMs()),
+                    status.watermark() == 0 ? null : Words.span(node.lagMs()),
                     Words.bytes(node.memoryBytes()),
                     Words.bytes(node.memoryBudgetBytes()),
                     Words.bytes(node.diskFreeBytes()),

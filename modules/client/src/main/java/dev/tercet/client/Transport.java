@@ -14,55 +14,73 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 
 /** Connections and credentials, shared by the clients of all nodes. Idle connections close by themselves. */
 public final class Transport {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
-    private final HttpClient http;
+    private final Map<String, HttpClient> byScheme = new ConcurrentHashMap<>();
     private final String token;
+    private final Path ca;
 
     /**
      * @param token null to send none
      * @param ca a PEM file of the certificates to trust, or null for the JDK's own
      */
     public Transport(String token, Path ca) {
-        HttpClient.Builder builder = HttpClient.newBuilder()
-                .version(HttpClient.Version.HTTP_1_1)
-                .proxy(HttpClient.Builder.NO_PROXY)
-                .connectTimeout(CONNECT_TIMEOUT);
-        this.http = (ca == null ? builder : builder.sslContext(trusting(ca))).build();
         this.token = token;
+        this.ca = ca;
     }
 
     <T> HttpResponse<T> send(HttpRequest.Builder request, HttpResponse.BodyHandler<T> handler) throws IOException {
         if (token != null) {
             request.setHeader("Authorization", "Bearer " + token);
         }
+        HttpRequest built = request.build();
         try {
-            return http.send(request.build(), handler);
+            return byScheme.computeIfAbsent(built.uri().getScheme(), this::open).send(built, handler);
         } catch (InterruptedException e) {
             throw Backoff.interrupted();
         }
     }
 
-    private static SSLContext trusting(Path ca) {
-        try (InputStream in = Files.newInputStream(ca)) {
-            KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
-            trusted.load(null, null);
+    private HttpClient open(String scheme) {
+        try {
+            SSLContext tls = SSLContext.getInstance("TLS");
+            // For plain HTTP, loading the JDK's certificates would only slow a command's start.
+            tls.init(new KeyManager[0], scheme.equals("http") ? new TrustManager[0] : trustManagers(), null);
+            return HttpClient.newBuilder()
+                    .version(HttpClient.Version.HTTP_1_1)
+                    .proxy(HttpClient.Builder.NO_PROXY)
+                    .connectTimeout(CONNECT_TIMEOUT)
+                    .sslContext(tls)
+                    .build();
+        } catch (IOException | GeneralSecurityException e) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "cannot read the certificates to trust: " + e);
+        }
+    }
+
+    private TrustManager[] trustManagers() throws IOException, GeneralSecurityException {
+        TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trust.init(ca == null ? null : read(ca));
+        return trust.getTrustManagers();
+    }
+
+    private static KeyStore read(Path pem) throws IOException, GeneralSecurityException {
+        try (InputStream in = Files.newInputStream(pem)) {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
             for (Certificate certificate :
                     CertificateFactory.getInstance("X.509").generateCertificates(in)) {
-                trusted.setCertificateEntry("ca-" + trusted.size(), certificate);
+                store.setCertificateEntry("ca-" + store.size(), certificate);
             }
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(trusted);
-            SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
-            return context;
-        } catch (IOException | GeneralSecurityException e) {
-            throw new TercetException(ErrorCode.BAD_REQUEST, "cannot read certificates from " + ca + ": " + e);
+            return store;
         }
     }
 }

@@ -15,6 +15,7 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.slf4j.Logger;
@@ -77,6 +78,11 @@ public final class KafkaSource {
                 commitAcknowledged(consumer);
                 throttle(consumer);
             }
+        } catch (KafkaException e) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "Kafka: " + e.getMessage()
+                            + (e.getCause() == null ? "" : ": " + e.getCause().getMessage()));
         } finally {
             deliveries.forEach(Delivery::cancel);
         }

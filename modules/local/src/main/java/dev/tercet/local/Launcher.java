@@ -29,6 +29,31 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
                 folder, options, new Layout(Folder.read(folder.topology(), Topology.class), options.isolatable()));
     }
 
+    /** Starts what is not running, and ends every fault. A cluster whose ports are taken moves to other ones. */
+    static void up(Folder folder, Topology topology, ClusterOptions options) throws IOException {
+        Files.createDirectories(folder.logs());
+        Launcher launcher = Files.exists(folder.options())
+                ? read(folder).withMemoryMb(options.memoryMb())
+                : new Launcher(folder, options, Layout.plan(topology, options, Block.anyFree()));
+        if (!launcher.emulator().isRunning()) {
+            Daemon.kill(launcher.nodes());
+            if (!launcher.layout.block().isFree()) {
+                launcher = launcher.with(launcher.layout.movedTo(Block.anyFree()));
+            }
+        }
+        launcher.writeConfiguration();
+        launcher.resetClocks();
+        launcher.order(Faults.NONE, options.owned() ? ProcessHandle.current().pid() : null);
+        for (Daemon node : launcher.nodes()) {
+            node.signal("CONT");
+        }
+        launcher.start(launcher.nodes());
+    }
+
+    private Launcher withMemoryMb(long memoryMb) {
+        return memoryMb == 0 ? this : new Launcher(folder, options.withMemoryMb(memoryMb), layout);
+    }
+
     Launcher with(Layout changed) {
         return new Launcher(folder, options, changed);
     }
@@ -64,7 +89,7 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
         return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
     }
 
-    void resetClocks() throws IOException {
+    private void resetClocks() throws IOException {
         for (Topology.Site site : layout.topology().sites()) {
             Folder.replace(folder.clockOffset(site.name()), "0");
         }
@@ -75,7 +100,11 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
     }
 
     /** Returns once the orders are in force. Starts the emulator if need be. */
-    void order(Faults faults, Long ownerPid) throws IOException {
+    void order(Faults faults) throws IOException {
+        order(faults, orders().ownerPid());
+    }
+
+    private void order(Faults faults, Long ownerPid) throws IOException {
         Folder.write(folder.orders(), new Orders(layout, faults, ownerPid));
         if (!emulator().isRunning()) {
             Files.deleteIfExists(folder.obeyed());

@@ -7,16 +7,10 @@ import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -27,9 +21,6 @@ import java.util.stream.Stream;
  * <p>Nodes run from this JVM's class path, which must hold the {@code tercet-cli} module.
  */
 public final class LocalCluster implements AutoCloseable {
-    /** A file lock keeps other processes out, but not this one's other threads. */
-    private static final Map<Path, Lock> LOCKS = new ConcurrentHashMap<>();
-
     private interface Action {
         void run(Launcher launcher) throws IOException;
     }
@@ -63,7 +54,7 @@ public final class LocalCluster implements AutoCloseable {
         LocalCluster cluster = new LocalCluster(directory);
         boolean wasRunning = exists(directory) && cluster.isRunning();
         try {
-            cluster.locked(() -> cluster.launch(topology, options));
+            cluster.locked(() -> Launcher.up(cluster.folder, topology, options));
             cluster.awaitReady();
             return cluster;
         } catch (RuntimeException e) {
@@ -72,33 +63,6 @@ public final class LocalCluster implements AutoCloseable {
             }
             throw e;
         }
-    }
-
-    private void launch(Topology topology, ClusterOptions options) throws IOException {
-        Files.createDirectories(folder.logs());
-        Launcher launcher = exists(folder.root())
-                ? reopened(options)
-                : new Launcher(folder, options, Layout.plan(topology, options, Block.anyFree()));
-        if (!launcher.emulator().isRunning()) {
-            Daemon.kill(launcher.nodes());
-            if (!launcher.layout().block().isFree()) {
-                launcher = launcher.with(launcher.layout().movedTo(Block.anyFree()));
-            }
-        }
-        launcher.writeConfiguration();
-        launcher.resetClocks();
-        launcher.order(Faults.NONE, options.owned() ? ProcessHandle.current().pid() : null);
-        for (Daemon node : launcher.nodes()) {
-            node.signal("CONT");
-        }
-        launcher.start(launcher.nodes());
-    }
-
-    private Launcher reopened(ClusterOptions options) throws IOException {
-        Launcher old = Launcher.read(folder);
-        return options.memoryMb() == 0
-                ? old
-                : new Launcher(folder, old.options().withMemoryMb(options.memoryMb()), old.layout());
     }
 
     /** Kills every process. Nodes have no other way to stop, so that recovery is the path that is always tested. */
@@ -123,7 +87,7 @@ public final class LocalCluster implements AutoCloseable {
     public void start(String... nodes) {
         act(launcher -> {
             List<Daemon> daemons = Stream.of(nodes).map(launcher::node).toList();
-            launcher.order(launcher.orders().faults(), launcher.orders().ownerPid());
+            launcher.order(launcher.orders().faults());
             launcher.start(daemons);
         });
         unchecked(() -> {
@@ -203,7 +167,7 @@ public final class LocalCluster implements AutoCloseable {
             added.set(launcher.layout().nextName(site));
             Launcher grown = launcher.with(launcher.layout().withNode(site, added.get()));
             grown.writeConfiguration();
-            grown.order(launcher.orders().faults(), launcher.orders().ownerPid());
+            grown.order(launcher.orders().faults());
             grown.start(List.of(grown.node(added.get())));
         });
         unchecked(() -> new Readiness(launcher()).awaitListening(added.get()));
@@ -263,8 +227,7 @@ public final class LocalCluster implements AutoCloseable {
     private void change(UnaryOperator<Faults> change) {
         act(launcher -> {
             launcher.emulator().requireRunning();
-            launcher.order(
-                    change.apply(launcher.orders().faults()), launcher.orders().ownerPid());
+            launcher.order(change.apply(launcher.orders().faults()));
         });
     }
 
@@ -281,20 +244,11 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private void locked(Step step) {
-        Lock lock = LOCKS.computeIfAbsent(folder.root(), _ -> new ReentrantLock());
-        lock.lock();
-        try {
-            unchecked(() -> {
-                Files.createDirectories(folder.run());
-                try (FileChannel file =
-                        FileChannel.open(folder.lock(), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-                    file.lock();
-                    step.run();
-                }
-            });
-        } finally {
-            lock.unlock();
-        }
+        unchecked(() -> {
+            try (FolderLock _ = new FolderLock(folder)) {
+                step.run();
+            }
+        });
     }
 
     private static void unchecked(Step step) {

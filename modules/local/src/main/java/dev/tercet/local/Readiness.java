@@ -68,7 +68,7 @@ final class Readiness {
 
     private long watermark(String node) {
         try {
-            // Local first: it is quick, where twenty default answers in a row would each wait for the quorum.
+            // A local answer is quick, where twenty default answers in a row would each wait for the quorum.
             return clients.get(node)
                     .count(new Moment(true, 0, null, Moment.DEFAULT_TIMEOUT_MS))
                     .watermark();
