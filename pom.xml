@@ -35,6 +35,7 @@
     <module>modules/cli</module>
     <module>modules/release</module>
     <module>modules/simulation</module>
+    <module>modules/checker</module>
     <module>modules/e2e</module>
   </modules>
 
@@ -216,6 +217,11 @@
       <dependency>
         <groupId>dev.tercet</groupId>
         <artifactId>tercet-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tercet</groupId>
+        <artifactId>tercet-checker</artifactId>
         <version>${project.version}</version>
       </dependency>
     </dependencies>

@@ -1,0 +1,51 @@
+package dev.tercet.checker;
+
+import java.util.function.IntConsumer;
+
+/** A set of non-negative ints, by open addressing. Boxed sets would not hold a half-hour run. */
+final class IntSet {
+    /** Each holds its value plus one, or 0. */
+    private int[] slots = new int[4];
+
+    private int size;
+
+    int size() {
+        return size;
+    }
+
+    boolean contains(int value) {
+        return slots[slotOf(value)] != 0;
+    }
+
+    void add(int value) {
+        if (contains(value)) {
+            return;
+        }
+        slots[slotOf(value)] = value + 1;
+        if (++size * 4L > slots.length * 3L) {
+            int[] old = slots;
+            slots = new int[2 * old.length];
+            for (int held : old) {
+                if (held != 0) {
+                    slots[slotOf(held - 1)] = held;
+                }
+            }
+        }
+    }
+
+    void forEach(IntConsumer action) {
+        for (int held : slots) {
+            if (held != 0) {
+                action.accept(held - 1);
+            }
+        }
+    }
+
+    private int slotOf(int value) {
+        int slot = value * 0x9E3779B9 >>> Integer.numberOfLeadingZeros(slots.length - 1);
+        while (slots[slot] != 0 && slots[slot] != value + 1) {
+            slot = (slot + 1) % slots.length;
+        }
+        return slot;
+    }
+}

@@ -1,0 +1,137 @@
+package dev.tercet.checker;
+
+import dev.tercet.checker.Event.Kind;
+import dev.tercet.checker.Event.Question;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Loads a cluster that starts out empty, asks it questions, and writes down all that it sends and gets back. */
+public final class Recorder implements AutoCloseable {
+    private static final int MAX_BATCH_RECORDS = 1_000_000;
+
+    /**
+     * @param sites where this recorder's clients are; empty for everywhere. Others need the same seed.
+     * @param analysts over all the cluster's sites
+     */
+    public record Options(long seed, List<String> sites, int analysts) {}
+
+    /** @param recordsPerS over all the cluster's sites */
+    public record Load(long recordsPerS, boolean onlyRepeats) {}
+
+    interface Task {
+        void run() throws InterruptedException, IOException;
+    }
+
+    private final Recording recording;
+    private final List<String> sites;
+    private final List<Producer> producers;
+    private final long began = System.currentTimeMillis();
+    private final ExecutorService pacing = Executors.newSingleThreadExecutor();
+    private final ExecutorService sending = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService asking = Executors.newVirtualThreadPerTaskExecutor();
+    private final AtomicReference<Throwable> failure = new AtomicReference<>();
+    private volatile Load load;
+
+    public Recorder(Path clusterFile, Path history, Options options, Load load) throws IOException {
+        this.load = load;
+        recording = new Recording(new Endpoints(clusterFile), new Traffic(options.seed()), history);
+        List<String> all = recording.endpoints.sites();
+        sites = options.sites().isEmpty() ? all : options.sites();
+        if (!all.containsAll(sites)) {
+            throw new IllegalArgumentException("the cluster's sites are " + all);
+        }
+        producers = sites.stream().map(site -> new Producer(recording, site)).toList();
+        for (String site : sites) {
+            Analyst analyst = new Analyst(recording, site);
+            run(asking, analyst::keepCounting);
+            for (int i = 1; i < Math.ceilDiv(options.analysts(), all.size()); i++) {
+                run(asking, analyst::keepAsking);
+            }
+            run(asking, new Watcher(recording, site)::keepWatching);
+        }
+        run(
+                pacing,
+                () -> pace(IntStream.range(0, all.size()).map(Traffic::weightOf).sum()));
+    }
+
+    public void offer(Load other) {
+        load = other;
+    }
+
+    private void pace(int totalWeight) throws InterruptedException, IOException {
+        for (long tick = 0; ; tick++) {
+            Load now = load;
+            for (Producer producer : producers) {
+                long size = now.recordsPerS() * producer.weight() / totalWeight / Producer.BATCHES_PER_S;
+                producer.next(Math.clamp(size, 1, MAX_BATCH_RECORDS), now.onlyRepeats())
+                        .ifPresent(task -> run(sending, task));
+            }
+            if (tick % Producer.BATCHES_PER_S == 0) {
+                recording.endpoints.refresh();
+            }
+            Thread.sleep(Math.max(0, began + tick * 1000 / Producer.BATCHES_PER_S - System.currentTimeMillis()));
+        }
+    }
+
+    private void run(ExecutorService executor, Task task) {
+        executor.execute(() -> {
+            try {
+                task.run();
+            } catch (InterruptedException _) {
+                // This is how every task is told to end.
+            } catch (IOException | RuntimeException | Error e) {
+                failure.compareAndSet(null, e);
+            }
+        });
+    }
+
+    /** Stops the load, settles the batches in doubt, and asks about the whole graph once everything is counted. */
+    public void finish(Duration patience) throws InterruptedException {
+        long until = System.currentTimeMillis();
+        stop(pacing);
+        producers.forEach(Producer::finish);
+        sending.shutdown();
+        sending.awaitTermination(patience.toMillis(), TimeUnit.MILLISECONDS);
+        stop(sending);
+        long deadline = System.currentTimeMillis() + patience.toMillis();
+        askUntil(deadline, Question.of(Kind.COUNT, List.of()));
+        for (int i = 0; i < 5; i++) {
+            askUntil(deadline, Question.of(Kind.SUBSCRIBERS, recording.someNumbers(200)));
+        }
+        stop(asking);
+        if (failure.get() != null) {
+            throw new IllegalStateException("the recorder itself failed", failure.get());
+        }
+        recording.write(new Event.Run(Event.VERSION, recording.traffic.seed(), sites, began, until));
+    }
+
+    private void askUntil(long deadline, Question question) throws InterruptedException {
+        while (System.currentTimeMillis() < deadline) {
+            Analyst analyst =
+                    new Analyst(recording, recording.endpoints.pickAnywhere().site());
+            if (analyst.ask(question.atLeast(recording.newestStamp.get())).current()) {
+                return;
+            }
+            Thread.sleep(100);
+        }
+    }
+
+    private static void stop(ExecutorService executor) {
+        executor.shutdownNow();
+        executor.close();
+    }
+
+    @Override
+    public void close() throws IOException {
+        Stream.of(pacing, sending, asking).forEach(Recorder::stop);
+        recording.close();
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tercet.checker;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+
+/** What the producers and analysts of one recorder share: the history file, and hints for choosing questions. */
+final class Recording implements AutoCloseable {
+    final Endpoints endpoints;
+    final Traffic traffic;
+    final AtomicLong newestStamp = new AtomicLong();
+    final AtomicLong firstWatermark = new AtomicLong();
+    final AtomicLong newestWatermark = new AtomicLong();
+    final AtomicInteger newestVertex = new AtomicInteger(Traffic.HUBS);
+
+    private final Writer history;
+
+    Recording(Endpoints endpoints, Traffic traffic, Path history) throws IOException {
+        this.endpoints = endpoints;
+        this.traffic = traffic;
+        this.history = Files.newBufferedWriter(history);
+    }
+
+    void write(Event event) {
+        try {
+            history.write(History.JSON.writeValueAsString(event) + "\n");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** A hub, someone who is being called just now, anyone, or a number never seen. */
+    long anyNumber() {
+        RandomGenerator random = ThreadLocalRandom.current();
+        int newest = newestVertex.get();
+        return switch (random.nextInt(8)) {
+            case 0 -> traffic.numberOf(random.nextInt(Traffic.HUBS));
+            case 1 -> random.nextLong(1, Traffic.LARGEST_NUMBER);
+            case 2, 3 -> traffic.numberOf(random.nextInt(newest));
+            default -> traffic.numberOf(random.nextInt(Math.max(0, newest - 10_000), newest));
+        };
+    }
+
+    List<Long> someNumbers(int atMost) {
+        return LongStream.generate(this::anyNumber)
+                .limit(atMost)
+                .distinct()
+                .boxed()
+                .toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        endpoints.close();
+        history.close();
+    }
+}
