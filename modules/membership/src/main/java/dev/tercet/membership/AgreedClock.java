@@ -16,6 +16,8 @@ public final class AgreedClock {
     private static final long SAMPLE_LIFE_MILLIS = 3_000;
     private static final long MAX_ROUND_TRIP_MILLIS = 1_500;
 
+    private static final long AGREEMENT_MILLIS = 1_000;
+
     private record Sample(long offsetMillis, long takenMillis) {}
 
     private final Scheduler scheduler;
@@ -27,7 +29,7 @@ public final class AgreedClock {
         this.scheduler = scheduler;
     }
 
-    /** False until a majority of sites has been heard once. */
+    /** False until a majority of sites has once been heard, and has agreed. */
     public boolean isKnown() {
         return offsetMillis != null;
     }
@@ -56,9 +58,19 @@ public final class AgreedClock {
 
     void agree(int liveSites) {
         List<Long> offsets = fresh(sites.values(), siteMillis());
-        if (2 * offsets.size() > liveSites) {
+        if (2 * offsets.size() > liveSites && (isKnown() || offsets.size() >= liveSites || mostAgree(offsets))) {
             offsetMillis = median(offsets);
         }
+    }
+
+    /** Two sites that differ cannot tell which is wrong. With no earlier time to go by, they wait for a third. */
+    private boolean mostAgree(List<Long> sorted) {
+        long median = median(sorted);
+        return 2
+                        * sorted.stream()
+                                .filter(offset -> Math.abs(offset - median) <= AGREEMENT_MILLIS)
+                                .count()
+                > sorted.size();
     }
 
     private Optional<Sample> sample(long remoteMillis, long roundTripMillis) {
