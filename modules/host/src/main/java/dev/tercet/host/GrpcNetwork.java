@@ -16,12 +16,14 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -40,6 +42,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     private final String site;
     private final Sockets sockets;
     private final Server server;
+    private final Future<?> probing;
     private final Map<String, ServerMethodDefinition<byte[], byte[]>> methods = new ConcurrentHashMap<>();
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final Map<String, LongAdder> bytesBySite = new ConcurrentHashMap<>();
@@ -59,7 +62,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
                 return methods.get(name);
             }
         });
-        sockets.loops.scheduleWithFixedDelay(
+        probing = sockets.loops.scheduleWithFixedDelay(
                 () -> sockets.callbacks.execute(() -> peers.values().forEach(Peer::probe)),
                 PROBE_MILLIS,
                 PROBE_MILLIS,
@@ -190,8 +193,11 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
     @Override
     public void close() {
+        probing.cancel(false);
         server.shutdownNow();
-        peers.values().forEach(Peer::drop);
+        List<Peer> known = List.copyOf(peers.values());
+        peers.clear();
+        known.forEach(Peer::drop);
         sockets.close();
     }
 }
