@@ -77,10 +77,10 @@ final class Ensemble {
         long oneWayMicros = links.delayMicros(client, server) + links.delayMicros(server, leader);
         long roundMicros = majorityRoundMicros();
         loop.after(oneWayMicros + roundMicros, () -> {
-            if (serverFor(client) != null) {
+            if (serverFor(client) != null && !links.flakes()) {
                 T value = operation.get();
                 process.post(oneWayMicros, () -> {
-                    if (serverFor(client) != null) {
+                    if (serverFor(client) != null && !links.flakes()) {
                         result.complete(value);
                     }
                 });

@@ -24,6 +24,9 @@ final class Links {
         final long[] busyUntilMicros = new long[Traffic.values().length];
     }
 
+    /** How many messages in a hundred are lost or held up, on every link and within every site. */
+    int flakyPercent;
+
     private final Loop loop;
     private final Direction[][] directions;
 
@@ -51,6 +54,10 @@ final class Links {
         return isOpen(a, b) && isOpen(b, a);
     }
 
+    boolean flakes() {
+        return flakyPercent > 0 && loop.random.nextInt(100) < flakyPercent;
+    }
+
     long delayMicros(Machine from, Machine to) {
         long delay = directions[from.site()][to.site()].delayMicros;
         return delay + loop.skewedMicros(100 + delay / 25);
@@ -63,7 +70,7 @@ final class Links {
         Runnable resend = () -> loop.after(
                 loop.random.nextLong(MAX_RESEND_MICROS),
                 () -> (isOpen(from, to) && loop.oneIn(2) ? arrive : lost).run());
-        if (!isOpen(from, to) || queuedMicros > MAX_QUEUE_MICROS) {
+        if (!isOpen(from, to) || queuedMicros > MAX_QUEUE_MICROS || from != to && flakes()) {
             resend.run();
             return;
         }

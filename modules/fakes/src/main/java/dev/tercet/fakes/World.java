@@ -148,6 +148,11 @@ public final class World implements AutoCloseable {
         links.cap(b, a, mbitS);
     }
 
+    /** That many messages in a hundred are lost or come seconds late, everywhere, the registry's included. */
+    public void makeFlaky(int percent) {
+        links.flakyPercent = percent;
+    }
+
     public void healLink(int a, int b) {
         links.heal(a, b);
         links.heal(b, a);
@@ -161,6 +166,7 @@ public final class World implements AutoCloseable {
             }
         }
         machines.values().forEach(Machine::reconnect);
+        makeFlaky(0);
     }
 
     /** What the registry holds, whether or not any node could read it now. */

@@ -33,6 +33,8 @@ final class Cluster {
         }
     }
 
+    static final long OPERATOR_PATIENCE_MILLIS = 60_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
     private static final long CLIENT_TIMEOUT_MILLIS = 20_000;
     private static final int MAX_CLIENT_DELAY_MILLIS = 10;

@@ -2,12 +2,10 @@ package dev.tercet.simulation;
 
 import static dev.tercet.simulation.Faults.tell;
 
-import dev.tercet.api.Operations;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Topology;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -21,7 +19,6 @@ final class Director {
     private static final long LASTING_FAULT_MILLIS = 20_000;
 
     private static final long OUTAGE_MILLIS = 60_000;
-    private static final long OPERATOR_PATIENCE_MILLIS = 60_000;
 
     private final Cluster cluster;
     private final World world;
@@ -61,7 +58,13 @@ final class Director {
             case SITE_DISKS -> world.machines(anySite()).forEach(machine -> tell(faults.spoilDisk(machine)));
             case OUTAGE -> outage();
             case REPLAN -> replan();
-            case RETIRE -> retire();
+            case RETIRE -> {
+                if (cluster.canSpareASite()) {
+                    new Retirement(cluster, faults, history).play();
+                } else {
+                    new Storm(cluster, faults, true).blow();
+                }
+            }
         }
         recovery.healAndAwait();
     }
@@ -133,56 +136,15 @@ final class Director {
         tell("generation "
                 + cluster.insist(
                         "replans",
-                        OPERATOR_PATIENCE_MILLIS,
-                        engine -> engine.operations().replan(wanted)) + " is planned");
+                        Cluster.OPERATOR_PATIENCE_MILLIS,
+                        engine -> engine.operations().replan(wanted))
+                + " is planned");
         if (cluster.oneIn(2)) {
             new Storm(cluster, faults, true).blow();
         } else {
             recovery.healAndAwait();
             history.mildFaults.add(new History.Span("a new plan", fromMillis, cluster.now(), cluster.liveSites()));
         }
-    }
-
-    private void retire() {
-        if (!cluster.canSpareASite()) {
-            new Storm(cluster, faults, true).blow();
-            return;
-        }
-        int site = anySite();
-        String name = cluster.topology().siteName(site);
-        tell(cluster.oneIn(2) ? faults.cutPower(world.machines(site)) : faults.split(List.of(site)));
-        cluster.giveUp(site);
-
-        cluster.sleep(cluster.random.nextLong(10_000));
-        operate("retires", operations -> operations.retire(name));
-        long retiredMillis = cluster.now();
-        tell("site " + name + " is retired");
-        if (cluster.oneIn(2)) {
-            cluster.sleep(cluster.random.nextLong(5_000));
-            tell("site " + name + " reappears");
-            world.heal();
-            world.machines(site).stream().filter(machine -> !machine.isUp()).forEach(cluster::boot);
-        }
-        if (cluster.oneIn(3)) {
-            new Storm(cluster, faults, false).blow();
-        }
-        recovery.healAndAwait();
-        boolean restores = cluster.oneIn(2);
-        history.retirements.add(
-                new History.Span(name, retiredMillis, restores ? cluster.now() : Long.MAX_VALUE, List.of(site)));
-        if (restores) {
-            world.machines(site).forEach(cluster.oneIn(3) ? Machine::kill : Machine::wipe);
-            operate("restores", operations -> operations.restore(name));
-            tell("site " + name + " is restored");
-            cluster.takeBack(site);
-        }
-    }
-
-    private void operate(String promise, Consumer<Operations> order) {
-        cluster.insist(promise, OPERATOR_PATIENCE_MILLIS, engine -> {
-            order.accept(engine.operations());
-            return true;
-        });
     }
 
     private int anySite() {

@@ -104,6 +104,12 @@ final class Faults {
         return "the clocks of " + machines.stream().map(Machine::name).toList() + " are off by " + errorMillis + " ms";
     }
 
+    String loseMessages() {
+        int percent = cluster.pick(List.of(1, 4, 15, 40));
+        world.makeFlaky(percent);
+        return percent + "% of all messages are lost or late";
+    }
+
     String slowDown(Machine machine) {
         machine.setSlowness(cluster.pick(List.of(30, 300)));
         return machine.name() + " computes and writes slowly";

@@ -1,6 +1,7 @@
 package dev.tercet.simulation;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,11 +11,11 @@ import java.util.stream.Stream;
 final class Recount {
     static final long EVERYONE = 0;
 
-    /** An edge or a triangle, its members in ascending order, and the stamp from which it exists. */
-    private record Shape(List<Long> members, long stamp) {}
+    /** A triangle: its members in ascending order, and the stamp from which it exists. */
+    private record Triangle(List<Long> members, long stamp) {}
 
-    private final List<Shape> edges = new ArrayList<>();
-    private final List<Shape> triangles = new ArrayList<>();
+    private final Map<Long, List<Long>> edgeStamps = new HashMap<>();
+    private final List<Triangle> triangles = new ArrayList<>();
 
     /** An acknowledged batch counts from the stamp that its producer was told; one in doubt, from whenever it turned up. */
     Recount(List<Batch> batches) {
@@ -30,33 +31,34 @@ final class Recount {
             }
         }
         higher.forEach((a, ofA) -> ofA.forEach((b, ab) -> {
-            edges.add(new Shape(List.of(a, b), ab));
+            Stream.of(a, b, EVERYONE)
+                    .forEach(number -> edgeStamps
+                            .computeIfAbsent(number, _ -> new ArrayList<>())
+                            .add(ab));
             higher.getOrDefault(b, Map.of()).forEach((c, bc) -> {
                 if (ofA.containsKey(c)) {
-                    triangles.add(new Shape(List.of(a, b, c), Math.max(ab, Math.max(bc, ofA.get(c)))));
+                    triangles.add(new Triangle(List.of(a, b, c), Math.max(ab, Math.max(bc, ofA.get(c)))));
                 }
             });
         }));
     }
 
     long triangles(long number, long through) {
-        return count(triangles, number, through);
+        return closed(Long.MIN_VALUE, through)
+                .filter(members -> number == EVERYONE || members.contains(number))
+                .count();
     }
 
     long edges(long number, long through) {
-        return count(edges, number, through);
+        return edgeStamps.getOrDefault(number, List.of()).stream()
+                .filter(stamp -> stamp <= through)
+                .count();
     }
 
     /** The members of each triangle that closed in (after, through]. */
     Stream<List<Long>> closed(long after, long through) {
         return triangles.stream()
-                .filter(shape -> shape.stamp > after && shape.stamp <= through)
-                .map(Shape::members);
-    }
-
-    private static long count(List<Shape> shapes, long number, long through) {
-        return shapes.stream()
-                .filter(shape -> shape.stamp <= through && (number == EVERYONE || shape.members.contains(number)))
-                .count();
+                .filter(triangle -> triangle.stamp > after && triangle.stamp <= through)
+                .map(Triangle::members);
     }
 }

@@ -7,7 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * Faults of every kind, overlapping. Only one node's disk is ever destroyed, and only one site's clocks are wrong.
+ * Faults of every kind, overlapping. Only one site's disks are ever destroyed, and only one site's clocks are wrong.
  *
  * <p>Each storm uses a random few of the kinds and may keep to one or two sites. A storm of everything soon leaves
  * nothing running, whereas the rare cases are a second fault in the middle of the recovery from the first.
@@ -36,6 +36,8 @@ final class Storm {
                 4,
                 machine -> faults.cutPower(
                         cluster.oneIn(3) ? cluster.liveMachines() : cluster.world.machines(machine.site())));
+        perhaps(2, _ -> faults.loseMessages());
+        perhaps(6, this::replanMeanwhile);
         perhaps(5, faults::fillDisk);
         perhaps(4, faults::slowDown);
         if (cluster.canSpareASite()) {
@@ -43,8 +45,13 @@ final class Storm {
             perhaps(4, _ -> faults.stepClocks(drifting));
         }
         if (mayDestroy) {
-            Machine doomed = cluster.pick(targets);
-            perhaps(2, _ -> faults.spoilDisk(doomed) + ", and " + faults.reviveNode(doomed));
+            Machine unlucky = cluster.pick(targets);
+            List<Machine> doomed = cluster.oneIn(3) ? cluster.world.machines(unlucky.site()) : List.of(unlucky);
+            perhaps(
+                    2,
+                    _ -> doomed.stream()
+                            .map(machine -> faults.spoilDisk(machine) + ", and " + faults.reviveNode(machine))
+                            .collect(Collectors.joining("; ")));
         }
     }
 
@@ -63,6 +70,15 @@ final class Storm {
             }
             cluster.sleep(cluster.random.nextLong(paceMillis));
         }
+    }
+
+    private String replanMeanwhile(Machine machine) {
+        cluster.world
+                .scope()
+                .spawn(
+                        "operator",
+                        () -> cluster.ask(machine, engine -> engine.operations().replan(null)));
+        return machine.name() + " is asked for a new plan";
     }
 
     private String relent() {

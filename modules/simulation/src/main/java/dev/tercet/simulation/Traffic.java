@@ -10,6 +10,8 @@ import java.util.stream.LongStream;
 final class Traffic {
     private static final int CROWD = 14;
     private static final int MAX_EDGES = 6;
+    private static final int GIANT_EDGES = 30_000;
+    private static final int GIANT_ONE_IN = 4_000;
     private static final int BULK_EDGES = 90;
     private static final int BULK_NUMBERS_PER_REGION = 50;
     private static final long FIRST_CALLER = 100_000;
@@ -47,7 +49,8 @@ final class Traffic {
             ends[i + 1] = edge[1 - first];
         }
         boolean isBulky = Shapes.forgetsSoon(cluster.topology()) || cluster.oneIn(15);
-        return isBulky ? LongStream.concat(LongStream.of(ends), bulk()).toArray() : ends;
+        LongStream more = cluster.oneIn(GIANT_ONE_IN) ? giant() : isBulky ? bulk() : LongStream.empty();
+        return LongStream.concat(LongStream.of(ends), more).toArray();
     }
 
     /** Enough bytes to be passed by reference and to fill logs. Callers only call callees, so the recount stays cheap. */
@@ -55,6 +58,11 @@ final class Traffic {
         return IntStream.range(0, 2 * BULK_EDGES)
                 .mapToLong(end -> inAnyRegion((end % 2 == 0 ? FIRST_CALLER : FIRST_CALLEE)
                         + cluster.random.nextInt(BULK_NUMBERS_PER_REGION)));
+    }
+
+    /** Too large for one ledger entry. Its numbers are strangers, far apart so that they do not pack well. */
+    private LongStream giant() {
+        return cluster.random.longs(2 * GIANT_EDGES, Numbers.MAX / 10, Numbers.MAX);
     }
 
     /** The first number is a hub, which everybody calls. */

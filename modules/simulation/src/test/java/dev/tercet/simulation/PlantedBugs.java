@@ -72,7 +72,7 @@ final class PlantedBugs {
         });
     }
 
-    /** An append counts as done after about the time of one local fsync, whatever became of the second copy. */
+    /** An append counts as done once it is on its way to the local bookie, whatever becomes of the second copy. */
     static Platform acknowledgeAfterOneCopy(Platform platform) {
         Ledgers hasty = intercept(
                 Ledgers.class,
@@ -83,8 +83,12 @@ final class PlantedBugs {
                                 Ledgers.Writer.class,
                                 (Ledgers.Writer) writer,
                                 "append",
-                                (_, _) -> CompletableFuture.completedFuture(null))));
+                                (_, appending) -> hurry((CompletableFuture<?>) appending))));
         return with(platform, platform.network(), hasty);
+    }
+
+    private static CompletableFuture<?> hurry(CompletableFuture<?> appending) {
+        return appending.isDone() ? appending : CompletableFuture.completedFuture(null);
     }
 
     @SuppressWarnings("unchecked")

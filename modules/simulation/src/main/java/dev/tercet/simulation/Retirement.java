@@ -1,0 +1,82 @@
+package dev.tercet.simulation;
+
+import static dev.tercet.simulation.Faults.tell;
+
+import dev.tercet.api.Operations;
+import dev.tercet.fakes.Machine;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** A site is lost, perhaps at a bad moment, and retired. It may reappear, and may be restored. */
+final class Retirement {
+    private final Cluster cluster;
+    private final Faults faults;
+    private final History history;
+    private final int site;
+    private final String name;
+    private final List<Machine> machines;
+
+    Retirement(Cluster cluster, Faults faults, History history) {
+        this.cluster = cluster;
+        this.faults = faults;
+        this.history = history;
+        this.site = cluster.pick(cluster.liveSites());
+        this.name = cluster.topology().siteName(site);
+        this.machines = cluster.world.machines(site);
+    }
+
+    void play() {
+        lose();
+        order("retires", operations -> operations.retire(name));
+        long retiredMillis = cluster.now();
+        tell("site " + name + " is retired");
+        if (cluster.oneIn(2)) {
+            reappear();
+        }
+        if (cluster.oneIn(3)) {
+            new Storm(cluster, faults, false).blow();
+            cluster.heal();
+        }
+        boolean restores = cluster.oneIn(2);
+        if (!restores || !cluster.oneIn(3)) {
+            new Recovery(cluster).healAndAwait();
+        }
+        history.retirements.add(
+                new History.Span(name, retiredMillis, restores ? cluster.now() : Long.MAX_VALUE, List.of(site)));
+        if (restores) {
+            machines.forEach(cluster.oneIn(3) ? Machine::kill : Machine::wipe);
+            order("restores", operations -> operations.restore(name));
+            tell("site " + name + " is restored");
+            cluster.takeBack(site);
+        }
+    }
+
+    private void lose() {
+        if (cluster.oneIn(2)) {
+            new Storm(cluster, faults, false).blow();
+        }
+        cluster.giveUp(site);
+        cluster.heal();
+        tell(
+                switch (cluster.random.nextInt(5)) {
+                    case 0, 1 -> faults.cutPower(machines);
+                    case 2, 3 -> faults.split(List.of(site));
+                    default -> "the operator gives up site " + name + ", which may be healthy";
+                });
+        cluster.sleep(cluster.random.nextLong(10_000));
+    }
+
+    private void reappear() {
+        cluster.sleep(cluster.random.nextLong(5_000));
+        tell("site " + name + " reappears");
+        cluster.world.heal();
+        machines.forEach(faults::reviveNode);
+    }
+
+    private void order(String promise, Consumer<Operations> order) {
+        cluster.insist(promise, Cluster.OPERATOR_PATIENCE_MILLIS, engine -> {
+            order.accept(engine.operations());
+            return true;
+        });
+    }
+}

@@ -1,0 +1,170 @@
+package dev.tercet.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.simulation.History.Span;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** For each checker, a history that keeps every promise but that one. */
+class CheckerTest {
+    private static final long START = 1_800_000_000_000L;
+    private static final Moment LOCAL = new Moment(true, 0, null, 0);
+
+    private final History history = new History();
+    private final Batch triangle = batch(1, 2, 2, 3, 3, 1);
+
+    @BeforeEach
+    void keepEveryPromise() {
+        history.isAudited = true;
+        attempt(triangle, 1_000, START + 1_100);
+        triangle.countedFrom = START + 1_100;
+        count(Moment.LATEST, 1_500, 1_000, 0, 0);
+        count(Moment.LATEST, 2_500, 2_000, 1, 3);
+        assertThat(Checker.judge(history)).isEmpty();
+    }
+
+    private Batch batch(long... ends) {
+        history.batches.add(new Batch(0, "p", history.batches.size(), ends, false));
+        return history.batches.getLast();
+    }
+
+    /** Without a stamp, it is a refusal. */
+    private void attempt(Batch batch, long atMillis, Long stamp) {
+        batch.attempts.add(new Batch.Attempt(START + atMillis, START + atMillis + 200, stamp, stamp == null));
+    }
+
+    private void count(Moment moment, long atMillis, long watermarkMillis, long triangles, long edges) {
+        Answers.Count count = new Answers.Count(START + watermarkMillis, triangles, edges);
+        history.answers.add(new History.Answer(
+                "a-1",
+                0,
+                new Question.Count(),
+                moment,
+                START + atMillis,
+                START + atMillis + 100,
+                new Question.Result(count.watermark(), count)));
+    }
+
+    private static Span span(long fromMillis, long untilMillis, Integer... sites) {
+        return new Span("a fault", START + fromMillis, START + untilMillis, List.of(sites));
+    }
+
+    private void assertBreaksOnly(Checker checker) {
+        assertThat(Checker.judge(history)).extracting(Violation::promise).containsExactly(checker.name());
+    }
+
+    @Test
+    void anAcknowledgedBatchIsLost() {
+        triangle.countedFrom = null;
+        assertBreaksOnly(Checker.ACKNOWLEDGED_SURVIVES);
+    }
+
+    @Test
+    void aRefusedBatchCounts() {
+        Batch refused = batch(7, 8);
+        attempt(refused, 3_000, null);
+        refused.countedFrom = START + 3_100;
+        assertBreaksOnly(Checker.REFUSED_NEVER_COUNTS);
+    }
+
+    @Test
+    void aRetryGetsAnotherStamp() {
+        attempt(triangle, 3_000, START + 3_100);
+        assertBreaksOnly(Checker.RETRY_RETURNS_THE_STAMP);
+    }
+
+    @Test
+    void aStampIsLate() {
+        Batch late = batch(7, 8);
+        attempt(late, 9_000, START + 6_000);
+        late.countedFrom = START + 6_000;
+        assertBreaksOnly(Checker.STAMP_IS_TIMELY);
+    }
+
+    @Test
+    void aSavedBatchIsDenied() {
+        triangle.lookups.add(new Batch.Lookup(START + 1_300, START + 1_400, null));
+        assertBreaksOnly(Checker.LOOKUP_IS_FINAL);
+    }
+
+    @Test
+    void aBatchTurnsUpAfterItsRetiredSiteDeniedIt() {
+        Batch doubted = batch(7, 8);
+        doubted.attempts.add(new Batch.Attempt(START + 3_000, START + 4_000, null, false));
+        doubted.lookups.add(new Batch.Lookup(START + 6_000, START + 6_100, null));
+        doubted.countedFrom = START + 3_100;
+        assertThat(Checker.judge(history)).isEmpty();
+        history.retirements.add(span(5_000, 9_000, 0));
+        assertBreaksOnly(Checker.LOOKUP_IS_FINAL);
+    }
+
+    @Test
+    void aLoneSiteAcknowledges() {
+        history.cuts.add(span(900, 1_400, 0));
+        assertBreaksOnly(Checker.LONE_SITE_ACKNOWLEDGES_NOTHING);
+    }
+
+    @Test
+    void theWatermarkPassesACut() {
+        history.cuts.add(span(1_500, 5_000, 1));
+        assertBreaksOnly(Checker.FREEZES_WHEN_CUT);
+    }
+
+    @Test
+    void aTriangleCountsTwice() {
+        count(Moment.LATEST, 3_500, 3_000, 2, 3);
+        assertBreaksOnly(Checker.EXACT_AT_T);
+    }
+
+    @Test
+    void theWatermarkGoesBackForDefaultAnswers() {
+        count(LOCAL, 3_000, 1_500, 1, 3);
+        assertThat(Checker.judge(history)).isEmpty();
+        count(Moment.LATEST, 3_500, 1_500, 1, 3);
+        assertBreaksOnly(Checker.T_NEVER_GOES_BACK);
+    }
+
+    @Test
+    void theWatermarkGoesBackAtOneNode() {
+        count(LOCAL, 3_000, 2_500, 1, 3);
+        count(LOCAL, 3_500, 2_400, 1, 3);
+        assertBreaksOnly(Checker.T_NEVER_GOES_BACK);
+    }
+
+    @Test
+    void anAnswerIsOlderThanWasAskedFor() {
+        count(Moment.atLeast(START + 3_100), 3_500, 3_000, 1, 3);
+        assertBreaksOnly(Checker.T_IS_AS_ASKED);
+    }
+
+    @Test
+    void theWatermarkIsInTheFuture() {
+        count(Moment.LATEST, 3_500, 3_700, 1, 3);
+        assertBreaksOnly(Checker.T_IS_NOT_IN_THE_FUTURE);
+    }
+
+    @Test
+    void theWatermarkGrowsStale() {
+        history.mildFaults.add(span(3_000, 20_000));
+        count(Moment.LATEST, 17_000, 16_500, 1, 3);
+        assertBreaksOnly(Checker.FRESH_THROUGH_ONE_FAULT);
+    }
+
+    @Test
+    void ingestStops() {
+        history.mildFaults.add(span(3_000, 20_000, 0));
+        count(Moment.LATEST, 10_000, 9_500, 1, 3);
+        count(Moment.LATEST, 20_000, 19_500, 1, 3);
+        assertBreaksOnly(Checker.INGEST_GOES_ON);
+    }
+
+    @Test
+    void aSiteThatIsCutOffFallsSilent() {
+        history.cuts.add(span(3_000, 20_000, 0));
+        assertBreaksOnly(Checker.SERVES_WHILE_CUT);
+    }
+}
