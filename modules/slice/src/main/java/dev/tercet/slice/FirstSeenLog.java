@@ -22,6 +22,7 @@ final class FirstSeenLog implements FeedSource {
     private final EpochLog log;
     private final EpochBuffer recent;
     private final Consumer<TercetException> onDamage;
+private boolean full;
 
     FirstSeenLog(Scheduler scheduler, EpochLog log, Consumer<TercetException> onDamage) {
         this.scheduler = scheduler;
@@ -79,10 +80,12 @@ final class FirstSeenLog implements FeedSource {
     private boolean succeeds(Runnable write) {
         try {
             write.run();
-            return true;
+full = false;
+return true;
         } catch (TercetException e) {
             if (e.code() == ErrorCode.DISK_FULL) {
-                LOG.warn("The disk is full; the first-seen log waits");
+                if (!full) { LOG.warn("The disk is full; the first-seen log waits"); }
+full = true;
             } else {
                 onDamage.accept(e);
             }

@@ -1,5 +1,6 @@
 package dev.tercet.storage;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -19,6 +20,7 @@ final class Supervisor implements AutoCloseable {
 
     private final Thread thread;
     private volatile boolean closed;
+private String lastReason;
 
     Supervisor(String name, Life life) {
         thread = Thread.ofPlatform().name(name).daemon().start(() -> {
@@ -30,14 +32,24 @@ final class Supervisor implements AutoCloseable {
                     if (closed) {
                         return;
                     }
-                    LOG.error("The {} has failed, and will start again", name, e);
+                    report(name, e);
                 }
                 Uninterruptibles.sleepUninterruptibly(PAUSE_MILLIS, TimeUnit.MILLISECONDS);
             }
         });
     }
 
-    static void join(Thread thread) {
+    /** A full disk fails the same way every second, for hours. */
+private void report(String name, Exception failure) {
+ String reason = Throwables.getRootCause(failure).toString();
+ if (!reason.equals(lastReason)) {
+   LOG.error("The {} has failed, and will start again: {}", name, reason);
+   LOG.debug("Where the {} failed", name, failure);
+ }
+ lastReason = reason;
+}
+
+static void join(Thread thread) {
         Uninterruptibles.joinUninterruptibly(thread, STOP_TIMEOUT);
     }
 
