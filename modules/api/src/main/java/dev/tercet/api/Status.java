@@ -9,6 +9,7 @@ import java.util.List;
  * @param now the time that the sites agree on
  * @param heldBackBy what keeps T from being fresh; empty when nothing does
  * @param repairs what has fewer copies than it should; empty when redundancy is whole
+ * @param shortages the memory, disks and buffers for lack of which batches are refused
  * @param nextGeneration the one that is catching up, or null
  */
 public record Status(
@@ -20,6 +21,7 @@ public record Status(
         List<Cause> heldBackBy,
         boolean redundant,
         List<String> repairs,
+        List<String> shortages,
         int generation,
         Integer nextGeneration,
         List<Site> sites,

@@ -53,7 +53,10 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static boolean isWell(Status status) {
-        return status.state() == Status.State.FRESH && status.redundant() && status.nextGeneration() == null;
+        return status.state() == Status.State.FRESH
+                && status.redundant()
+                && status.shortages().isEmpty()
+                && status.nextGeneration() == null;
     }
 
     private static String summary(Status status) {
@@ -63,6 +66,7 @@ final class StatusCommand implements Callable<Integer> {
         status.heldBackBy().forEach(cause -> lines.add("  held back by " + Words.cause(cause)));
         lines.add(status.redundant() ? "Redundancy is whole." : "Redundancy is NOT whole:");
         status.repairs().forEach(repair -> lines.add("  " + repair));
+        status.shortages().forEach(shortage -> lines.add("Batches are REFUSED: " + shortage));
         if (status.nextGeneration() != null) {
             lines.add(
                     "Generation " + status.generation() + " answers while " + status.nextGeneration() + " catches up.");

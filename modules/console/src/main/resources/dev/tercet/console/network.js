@@ -30,6 +30,7 @@ export function showNetwork(status) {
   const causes = status.held_back_by.map(held => item('down', cause(held)));
   byId('causes').replaceChildren(
     ...(status.state === 'fresh' ? [item('well', 'Nothing holds T back.')] : causes),
+    ...status.shortages.map(shortage => item('down', `Batches are refused: ${shortage}.`)),
     ...(status.redundant ? [item('well', 'Redundancy is whole.')] : status.repairs.map(repair => item('ailing', repair))));
 }
 

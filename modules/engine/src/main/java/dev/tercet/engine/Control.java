@@ -22,10 +22,11 @@ final class Control implements Operations {
         this.membership = membership;
         this.lanes = lanes;
         this.changes = new Changes(platform, membership);
-        this.page = new StatusPage(platform.scheduler(), membership);
+        this.page = new StatusPage(platform.scheduler(), membership, lanes);
         this.revokedTokens = membership.record().revokedTokens();
         platform.scope().spawn("tidy", changes::keepTidy);
         platform.scope().spawn("watermark watch", page::watchWatermark);
+        platform.scope().spawn("chronicle", new Chronicle(platform.scheduler(), membership, page)::run);
         platform.scope().spawn("token watch", this::followRevocations);
     }
 

@@ -1,6 +1,7 @@
 package dev.tercet.engine;
 
 import dev.tercet.api.Status;
+import dev.tercet.lane.Lanes;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.Progress;
@@ -20,9 +21,11 @@ final class StatusPage {
 
     private final Scheduler scheduler;
     private final Membership membership;
+    private final Lanes lanes;
     private long movedMillis;
 
-    StatusPage(Scheduler scheduler, Membership membership) {
+    StatusPage(Scheduler scheduler, Membership membership, Lanes lanes) {
+        this.lanes = lanes;
         this.scheduler = scheduler;
         this.membership = membership;
     }
@@ -70,6 +73,7 @@ final class StatusPage {
                 state == Status.State.FRESH ? List.of() : diagnosis.causes(),
                 repairs.isEmpty(),
                 repairs,
+                lanes.shortages(),
                 progress.generation(),
                 record.newest().id() > progress.generation() ? record.newest().id() : null,
                 sites,

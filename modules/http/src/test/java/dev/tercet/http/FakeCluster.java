@@ -121,6 +121,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
                 List.of(new Status.Cause("site", "lagos", "out of reach")),
                 false,
                 List.of("lane oslo/0"),
+                List.of("the disk of oslo-1 is nearly full"),
                 1,
                 2,
                 List.of(new Status.Site("oslo", true, false, watermark, watermark)),

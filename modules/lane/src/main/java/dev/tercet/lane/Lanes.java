@@ -111,6 +111,11 @@ public final class Lanes implements Ingest {
         return stamp;
     }
 
+    /** What is too full for more batches to be taken, in words. */
+    public List<String> shortages() {
+        return outlook.shortages();
+    }
+
     /** Edges an hour, by ingesting site and class. A lane that does not reply counts as silent. */
     public long[][] measuredTraffic() {
         ClusterRecord record = membership.record();

@@ -8,6 +8,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Scheduler;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,6 +64,19 @@ final class Outlook {
         if (refusal != null) {
             throw refusal;
         }
+    }
+
+    List<String> shortages() {
+        long limitBytes = membership.record().settings().backlogMb() << 20;
+        List<String> found = new ArrayList<>();
+        for (Report report : membership.liveReports()) {
+            shortage(report).map(TercetException::getMessage).ifPresent(found::add);
+            report.lanes().stream()
+                    .filter(lane -> lane.backlogBytes() >= limitBytes)
+                    .forEach(lane -> found.add("the buffer of lane "
+                            + membership.record().topology().siteName(lane.site()) + "/" + lane.index() + " is full"));
+        }
+        return found;
     }
 
     Pace.Trouble trouble() {

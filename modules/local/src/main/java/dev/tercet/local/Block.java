@@ -6,11 +6,14 @@ import dev.tercet.model.Topology;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.Random;
 import java.util.stream.IntStream;
 
 /**
- * One cluster's share of loopback: the addresses 127.B.*.* and a run of ports on 127.0.0.1 below the ephemeral range.
+ * One cluster's share of loopback: the addresses 127.B.*.* and a run of ports on 127.0.0.1.
  *
  * <p>Nodes are numbered from 1. Node n listens for its peers on 127.B.n.n, and for clients on the block's port n. Node
  * m reaches it at 127.B.m.n, where the link emulator listens, so the emulator knows both ends of every connection. The
@@ -19,6 +22,7 @@ import java.util.stream.IntStream;
 record Block(int number) {
     static final int MAX_NODES = 79;
     static final int PEER_PORT = 9470;
+    private static final Path EPHEMERAL_RANGE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
     private static final int BLOCKS = 250;
     private static final int FIRST_PORT = 10_000;
     private static final int PORTS = MAX_NODES + 1;
@@ -32,9 +36,22 @@ record Block(int number) {
     }
 
     static Block anyFree() {
+        try {
+            String[] range =
+                    Files.readAllLines(EPHEMERAL_RANGE).getFirst().strip().split("\\s+");
+            return anyFree(Integer.parseInt(range[0]), Integer.parseInt(range[1]));
+        } catch (IOException hidden) {
+            return anyFree(32_768, 60_999);
+        }
+    }
+
+    /** While a node is down, any outgoing connection may take its port if that lies in the kernel's ephemeral range. */
+    static Block anyFree(int firstEphemeral, int lastEphemeral) {
         int start = new Random().nextInt(BLOCKS);
         return IntStream.range(0, BLOCKS)
                 .mapToObj(step -> new Block(1 + (start + step) % BLOCKS))
+                .sorted(Comparator.comparing(
+                        block -> block.port(MAX_NODES) >= firstEphemeral && block.port(0) <= lastEphemeral))
                 .filter(Block::isFree)
                 .findFirst()
                 .orElseThrow(() -> new TercetException(ErrorCode.CONFLICT, "no block of local ports is free"));
@@ -59,7 +76,7 @@ record Block(int number) {
         return new ServerSocket(port(node), 1, InetAddress.ofLiteral("127.0.0.1"));
     }
 
-    private int port(int node) {
+    int port(int node) {
         return FIRST_PORT + number * PORTS + node;
     }
 

@@ -34,6 +34,7 @@ record LinkCounters(Path file) implements UnaryOperator<Status> {
                 status.heldBackBy(),
                 status.redundant(),
                 status.repairs(),
+                status.shortages(),
                 status.generation(),
                 status.nextGeneration(),
                 status.sites(),

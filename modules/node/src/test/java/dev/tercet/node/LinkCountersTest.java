@@ -24,6 +24,7 @@ class LinkCountersTest {
                 List.of(),
                 true,
                 List.of(),
+                List.of(),
                 0,
                 null,
                 List.of(),
