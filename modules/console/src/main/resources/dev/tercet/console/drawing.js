@@ -9,11 +9,7 @@ const LAYOUT_STEPS = 250;
 
 /** The members on a circle, joined by the edges of the triangles among them. */
 export function drawRing(members, triangles) {
-  const people = members.map((number, i) => {
-    const angle = (2 * Math.PI * (i + 0.5)) / members.length;
-    return {number, x: RADIUS * Math.sin(angle), y: -RADIUS * Math.cos(angle), kind: 'member'};
-  });
-  return draw(people, triangles);
+  return draw(onCircle(members.map(number => ({number, kind: 'member'}))), triangles);
 }
 
 /** One subscriber in the middle, with the circles of contacts who know each other falling into clumps. */
@@ -25,8 +21,20 @@ export function drawAround(centre, triangles) {
     .distance(edge => (touchesCentre(edge) ? RADIUS : RADIUS / 3));
   d3.forceSimulation(people).force('springs', springs).force('spread', d3.forceManyBody().strength(-250))
     .stop().tick(LAYOUT_STEPS);
+  if (people.length <= MAX_LABELS) {
+    // Few enough to label: on a circle the labels keep apart, and the layout's order keeps friends together.
+    const contacts = d3.sort(people.filter(person => person.number !== centre), person => Math.atan2(person.y, person.x));
+    return draw([...onCircle(contacts), people.find(person => person.number === centre)], triangles);
+  }
   const scale = RADIUS / d3.max(people, person => Math.hypot(person.x, person.y));
   return draw(people.map(person => ({...person, x: person.x * scale, y: person.y * scale})), triangles);
+}
+
+function onCircle(people) {
+  return people.map((person, i) => {
+    const angle = (2 * Math.PI * (i + 0.5)) / people.length;
+    return {...person, x: RADIUS * Math.sin(angle), y: -RADIUS * Math.cos(angle)};
+  });
 }
 
 function edgesOf(triangles) {
@@ -43,8 +51,7 @@ function draw(people, triangles) {
   const canvas = svg.append('g');
   svg.call(d3.zoom().scaleExtent([0.5, 8]).on('zoom', event => canvas.attr('transform', event.transform)));
 
-  canvas.append('g').attr('class', 'faces').attr('fill-opacity', Math.min(0.07, 2 / triangles.length))
-    .selectAll().data(triangles).join('path').attr('d', path);
+  canvas.append('g').attr('class', 'faces').selectAll().data(triangles).join('path').attr('d', path);
   const edges = canvas.append('g').selectAll().data(edgesOf(triangles)).join('path')
     .attr('class', 'edge').attr('d', edge => path([edge.source, edge.target]));
   const light = number => edges.classed('lit', edge => edge.source === number || edge.target === number);

@@ -62,8 +62,8 @@ function pollAnswers(view) {
   stops = [
     {everyMs: COUNT_EVERY_MS, fetch: () => ask('/v1/count', {at}), show: totals.showCount, fail: totals.showCountProblem},
     {everyMs: RATES_EVERY_MS, fetch: () => ask('/v1/history', {window_s: 300, points: 61, at}), show: totals.showRates},
-    {everyMs: RANKINGS_EVERY_MS, fetch: ranking('/v1/surges'), show: showSurges, fail: problem => surgeTable.fail(problem)},
-    {everyMs: RANKINGS_EVERY_MS, fetch: ranking('/v1/rings'), show: showRingsAndLeader, fail: problem => ringTable.fail(problem)},
+    {everyMs: RANKINGS_EVERY_MS, fetch: ranking('/v1/surges'), show: showSurges, fail: problem => surgeTable.failToRefresh(problem)},
+    {everyMs: RANKINGS_EVERY_MS, fetch: ranking('/v1/rings'), show: showRingsAndLeader, fail: problem => ringTable.failToRefresh(problem)},
   ].map(question => poll({...question, once}));
 }
 

@@ -6,21 +6,26 @@ import {age, cause} from './words.js';
 
 const RADIUS = 108;
 
+const lag = millis => (millis === null ? '–' : age(millis));
+
 const table = new Table(byId('sites'), [
   {title: 'Site', cell: row => element('span', {className: `dot ${row.health}`}, row.site)},
-  {title: 'Nodes up', numeric: true, cell: row => `${row.nodes_up} of ${row.nodes}`},
-  {title: 'Counted to', numeric: true, cell: row => (row.behind_ms === null ? '–' : `${age(row.behind_ms)} ago`)},
+  {title: 'Nodes', numeric: true, cell: row => `${row.nodes_up} of ${row.nodes}`},
+  {title: 'Intake lag', numeric: true, cell: row => lag(row.intake_lag_ms)},
+  {title: 'Count lag', numeric: true, cell: row => lag(row.count_lag_ms)},
 ]);
 
 export function showNetwork(status) {
   const rows = status.sites.map(site => {
     const nodes = status.nodes.filter(node => node.site === site.name);
+    const lagMs = stamp => (site.reachable && stamp > 0 ? status.now - stamp : null);
     return {
       site: site.name,
       health: healthOf(site, nodes, status.held_back_by),
       nodes_up: nodes.filter(node => node.up).length,
       nodes: nodes.length,
-      behind_ms: site.reachable && site.counted > 0 ? status.now - site.counted : null,
+      intake_lag_ms: lagMs(site.sealed),
+      count_lag_ms: lagMs(site.counted),
     };
   });
   table.show({rows, name: 'sites', context: {watermark: status.watermark}});

@@ -32,6 +32,13 @@ export class Table {
     this.#instead(placeholder('problem', explain(problem)));
   }
 
+  /** Rows that are showing stay: they are still exact at the T that the note gives. */
+  failToRefresh(problem) {
+    const table = this.#body.querySelector('table');
+    if (table) this.#body.replaceChildren(element('p', {className: 'stale problem'}, `Not refreshed: ${problem.message}.`), table);
+    else this.fail(problem);
+  }
+
   /** The export holds the rows' own fields, each row with the `context` (its watermark, at least) beside it. */
   show({rows, name, context, note = '', empty}) {
     if (rows.length === 0) {
