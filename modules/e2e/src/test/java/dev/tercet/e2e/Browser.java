@@ -1,0 +1,164 @@
+package dev.tercet.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tercet.model.Json;
+import java.io.File;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** A headless Chromium, from the PATH. Elements are named by CSS selectors. */
+final class Browser implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+    private final ChromeDriver driver;
+    private final Path downloads;
+
+    Browser(Path downloads) {
+        this.downloads = downloads;
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(onPath("chromium").orElseThrow())
+                .addArguments(
+                        "--headless",
+                        "--window-size=1500,1000",
+                        "--disable-gpu",
+                        "--disable-quic",
+                        "--no-first-run",
+                        "--disable-background-networking",
+                        "--disable-component-update",
+                        "--disable-sync",
+                        "--disable-dev-shm-usage")
+                .setExperimentalOption("prefs", Map.of("download.default_directory", downloads.toString()));
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox");
+        }
+        options.setCapability("goog:loggingPrefs", Map.of(LogType.BROWSER, "SEVERE", LogType.PERFORMANCE, "ALL"));
+        driver = new ChromeDriver(
+                new ChromeDriverService.Builder()
+                        .usingDriverExecutable(onPath("chromedriver").orElseThrow())
+                        .build(),
+                options);
+    }
+
+    static boolean isInstalled() {
+        return onPath("chromium").isPresent() && onPath("chromedriver").isPresent();
+    }
+
+    /** Loads the page anew, even if only the fragment differs. */
+    void open(String url) {
+        driver.get("about:blank");
+        driver.get(url);
+    }
+
+    String address() {
+        return driver.getCurrentUrl();
+    }
+
+    String title() {
+        return driver.getTitle();
+    }
+
+    void click(String selector) {
+        eventually(() -> find(selector).click());
+    }
+
+    void enter(String selector, String text) {
+        eventually(() -> find(selector).clear());
+        find(selector).sendKeys(text, Keys.ENTER);
+    }
+
+    /** What can be seen of it. */
+    String text(String selector) {
+        return find(selector).getText();
+    }
+
+    void awaitText(String selector, String... parts) {
+        eventually(() -> assertThat(text(selector)).as(selector).contains(parts));
+    }
+
+    void awaitExactly(String selector, String text) {
+        eventually(() -> assertThat(text(selector)).as(selector).isEqualTo(text));
+    }
+
+    void awaitCount(String selector, long count) {
+        eventually(() -> assertThat(driver.findElements(By.cssSelector(selector)))
+                .as(selector)
+                .hasSize((int) count));
+    }
+
+    List<String> awaitDownload(String name) throws IOException {
+        eventually(() -> assertThat(downloads.resolve(name)).isNotEmptyFile());
+        return Files.readAllLines(downloads.resolve(name));
+    }
+
+    /** Every HTTP request since the last call. */
+    List<URI> requests() {
+        return driver.manage().logs().get(LogType.PERFORMANCE).getAll().stream()
+                .map(entry -> Json.read(entry.getMessage().getBytes(StandardCharsets.UTF_8), JsonNode.class)
+                        .get("message"))
+                .filter(message -> message.get("method").asText().equals("Network.requestWillBeSent"))
+                .map(message -> message.at("/params/request/url").asText())
+                .filter(url -> url.startsWith("http"))
+                .map(URI::create)
+                .toList();
+    }
+
+    /** Script errors, and what the content security policy blocked, since the last call. Error replies are left out. */
+    List<String> errors() {
+        return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+                .map(LogEntry::getMessage)
+                .filter(message -> !message.contains("Failed to load resource"))
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+
+    private WebElement find(String selector) {
+        return driver.findElement(By.cssSelector(selector));
+    }
+
+    private static void eventually(Runnable attempt) {
+        Instant deadline = Instant.now().plus(PATIENCE);
+        while (true) {
+            try {
+                attempt.run();
+                return;
+            } catch (AssertionError | WebDriverException notYet) {
+                if (Instant.now().isAfter(deadline)) {
+                    throw notYet;
+                }
+                LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+            }
+        }
+    }
+
+    private static Optional<File> onPath(String program) {
+        return Stream.of(System.getenv("PATH").split(File.pathSeparator))
+                .map(folder -> new File(folder, program))
+                .filter(File::canExecute)
+                .findFirst();
+    }
+}
