@@ -37,13 +37,12 @@ record Frontier(Membership membership, Generation generation) {
                 .orElse(0);
     }
 
-    /** Some part has lost its totals on every twin. */
+    /** Some part has lost its totals on every live twin. One that is down has been waited for by then. */
     boolean isStuck() {
         return generation.allParts().stream()
-                .anyMatch(part -> membership.tallies(part).stream()
-                                .filter(twin -> twin.report().stuck())
-                                .count()
-                        == membership.twins(part).size());
+                .map(membership::tallies)
+                .anyMatch(twins -> !twins.isEmpty()
+                        && twins.stream().allMatch(twin -> twin.report().stuck()));
     }
 
     /** Every tally keeps the global totals, so two that differ at one epoch show a miscount. */

@@ -103,9 +103,14 @@ final class Publisher {
     private boolean hasCaughtUp(Frontier frontier, Progress present) {
         return frontier.finished() >= Math.max(1, present.watermark())
                 && frontier.archived() >= present.archived()
-                && frontier.finishedByAll()
-                        >= present.watermark() - membership.record().epochs(TWIN_SLACK_MILLIS)
+                && !shouldWaitForTwins(frontier, present.watermark())
                 && !frontier.hasDiverged();
+    }
+
+    /** Slower twins are waited for only while the older generation keeps T moving. */
+    private boolean shouldWaitForTwins(Frontier frontier, long watermark) {
+        long slack = membership.record().epochs(TWIN_SLACK_MILLIS);
+        return frontier.finishedByAll() < watermark - slack && frontier.finished() < watermark + slack;
     }
 
     /** How many reachable sites are more central than this one. */

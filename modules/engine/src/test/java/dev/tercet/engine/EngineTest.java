@@ -10,14 +10,20 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Edges;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.runtime.Platform;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +66,33 @@ class EngineTest {
     }
 
     @Test
+    void aForgedCursorIsRefusedOrListsTrueTriangles() {
+        long stamp = growClique(8, "a-1");
+        long number = members.get(3);
+        String[] real = ask("a-1", answers -> answers.triangles(number, 2, null, Moment.atLeast(stamp)))
+                .next()
+                .split("-");
+        List<String> odd =
+                List.of("", "0", "1", "+7", "-1", "1y2p0ij32e8e7", "1y2p0ij32e8e8", "9ugxnorjlr", "\u0663", " ");
+        Random random = new Random(1);
+        Set<String> outcomes = new TreeSet<>();
+        for (int round = 0; round < 200; round++) {
+            String cursor = Stream.of(real)
+                    .map(field -> random.nextInt(3) == 0 ? odd.get(random.nextInt(odd.size())) : field)
+                    .collect(Collectors.joining("-"));
+            try {
+                assertThat(ask("b-1", answers -> answers.triangles(number, 5, cursor, new Moment(false, 0, null, 0)))
+                                .triangles())
+                        .allMatch(triangle -> members.containsAll(triangle.members()));
+                outcomes.add("listed");
+            } catch (TercetException refused) {
+                outcomes.add(refused.code().id());
+            }
+        }
+        assertThat(outcomes).containsExactly("bad_request", "history_gone", "listed", "watermark_behind");
+    }
+
+    @Test
     void findsARingOnlyWithinItsWindow() {
         long stamp = growClique(9, "a-1", "b-2", "c-3");
         assertThat(ask("d-2", answers -> answers.rings(30, 5, Moment.atLeast(stamp)))
@@ -98,6 +131,31 @@ class EngineTest {
         world.machine("a-1").run(() -> engines.get("a-1").operations().restore("c"));
         awaitGeneration(2);
         assertExact(growClique(5, "c-2"));
+    }
+
+    @Test
+    void totalsAreRecountedWhenOneTwinIsDownAndTheOtherHasLostItsDisk() {
+        growClique(20, "a-1", "b-1", "c-1", "d-1");
+        world.runFor(40_000);
+        world.machine("c-2").losePower();
+        world.runFor(20_000);
+        world.machine("c-3").wipe();
+        world.machine("c-3").boot();
+        startEngine("c-3");
+        world.runFor(45_000);
+        assertExact(growClique(5, "d-3"));
+    }
+
+    @Test
+    void aTwinWithAFullDiskDoesNotHoldUpARetirement() {
+        long stamp = growClique(20, "a-1", "b-1", "c-1", "d-1");
+        world.runFor(5_000);
+        world.machines(2).forEach(Machine::losePower);
+        world.machine("d-3").fillDisk(0);
+        world.runFor(10_000);
+        world.machine("a-1").run(() -> engines.get("a-1").operations().retire("c"));
+        world.runFor(30_000);
+        assertExact(stamp + 30_000);
     }
 
     private void startEngine(String name) {

@@ -56,6 +56,12 @@ final class Routes {
         return hosts().stream().mapToLong(Host::head).max().orElse(0);
     }
 
+    /** Whether the route leads to a twin that has nothing after the cursor, while the other twin has. */
+    boolean hasRunDry(Route route, long cursor) {
+        return head() > cursor
+                && hosts().stream().anyMatch(host -> host.node.equals(route.node) && host.head <= cursor);
+    }
+
     void shunNode(Route route, long millis) {
         nodesShunnedUntil.put(route.node, scheduler.monotonicMillis() + millis);
     }

@@ -21,6 +21,7 @@ final class Subscription {
     private static final int MAX_PATIENCE = 16;
     private static final long REVIEW_MILLIS = 300;
     private static final long PACE_MILLIS = 1_500;
+    private static final long DRY_MILLIS = 1_500;
     private static final long INLINE_MILLIS = 5_000;
 
     private final Feeds feeds;
@@ -73,6 +74,7 @@ final class Subscription {
                 crossesWan && feed.kind() == FeedId.Kind.LANE && scheduler.monotonicMillis() >= inlineUntilMillis;
         Pull pull = new Pull(feed, tags, cursor, route.role(), byReference ? membership.site() : FeedSource.NO_SITE);
         long reviewedMillis = scheduler.monotonicMillis();
+        long movedMillis = reviewedMillis;
         Pace pace = new Pace();
         try (Network.Inbound<Chunk> stream = feeds.connect(route.node(), pull)) {
             while (true) {
@@ -82,6 +84,10 @@ final class Subscription {
                 if (chunk.through() > cursor) {
                     sink.accept(byReference ? resolve(chunk) : chunk);
                     cursor = chunk.through();
+                    movedMillis = scheduler.monotonicMillis();
+                } else if (scheduler.monotonicMillis() - movedMillis > DRY_MILLIS && routes.hasRunDry(route, cursor)) {
+                    // The other twin may never get far ahead, since it may be waiting for this reader.
+                    routes.shunNode(route, 2 * DRY_MILLIS);
                 }
                 if (crossesWan && pace.isLosingGround(waitedMillis)) {
                     LOG.info("{} is too slow from {}; trying another path", feed, route.node());

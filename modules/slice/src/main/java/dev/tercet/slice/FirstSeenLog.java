@@ -22,7 +22,7 @@ final class FirstSeenLog implements FeedSource {
     private final EpochLog log;
     private final EpochBuffer recent;
     private final Consumer<TercetException> onDamage;
-private boolean full;
+    private boolean full;
 
     FirstSeenLog(Scheduler scheduler, EpochLog log, Consumer<TercetException> onDamage) {
         this.scheduler = scheduler;
@@ -80,12 +80,14 @@ private boolean full;
     private boolean succeeds(Runnable write) {
         try {
             write.run();
-full = false;
-return true;
+            full = false;
+            return true;
         } catch (TercetException e) {
             if (e.code() == ErrorCode.DISK_FULL) {
-                if (!full) { LOG.warn("The disk is full; the first-seen log waits"); }
-full = true;
+                if (!full) {
+                    LOG.warn("The disk is full; the first-seen log waits");
+                }
+                full = true;
             } else {
                 onDamage.accept(e);
             }

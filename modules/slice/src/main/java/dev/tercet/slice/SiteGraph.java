@@ -69,13 +69,12 @@ public final class SiteGraph {
     /** The work is bounded by looking at only so many neighbours at once, however few triangles they give. */
     private Triangles triangles(ListTriangles q) {
         long afterNeighbour = q.after.high == Long.MAX_VALUE ? q.after.low : q.after.low - 1;
-        long[] others = askAll(
-                        q.generation,
-                        SliceQuestions.NEIGHBOURS,
-                        LOOK_MILLIS,
-                        part -> new SliceQuestions.Neighbours(
-                                part, q.epoch, q.number, afterNeighbour, NEIGHBOURS_PER_PAGE))
-                .stream()
+        List<SliceQuestions.Found> neighbours = askAll(
+                q.generation,
+                SliceQuestions.NEIGHBOURS,
+                LOOK_MILLIS,
+                part -> new SliceQuestions.Neighbours(part, q.epoch, q.number, afterNeighbour, NEIGHBOURS_PER_PAGE));
+        long[] others = neighbours.stream()
                 .flatMapToLong(found -> Arrays.stream(found.values()))
                 .sorted()
                 .limit(NEIGHBOURS_PER_PAGE)
@@ -103,7 +102,10 @@ public final class SiteGraph {
                 .flatMap(corners -> sides(q.number, corners))
                 .distinct()
                 .toList();
-        Set<Corners> tooNew = date(q.generation, sides, q.epoch, wedges).keySet();
+        // The neighbours may have come from a twin that is further on than the one that gave the wedges.
+        List<SliceQuestions.Found> sources =
+                Stream.concat(neighbours.stream(), wedges.stream()).toList();
+        Set<Corners> tooNew = date(q.generation, sides, q.epoch, sources).keySet();
         return new Triangles(
                 found.stream()
                         .filter(corners -> sides(q.number, corners).noneMatch(tooNew::contains))

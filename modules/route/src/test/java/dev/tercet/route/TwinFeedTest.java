@@ -1,0 +1,73 @@
+package dev.tercet.route;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.membership.ClusterRecord;
+import dev.tercet.membership.Membership;
+import dev.tercet.membership.Progress;
+import dev.tercet.membership.SliceReport;
+import dev.tercet.model.Generation;
+import dev.tercet.model.Part;
+import dev.tercet.model.Sections;
+import dev.tercet.model.Topology;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Scheduler;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Both nodes of site a offer the same credits, and a node of site b reads them. */
+class TwinFeedTest {
+    private static final Part PART = new Part(0, 0, 0);
+
+    private final Topology topology = Topologies.of(2, 2);
+    private final Map<String, EpochBuffer> credits = new TreeMap<>();
+    private long cursor;
+
+    /** With large epochs, back-pressure stops the healthy twin only a few epochs after the stalled one. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a-1", "a-2"})
+    void aReaderLeavesAStalledTwinForOneThatIsOnlyALittleAhead(String healthy) {
+        try (World world = new World(3, topology).bootAll()) {
+            world.machines().forEach(machine -> machine.run(() -> start(machine)));
+            credits.keySet().forEach(node -> reach(world, node, 50));
+            world.runFor(5_000);
+            assertThat(cursor).isEqualTo(50);
+
+            reach(world, healthy, 53);
+            world.runFor(4_000);
+            assertThat(cursor).isEqualTo(53);
+        }
+    }
+
+    private void reach(World world, String node, long epoch) {
+        world.machine(node).run(() -> credits.get(node).append(Chunk.empty(epoch)));
+    }
+
+    private void start(Machine machine) {
+        Generation generation = new Generation(0, null, List.of(List.of(List.of("a-1", "a-2")), List.of()));
+        ClusterRecord record = ClusterRecord.first(1, 0, topology, generation);
+        Platform platform = machine.platform();
+        Membership membership = new Membership(platform, machine.name(), 0, record, Progress.initial(record));
+        membership.start();
+        Feeds feeds = new Feeds(platform, membership);
+        if (machine.site() == 0) {
+            EpochBuffer buffer = new EpochBuffer(platform.scheduler(), 0);
+            credits.put(machine.name(), buffer);
+            feeds.offer(platform.scope(), FeedId.credits(PART), buffer);
+            membership.reporter().slices(() -> List.of(new SliceReport(PART, 0, 0, buffer.through(), false, 0, 0)));
+        } else if (machine.name().equals("b-1")) {
+            Merge merge = feeds.merge(platform.scope(), 0).add(FeedId.credits(PART), Sections.ALL);
+            platform.scope().spawn("reader", () -> {
+                while (true) {
+                    cursor = merge.next(1 << 20, Scheduler.FOREVER).through();
+                }
+            });
+        }
+    }
+}
