@@ -46,7 +46,7 @@ final class AuditLog implements AutoCloseable {
         try {
             append(line);
         } catch (IOException e) {
-            throw new TercetException(ErrorCode.DISK_FULL, "this node cannot write its audit log; ask another");
+            throw new TercetException(ErrorCode.NOT_READY, "this node cannot write its audit log; ask another");
         }
     }
 

@@ -87,7 +87,7 @@ class AccessTest extends Served {
     @Test
     void aLookUpThatCannotBeRecordedIsRefused() throws IOException {
         Path obstacle = Files.createDirectory(folder.resolve("audit/audit.log"));
-        assertThat(get("/v1/subscribers/5").verdict()).isEqualTo("429 disk_full");
+        assertThat(get("/v1/subscribers/5").verdict()).isEqualTo("503 not_ready");
         Files.delete(obstacle);
         assertThat(get("/v1/subscribers/5").status()).isEqualTo(200);
     }
