@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -16,12 +17,16 @@ import java.util.stream.Stream;
  *
  * <p>Only triangles that closed in the window bind people. Those that share edges form a cluster, from which the most
  * loosely tied member is dropped until all who are left know most of the others. Somebody for whom the group is a sliver
- * of all contacts, such as a voicemail number that all members call, is no member.
+ * of all contacts, such as a voicemail number that all members call, is no member. What is left is a ring if
+ * at least half of its triangles closed in the window; otherwise it is an old circle that gained a tie or two.
  */
 final class Knots {
-    private static final int MIN_MEMBERS = 4;
+    private static final int MIN_MEMBERS = 5;
+    /** What five strangers close by all calling each other. Households pass anything less all day. */
+    private static final long MIN_CLOSED = 10;
+
     private static final double MIN_SHARE_OF_GROUP = 0.6;
-    private static final double MIN_SHARE_OF_CONTACTS = 0.05;
+    private static final double MIN_SHARE_OF_CONTACTS = 0.01;
 
     private final long[] numbers;
     private final long[] contacts;
@@ -54,13 +59,16 @@ final class Knots {
             BitSet cluster = open.pop();
             BitSet core = core(cluster);
             if (core.cardinality() >= MIN_MEMBERS) {
-                rings.add(new Answers.Ring(
-                        core.stream().mapToObj(member -> numbers[member]).toList(), closedAmong(core)));
+                long closed = count(core, (a, b) -> apexes(a, b, core));
+                if (closed >= MIN_CLOSED
+                        && 2 * closed >= count(core, (a, b) -> both(both(linked[a], linked[b]), core))) {
+                    rings.add(new Answers.Ring(
+                            core.stream().mapToObj(member -> numbers[member]).toList(), closed));
+                }
                 cluster.andNot(core);
                 open.addAll(clusters(cluster));
             }
         }
-        rings.removeIf(ring -> ring.closed() == 0);
         rings.sort(Comparator.comparingLong(Answers.Ring::closed)
                 .reversed()
                 .thenComparing(ring -> ring.members().getFirst()));
@@ -124,10 +132,11 @@ final class Knots {
         return core;
     }
 
-    private long closedAmong(BitSet group) {
+    /** The triangles of the group, given their third members on each of its edges. */
+    private long count(BitSet group, BiFunction<Integer, Integer, BitSet> thirds) {
         return group.stream()
                         .mapToLong(a -> both(linked[a], group).stream()
-                                .mapToLong(b -> apexes(a, b, group).cardinality())
+                                .mapToLong(b -> thirds.apply(a, b).cardinality())
                                 .sum())
                         .sum()
                 / 6;

@@ -21,12 +21,13 @@ import java.util.stream.IntStream;
  */
 final class RingFinder {
     private static final int SURGERS_PER_TALLY = 1_000;
-    private static final int SUSPECTS = 2_000;
+    private static final int SUSPECTS = 5_000;
     private static final int MAX_CONTACTS = 4_096;
 
     private record Suspect(long number, long closed, long contacts) {
+        /** Chance moves a count by about its root. Dividing by all contacts would hide a ring's busier members. */
         double suddenness() {
-            return (double) closed / contacts;
+            return closed / Math.sqrt(contacts);
         }
     }
 

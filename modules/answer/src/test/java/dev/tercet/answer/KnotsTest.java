@@ -32,6 +32,21 @@ class KnotsTest {
     }
 
     @Test
+    void neitherAHouseholdNorAnOldCircleWithANewcomerIsARing() {
+        clique(true, 1, 2, 3, 4);
+        clique(false, 11, 12, 13, 14, 15, 16, 17, 18);
+        link(true, 19, 11, 12, 13, 14, 15, 16, 17, 18);
+        assertThat(rings()).isEmpty();
+    }
+
+    @Test
+    void aBusyMemberStaysInASmallRing() {
+        clique(true, 1, 2, 3, 4, 5);
+        contacts[3] = 300;
+        assertThat(rings()).containsExactly(new Answers.Ring(List.of(1L, 2L, 3L, 4L, 5L), 10));
+    }
+
+    @Test
     void ringsThatShareAMemberStayApart() {
         clique(true, 1, 2, 3, 4, 5);
         clique(true, 5, 6, 7, 8, 9, 10);
