@@ -11,7 +11,9 @@ import dev.tercet.tally.Counts;
 import dev.tercet.tally.Rank;
 import dev.tercet.tally.TallyCalls;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -23,6 +25,9 @@ final class RingFinder {
     private static final int SURGERS_PER_TALLY = 1_000;
     private static final int SUSPECTS = 5_000;
     private static final int MAX_CONTACTS = 4_096;
+    private static final int SEARCHES_KEPT = 16;
+
+    private record Window(long since, long epoch) {}
 
     private record Suspect(long number, long closed, long contacts) {
         /** Chance moves a count by about its root. Dividing by all contacts would hide a ring's busier members. */
@@ -37,6 +42,8 @@ final class RingFinder {
     private final Gather gather;
     private final TallyClient tallies;
     private final GraphClient graphs;
+    /** Consoles ask at round stamps, so that all those open at one node share a search. */
+    private final SequencedMap<Window, CompletableFuture<List<Answers.Ring>>> searches = new LinkedHashMap<>();
 
     RingFinder(
             Platform platform,
@@ -57,8 +64,26 @@ final class RingFinder {
         Watermarks.Mark mark = watermarks.resolve(moment);
         watermarks.requireHistory(mark.stamp());
         long since = mark.epoch() - windowEpochs;
-        List<Answers.Ring> rings = gather.inCurrentGeneration(generation -> {
-            List<Suspect> suspects = suspects(generation, mark.epoch(), windowEpochs);
+        List<Answers.Ring> rings = platform.scheduler().await(shared(new Window(since, mark.epoch())));
+        return new Answers.Rings(
+                mark.stamp(),
+                membership.record().settings().stampOf(since),
+                rings.stream().limit(limit).toList());
+    }
+
+    private CompletableFuture<List<Answers.Ring>> shared(Window window) {
+        searches.values().removeIf(CompletableFuture::isCompletedExceptionally);
+        CompletableFuture<List<Answers.Ring>> search =
+                searches.computeIfAbsent(window, _ -> platform.scope().async(() -> search(window)));
+        if (searches.size() > SEARCHES_KEPT) {
+            searches.pollFirstEntry();
+        }
+        return search;
+    }
+
+    private List<Answers.Ring> search(Window window) {
+        return gather.inCurrentGeneration(generation -> {
+            List<Suspect> suspects = suspects(generation, window.epoch, window.epoch - window.since);
             long[] numbers = suspects.stream().mapToLong(Suspect::number).toArray();
             long[] contacts = suspects.stream().mapToLong(Suspect::contacts).toArray();
             List<SiteGraph.Edge> edges = graphs
@@ -66,16 +91,12 @@ final class RingFinder {
                             generation,
                             generation.allParts().stream().mapToInt(Part::site),
                             SiteGraph.EDGES,
-                            new SiteGraph.ListEdges(generation.id(), Math.max(0, since), mark.epoch(), numbers))
+                            new SiteGraph.ListEdges(generation.id(), Math.max(0, window.since), window.epoch, numbers))
                     .stream()
                     .flatMap(list -> list.edges().stream())
                     .toList();
             return platform.scheduler().offload(() -> new Knots(numbers, contacts, edges).rings());
         });
-        return new Answers.Rings(
-                mark.stamp(),
-                membership.record().settings().stampOf(since),
-                rings.stream().limit(limit).toList());
     }
 
     private List<Suspect> suspects(Generation generation, long epoch, long windowEpochs) {

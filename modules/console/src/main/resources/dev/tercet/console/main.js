@@ -52,7 +52,7 @@ function follow() {
 function pollAnswers(view) {
   const {at} = view;
   const once = at !== null;
-  const ranking = path => () => ask(path, {window_s: view.window, limit: RANKED, at});
+  const ranking = path => async () => ask(path, {window_s: view.window, limit: RANKED, at: at ?? await roundWatermark()});
   stops.forEach(stop => stop());
   if (polled?.at !== at) totals.showCount(null);
   polled = view;
@@ -65,6 +65,12 @@ function pollAnswers(view) {
     {everyMs: RANKINGS_EVERY_MS, fetch: ranking('/v1/surges'), show: showSurges, fail: problem => surgeTable.failToRefresh(problem)},
     {everyMs: RANKINGS_EVERY_MS, fetch: ranking('/v1/rings'), show: showRingsAndLeader, fail: problem => ringTable.failToRefresh(problem)},
   ].map(question => poll({...question, once}));
+}
+
+/** Everybody asks for rankings at the same few stamps, so the cluster works each one out once. */
+async function roundWatermark() {
+  const {watermark} = await ask('/v1/count');
+  return watermark - (watermark % RANKINGS_EVERY_MS);
 }
 
 function showRingsAndLeader(answer) {
