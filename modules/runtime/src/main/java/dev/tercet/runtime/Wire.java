@@ -28,7 +28,11 @@ public final class Wire {
 
     public static <T> T decode(byte[] bytes, Class<T> type) {
         try {
-            return MAPPER.readValue(bytes, type);
+            T message = MAPPER.readValue(bytes, type);
+            if (message == null) {
+                throw new IOException("it is null");
+            }
+            return message;
         } catch (IOException e) {
             throw new TercetException(ErrorCode.CORRUPT, "not a valid " + type.getSimpleName() + ": " + e.getMessage());
         }

@@ -1,0 +1,89 @@
+package dev.tercet.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.fakes.World;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class GossipTest {
+    private final Gossipers cluster = new Gossipers(3, 3, Map.of());
+    private final World world = cluster.world;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aSiteStaysInReachWhileItsSpokesmanIsReplacedAndReturns() {
+        world.machine("b-1").losePower();
+        cluster.throughout(6_000, this::assertAllSitesInReach);
+        assertThat(cluster.at("b-3").spokesman()).isEqualTo("b-2");
+        assertThat(cluster.running()).allMatch(node -> node.liveNodes(1).equals(List.of("b-2", "b-3")));
+
+        cluster.boot("b-1");
+        cluster.throughout(6_000, this::assertAllSitesInReach);
+        assertThat(cluster.at("b-3").spokesman()).isEqualTo("b-1");
+        assertThat(cluster.running()).allMatch(node -> node.liveNodes(1).size() == 3);
+    }
+
+    @Test
+    void aNodeThatWakesDoesNotTrustItsPictureAtFirst() {
+        world.machine("a-3").pause();
+        world.runFor(5_000);
+        world.machine("a-3").resume();
+        cluster.throughout(
+                1_000, () -> assertThat(cluster.at("a-3").isSettled()).isFalse());
+        world.runFor(2_000);
+        assertThat(cluster.at("a-3").isSettled()).isTrue();
+        assertThat(cluster.at("a-3").liveNodes(0)).hasSize(3);
+    }
+
+    @Test
+    void aReportFromAnEarlierStartIsIgnored() {
+        Report old = cluster.at("a-1").report("a-2").orElseThrow();
+        cluster.boot("a-2");
+        world.runFor(500);
+        world.machine("a-1").run(() -> cluster.at("a-1").hear(List.of(old)));
+        assertThat(cluster.at("a-1").report("a-2").orElseThrow().boot()).isGreaterThan(old.boot());
+    }
+
+    @Test
+    void newsAndCallsGoRoundADeadLink() {
+        world.cutLink(0, 1);
+        cluster.throughout(6_000, this::assertAllSitesInReach);
+        assertThat(cluster.at("a-2").isLinkUp(0, 1)).isFalse();
+        assertThat(cluster.greet("a-2", "b-3")).isEqualTo("b-3 greets a-2");
+
+        Progress progress = new Progress(7, 70, 0, 0, Map.of());
+        world.machine("a-3").run(() -> cluster.at("a-3").learn(progress));
+        world.runFor(1_000);
+        assertThat(cluster.running()).allMatch(node -> node.progress().equals(progress));
+    }
+
+    @Test
+    void aCallToASiteThatIsCutOffFailsAtOnceAndNamesIt() {
+        world.cutSite(1);
+        world.runFor(8_000);
+        long askedMillis = world.nowMillis();
+        assertThatThrownBy(() -> cluster.greet("a-2", "b-3")).hasMessage("site b is out of reach");
+        assertThat(world.nowMillis() - askedMillis).isLessThan(10);
+
+        world.heal();
+        world.runFor(3_000);
+        assertThat(cluster.greet("a-2", "b-3")).isEqualTo("b-3 greets a-2");
+    }
+
+    private void assertAllSitesInReach() {
+        // A node that has only just started has heard of nobody, and knows it.
+        assertThat(cluster.running())
+                .filteredOn(Membership::isSettled)
+                .hasSizeGreaterThanOrEqualTo(8)
+                .allMatch(node -> IntStream.range(0, 3).allMatch(node::isReachable));
+    }
+}
