@@ -34,11 +34,26 @@ speed. Times are virtual. Run it with `mvn test -pl modules/lane -am`; the rows 
 
 The last row failed at first, with 34.8 s: see [bugs/starved-links.md](bugs/starved-links.md).
 
+## A sudden drop in capacity
+
+An acknowledged record cannot be taken back. If capacity drops to 1/k of the offered rate, the rule above lets about 3 s
+of that rate in, and T's age peaks near 3k seconds. A shorter allowance would refuse during every pause of a garbage
+collector. So a lane that cannot yet tell a pause from a drop does neither: while its work would take over 5 s at the
+speed of the *last second*, it holds batches unstamped. It admits them if counting picks up within 3 s, and refuses them
+otherwise. T's worst age in `AdmissionTest.theWatermarkStaysFreshWhenCountingSuddenlySlows`:
+
+| k | No holding | Holding at 8 s of work | Holding at 5 s (chosen) |
+|---|---|---|---|
+| 3 | 9.2 s | 8.9 s | 7.2 s |
+| 5 | 15.8 s | 12.0 s | 7.6 s |
+| 8 | 25.6 s | 16.3 s | 11.1 s |
+| 12 | not run | 15.9 s | 13.3 s |
+
+As many batches were saved with holding as without (220 and 218 at k = 8). The earlier table was measured without it.
+
 ## What it cannot do
 
-An acknowledged record cannot be taken back. If capacity drops suddenly to 1/k of the offered rate, up to about 4 s of
-that rate is in before the rule bites, and T's age peaks once near 4k seconds (the 10.0 s above, at k = 2.5). So a
-sudden drop to under a quarter can pass 15 s, unless the offered rate is high enough to meet the floor early, as in the
-first row. A shorter allowance would refuse during every pause of a garbage collector.
+About a second of traffic is in before anything shows, so a sudden drop to much under a twelfth can still pass 15 s once.
+So can a single batch that takes that long to count.
 
 The floor and the time constants have been tried only against stand-in counters.

@@ -28,6 +28,7 @@ final class Lane {
     private static final long CONFIRM_MILLIS = 8_000;
     private static final long LOAD_MILLIS = 3_000;
     private static final long STALLED_MILLIS = 6_000;
+    private static final long HOLD_MILLIS = 3_000;
     private static final long UPKEEP_MILLIS = 250;
     private static final long OBSERVE_MILLIS = 100;
     private static final long KEEP_RECEIPTS_MILLIS = 2 * 3_600_000;
@@ -46,6 +47,7 @@ final class Lane {
     private final Pace pace;
     private final Mix mix;
     private final Signal loaded;
+    private final Signal observed;
     private final Map<BatchId, Stamper.Append> inFlight = new HashMap<>();
     private Receipts receipts;
     private long records;
@@ -73,6 +75,7 @@ final class Lane {
         pace = new Pace(platform.threads(), scheduler.monotonicMillis(), outlook.lagMillis());
         mix = new Mix(scheduler, membership.record().sites());
         loaded = new Signal(scheduler);
+        observed = new Signal(scheduler);
     }
 
     /** Runs the lane until another node takes it over, and then fails with FENCED. */
@@ -86,6 +89,7 @@ final class Lane {
             CompletableFuture<Void> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
             while (!log.isClosed() && !isSuperseded()) {
                 pace.observe(scheduler.monotonicMillis(), outlook.watermark(), outlook.lagMillis(), outlook.trouble());
+                observed.fire();
                 Stream.of(permitted, confirming, keeping)
                         .filter(CompletableFuture::isDone)
                         .forEach(scheduler::await);
@@ -95,6 +99,7 @@ final class Lane {
         } finally {
             log.close();
             door.shut();
+            observed.fire();
             loaded.fire();
         }
     }
@@ -120,6 +125,7 @@ final class Lane {
         }
         if (!isKnown(batch)) {
             admit();
+            holdWhileFaltering();
             door.pass(batch.bytes().length);
         }
         return settings.stampOf(isKnown(batch) ? originalEpoch(batch) : awaitSaved(append(batch)));
@@ -158,8 +164,23 @@ final class Lane {
                     ErrorCode.BUFFERS_FULL, "lane " + id + " holds its limit of " + settings.backlogMb() + " MB");
         }
         if (!pace.allowsMore()) {
-            throw new TercetException(ErrorCode.FALLING_BEHIND, "counting is " + outlook.lagMillis() + " ms behind");
+            throw fallingBehind();
         }
+    }
+
+    /** A batch that is held has no stamp yet, so it can still be refused if counting does not pick up again. */
+    private void holdWhileFaltering() {
+        if (pace.isFaltering()) {
+            if (!observed.await(() -> log.isClosed() || !pace.isFaltering(), HOLD_MILLIS)) {
+                pace.noteOverload();
+                throw fallingBehind();
+            }
+            admit();
+        }
+    }
+
+    private TercetException fallingBehind() {
+        return new TercetException(ErrorCode.FALLING_BEHIND, "counting is " + outlook.lagMillis() + " ms behind");
     }
 
     private Stamper.Append append(StoredBatch batch) {

@@ -24,6 +24,8 @@ final class Pace {
 
     private static final long WINDOW_MILLIS = 6_000;
     private static final long OVERLOAD_WINDOW_MILLIS = 4_000;
+    private static final long RECENT_MILLIS = 1_000;
+    private static final long MAX_WORK_SECONDS = 5;
     private static final long STILL_MILLIS = 1_000;
     private static final long RESTART_MILLIS = 4_000;
     private static final long MIN_GAIN_MILLIS = 300;
@@ -89,8 +91,24 @@ final class Pace {
                 || isRecovering(now)) {
             return true;
         }
-        refusedMillis = now.atMillis;
+        noteOverload();
         return false;
+    }
+
+    /**
+     * Whether the work in hand would take too long at the speed of the last second alone. That may be a pause or a
+     * lasting drop, so batches should wait to see which.
+     */
+    boolean isFaltering() {
+        Sample now = window.getLast();
+        return now.lagMillis > RECENT_MILLIS
+                && admittedRecords - passedRecords
+                        > Math.max(TRICKLE_RECORDS, MAX_WORK_SECONDS * passedWithin(RECENT_MILLIS))
+                && !isRecovering(now);
+    }
+
+    void noteOverload() {
+        refusedMillis = window.getLast().atMillis;
     }
 
     void admitted(long stamp, int records) {

@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batches of 20,000 records, of which few are distinct so that the test is cheap, against readers of a set speed. */
 class AdmissionTest {
@@ -64,6 +66,19 @@ class AdmissionTest {
         try (Cluster cluster = new Cluster(2, Topologies.of(3, 2))) {
             cluster.millisPerBatch = 250;
             offer(cluster, 10, 60, 1);
+            assertThat(outcomes).containsOnlyKeys("saved", "falling_behind");
+            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 8, 12})
+    void theWatermarkStaysFreshWhenCountingSuddenlySlows(int timesTooSlow) {
+        try (Cluster cluster = new Cluster(6, Topologies.of(3, 2))) {
+            cluster.millisPerBatch = 10;
+            offer(cluster, 40, 15, 1);
+            cluster.millisPerBatch = 25 * timesTooSlow;
+            offer(cluster, 40, 40, 1);
             assertThat(outcomes).containsOnlyKeys("saved", "falling_behind");
             assertThat(cluster.worstLagMillis).isLessThan(15_000);
         }
