@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.tercet</groupId>
+      <artifactId>tercet-checker</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
       <artifactId>tercet-cli</artifactId>
       <scope>test</scope>
     </dependency>
@@ -44,4 +49,16 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The recounts of several full-length fault tests may be in memory at once. -->
+          <argLine>${test.jvm.flags} -Xmx12g</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

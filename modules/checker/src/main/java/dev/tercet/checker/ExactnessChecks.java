@@ -6,7 +6,9 @@ import dev.tercet.checker.Event.Batch;
 import dev.tercet.checker.Event.Kind;
 import dev.tercet.checker.Event.Question;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -15,7 +17,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Replays the saved batches in order of stamp, and compares every answer with the recount at its watermark. */
@@ -25,6 +27,7 @@ final class ExactnessChecks {
     private final Traffic traffic;
     private final Recount recount = new Recount();
     private final NavigableMap<Long, List<Batch>> waiting = new TreeMap<>();
+    private final Map<Integer, BitSet> replayed = new HashMap<>();
 
     ExactnessChecks(History history, Verdict verdict) {
         this.history = history;
@@ -66,12 +69,19 @@ final class ExactnessChecks {
     private void replayThrough(long watermark) {
         while (!waiting.isEmpty() && waiting.firstKey() <= watermark) {
             var next = waiting.pollFirstEntry();
-            recount.add(
-                    next.getKey(),
-                    next.getValue().stream()
-                            .flatMap(batch -> LongStream.range(batch.first(), batch.first() + batch.size())
-                                    .mapToObj(index -> traffic.edge(batch.stream(), index))));
+            recount.add(next.getKey(), next.getValue().stream().flatMap(this::unreplayedRecords));
         }
+    }
+
+    /** Skipping the others changes nothing, and saves minutes after a long run of repeats. */
+    private Stream<Traffic.Edge> unreplayedRecords(Batch batch) {
+        BitSet done = replayed.computeIfAbsent(batch.stream(), _ -> new BitSet());
+        int end = Math.toIntExact(batch.first() + batch.size());
+        int[] indexes = IntStream.range((int) batch.first(), end)
+                .filter(index -> !done.get(index))
+                .toArray();
+        done.set((int) batch.first(), end);
+        return IntStream.of(indexes).mapToObj(index -> traffic.edge(batch.stream(), index));
     }
 
     private void checkEnd(Answer last) {

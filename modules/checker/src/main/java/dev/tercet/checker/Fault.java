@@ -29,6 +29,8 @@ public record Fault(Kind kind, List<String> targets, long from, long until) {
         LOST,
         /** This site had no part in the cluster: from its retirement until it had been restored. */
         RETIRED,
+        /** This site had been restored, but its nodes were not yet ready. */
+        JOINING,
         /** The clocks of this site stepped. A stall is excused, but not a lasting one. */
         CLOCK
     }
@@ -56,6 +58,10 @@ public record Fault(Kind kind, List<String> targets, long from, long until) {
 
     boolean removesSites() {
         return kind == Kind.CUT || kind == Kind.DOWN || kind == Kind.LOST;
+    }
+
+    boolean silences(String site) {
+        return (removesSites() || kind == Kind.RETIRED || kind == Kind.JOINING) && targets.contains(site);
     }
 
     boolean spans(Reply reply) {

@@ -37,7 +37,14 @@ final class LivenessChecks {
     }
 
     void run() {
-        faults.forEach(this::checkRecovery);
+        long end = history.runs().stream().mapToLong(Run::until).max().orElseThrow();
+        for (Fault fault : faults) {
+            if (fault.until() <= end || fault.kind() != Fault.Kind.RETIRED) {
+                checkRecovery(fault);
+            } else {
+                recovered.put(fault, end);
+            }
+        }
         checkFreshness();
         long sites = history.runs().stream()
                 .flatMap(run -> run.sites().stream())
@@ -47,8 +54,7 @@ final class LivenessChecks {
             for (String site : run.sites()) {
                 Predicate<Fault> absent = fault -> fault.kind() == Fault.Kind.CLOCK
                         || fault.removesSites() && 2L * fault.targets().size() >= sites
-                        || (fault.removesSites() || fault.kind() == Fault.Kind.RETIRED)
-                                && fault.targets().contains(site);
+                        || fault.silences(site);
                 checkAcknowledgements(run, site, absent);
                 checkAnswers(run, site, absent);
             }

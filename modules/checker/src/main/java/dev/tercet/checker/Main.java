@@ -24,6 +24,7 @@ public final class Main {
                   cut SITES or down SITES              T must freeze, and be fresh within 5 minutes of the end
                   lost SITE                            the same, up to just before the command to retire it
                   retired SITE                         from that command's return until it is restored, or for good
+                  joining SITE                         from the command to restore it until its nodes are ready
                   clock SITE                           its clocks stepped; T must be fresh within a minute
             """;
 

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Sends one site's batches, each in a task of its own, and follows each until its fate is known. */
 final class Producer {
@@ -61,6 +63,25 @@ final class Producer {
                 inFlight.release();
             }
         });
+    }
+
+    /** Repeats the older half of what has been acknowledged, so it cannot change any answer. */
+    Recorder.Task flood(int size, long until) {
+        List<Batch> all = List.copyOf(acknowledged);
+        long[] old = all.subList(0, all.size() / 2).stream()
+                .flatMapToLong(batch -> LongStream.of(numbersOf(batch)))
+                .limit(2L * size)
+                .toArray();
+        byte[] body = Format.BINARY.encode(
+                IntStream.range(0, 2 * size).mapToLong(i -> old[i % old.length]).toArray());
+        return () -> {
+            while (System.currentTimeMillis() < until) {
+                Reply reply =
+                        recording.endpoints.post(recording.endpoints.pick(site), "/v1/edges", Format.BINARY.type, body);
+                recording.write(new Attempt(new Batch(site, 0, stream, 0, size), Purpose.FLOOD, reply));
+                Thread.sleep(reply.succeeded() ? 0 : RETRY_MS);
+            }
+        };
     }
 
     /** From now on, batches that are surely not saved are given up. */

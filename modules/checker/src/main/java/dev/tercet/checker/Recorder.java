@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +65,24 @@ public final class Recorder implements AutoCloseable {
 
     public void offer(Load other) {
         load = other;
+    }
+
+    /** Sends, on top of the load, batches of a million repeats from many senders at each site, as fast as they go. */
+    public void flood(int sendersPerSite, Duration length) {
+        ExecutorService flooding = Executors.newVirtualThreadPerTaskExecutor();
+        long until = System.currentTimeMillis() + length.toMillis();
+        for (Producer producer : producers) {
+            Task task = producer.flood(MAX_BATCH_RECORDS, until);
+            for (int i = 0; i < sendersPerSite; i++) {
+                run(flooding, task);
+            }
+        }
+        flooding.close();
+    }
+
+    /** The codes that ingest has been refused with so far. */
+    public Set<String> refusalCodes() {
+        return Set.copyOf(recording.refusalCodes);
     }
 
     private void pace(int totalWeight) throws InterruptedException, IOException {

@@ -6,6 +6,8 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,6 +23,8 @@ final class Recording implements AutoCloseable {
     final AtomicLong newestWatermark = new AtomicLong();
     final AtomicInteger newestVertex = new AtomicInteger(Traffic.HUBS);
 
+    final Set<String> refusalCodes = ConcurrentHashMap.newKeySet();
+
     private final Writer history;
 
     Recording(Endpoints endpoints, Traffic traffic, Path history) throws IOException {
@@ -30,6 +34,9 @@ final class Recording implements AutoCloseable {
     }
 
     void write(Event event) {
+        if (event instanceof Event.Attempt attempt && attempt.refused()) {
+            refusalCodes.add(attempt.reply().text("code"));
+        }
         try {
             history.write(History.JSON.writeValueAsString(event) + "\n");
         } catch (IOException e) {

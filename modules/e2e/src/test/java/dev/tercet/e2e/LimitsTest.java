@@ -1,0 +1,142 @@
+package dev.tercet.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tercet.api.Status;
+import dev.tercet.checker.Fault.Kind;
+import dev.tercet.checker.Recorder;
+import dev.tercet.local.ClusterOptions;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Full buffers, memory and disks, and a load that must not fill them. */
+@Execution(ExecutionMode.CONCURRENT)
+class LimitsTest {
+    private static final Recorder.Load HEAVY = new Recorder.Load(200_000, false);
+
+    @Test
+    void aFullBufferRefusesAndRecovers() throws Exception {
+        Topology small = Clique.threeSites().with(new Settings(null, null, 8L, null, null));
+        Drill.run("full-buffer", small, Drill.TWO_NODES_A_SITE, drill -> {
+            drill.cluster.cut("virginia");
+            drill.during(Kind.FULL, "buffers", () -> {
+                drill.during(Kind.CUT, "virginia", () -> {
+                    drill.recorder.offer(HEAVY);
+                    drill.awaitRefusal("buffers_full");
+                    drill.hold(10, 60);
+                    drill.recorder.offer(Drill.USUAL_LOAD);
+                });
+                drill.cluster.heal();
+                drill.awaitWhole();
+            });
+            drill.hold(30, 120);
+        });
+    }
+
+    /** A graph never shrinks, so only a larger budget ends this. */
+    @Test
+    void aFullMemoryBudgetRefusesAndStillAnswers() throws Exception {
+        ClusterOptions small = Drill.TWO_NODES_A_SITE.withMemoryMb(64);
+        Drill.run(
+                "full-memory",
+                Clique.threeSites(),
+                small,
+                drill -> drill.during(Kind.FULL, "memory", () -> {
+                    drill.recorder.offer(HEAVY);
+                    drill.awaitRefusal("memory_full");
+                    drill.outlast();
+                    assertThat(drill.status("oslo").orElseThrow().nodes()).allMatch(Status.Node::up);
+                }));
+    }
+
+    @Test
+    void aFullDiskRefusesAndRecovers() throws Exception {
+        Path disk = Files.createTempDirectory("tercet-disk");
+        try {
+            assumeTrue(
+                    succeeds("mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", disk.toString()),
+                    "may not mount a small file system");
+            Drill.run("full-disk", Clique.threeSites(), Drill.TWO_NODES_A_SITE, drill -> {
+                drill.cluster.kill("madrid-2");
+                Disks.delete(drill.data("madrid-2"));
+                Files.createSymbolicLink(drill.data("madrid-2"), disk);
+                drill.cluster.start("madrid-2");
+                drill.awaitWhole();
+                drill.during(Kind.FULL, "disk", () -> {
+                    resize(disk, Disks.bytesIn(disk.toFile()) + (200 << 20));
+                    drill.awaitRefusal("disk_full");
+                    drill.outlast();
+                });
+                resize(disk, 4L << 30);
+                drill.awaitWhole();
+                drill.hold(25, 120);
+            });
+        } finally {
+            succeeds("umount", "--lazy", disk.toString());
+            Files.delete(disk);
+        }
+    }
+
+    private static void resize(Path disk, long bytes) throws InterruptedException {
+        assertThat(succeeds("mount", "-o", "remount,size=" + bytes, disk.toString()))
+                .isTrue();
+    }
+
+    private static boolean succeeds(String... command) throws InterruptedException {
+        try {
+            return new ProcessBuilder(command).start().waitFor() == 0;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /** Whatever followed the records would be twice as large after the second half as after the first. */
+    @Test
+    void aLongRunOfRepeatsTakesNoRoomAndLosesNothing() throws Exception {
+        Drill.run("repeats", Clique.threeSites(), Drill.TWO_NODES_A_SITE, drill -> {
+            drill.hold(12, 12);
+            drill.recorder.offer(new Recorder.Load(600_000, true));
+            Peak first = peak(drill);
+            Peak second = peak(drill);
+            assertThat(second.laneBytes).as("lanes").isLessThan(first.laneBytes * 3 / 2);
+            assertThat(second.diskBytes).as("disks").isLessThan(first.diskBytes * 3 / 2);
+            assertThat(second.memoryBytes).as("memory").isLessThan(first.memoryBytes * 11 / 10);
+
+            // The lanes that brought the edges are long gone. Only the permanent copies can rebuild this site's share.
+            drill.recorder.offer(Drill.USUAL_LOAD);
+            SiteFaultTest.destroy(drill, "madrid");
+        });
+    }
+
+    private record Peak(long laneBytes, long diskBytes, long memoryBytes) {}
+
+    private static Peak peak(Drill drill) throws InterruptedException {
+        Peak peak = new Peak(0, 0, 0);
+        for (int sample = 0; sample < 45; sample++) {
+            drill.hold(2, 10);
+            Status status = drill.status("oslo").orElseThrow();
+            peak = new Peak(
+                    Math.max(
+                            peak.laneBytes,
+                            status.buffers().stream()
+                                    .mapToLong(Status.Buffer::bytes)
+                                    .sum()),
+                    Math.max(
+                            peak.diskBytes,
+                            Disks.bytesIn(drill.cluster.directory().toFile())),
+                    Math.max(
+                            peak.memoryBytes,
+                            status.nodes().stream()
+                                    .mapToLong(Status.Node::memoryBytes)
+                                    .sum()));
+        }
+        return peak;
+    }
+}
