@@ -57,6 +57,10 @@
         <configuration>
           <!-- The recounts of several full-length fault tests may be in memory at once. -->
           <argLine>${test.jvm.flags} -Xmx12g</argLine>
+          <environmentVariables>
+            <!-- Dozens of short-lived nodes would otherwise spend a quarter of the machine on compiling. -->
+            <TERCET_JAVA_OPTS>-XX:TieredStopAtLevel=1</TERCET_JAVA_OPTS>
+          </environmentVariables>
         </configuration>
       </plugin>
     </plugins>

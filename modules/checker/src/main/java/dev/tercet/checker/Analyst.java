@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 
 /** Asks one site's nodes a mix of questions. It carries no watermark, so that only the cluster keeps T in order. */
 record Analyst(Recording recording, String site) {
-    private static final long PAUSE_MS = 200;
+    private static final long PAUSE_MS = 400;
     private static final long SUBSCRIBER_HISTORY_MS = 14 * 60_000;
     private static final int[] WINDOWS_S = {2, 10, Recount.LONGEST_WINDOW_S};
     private static final int MAX_PAGES = 3;

@@ -1,7 +1,6 @@
 package dev.tercet.e2e;
 
 import dev.tercet.checker.Fault.Kind;
-import dev.tercet.model.Topology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -11,7 +10,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 class ChangeTest {
     @Test
     void theClusterMayGrowAndReplanWhileANodeFails() throws Exception {
-        Drill.run("change-with-tls", Topology.halvard(), Drill.TWO_NODES_A_SITE.withTls(), drill -> {
+        Drill.run("change-with-tls", Clique.threeSites(), Drill.TWO_NODES_A_SITE.withTls(), drill -> {
             drill.during(Kind.CHANGE, "add", () -> {
                 int before = drill.status("oslo").orElseThrow().generation();
                 String added = drill.cluster.add("madrid");

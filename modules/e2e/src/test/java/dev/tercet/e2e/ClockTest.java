@@ -11,16 +11,16 @@ class ClockTest {
 
     @Test
     void aSitesClocksMayBeWrongOrStep() throws Exception {
-        Drill.run("clocks", drill -> {
+        Drill.onThreeSites("clocks", drill -> {
             for (long offsetMs : new long[] {5_000, HOURS_MS, -HOURS_MS, 0}) {
                 step(drill, "oslo", offsetMs);
             }
 
             // A node that starts has nobody's time but its own at first.
-            step(drill, "singapore", HOURS_MS);
-            drill.cluster.kill("singapore-1");
-            drill.during(Kind.NODE, "restarted:singapore-1", () -> {
-                drill.cluster.start("singapore-1");
+            step(drill, "virginia", HOURS_MS);
+            drill.cluster.kill("virginia-1");
+            drill.during(Kind.NODE, "restarted:virginia-1", () -> {
+                drill.cluster.start("virginia-1");
                 drill.awaitWhole();
             });
         });

@@ -66,6 +66,11 @@ final class Drill {
         return Path.of("target", "drills", name, "cluster").toAbsolutePath();
     }
 
+    /** Much cheaper, and enough where no fault depends on who is whose partner or on a way round. */
+    static Verdict onThreeSites(String name, Script script) throws Exception {
+        return run(name, Clique.threeSites(), TWO_NODES_A_SITE, script);
+    }
+
     static Verdict run(String name, Script script) throws Exception {
         return run(name, Topology.halvard(), TWO_NODES_A_SITE, script);
     }

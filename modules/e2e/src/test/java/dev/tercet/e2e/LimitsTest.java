@@ -63,7 +63,7 @@ class LimitsTest {
             assumeTrue(
                     succeeds("mount", "-t", "tmpfs", "-o", "size=4g", "tmpfs", disk.toString()),
                     "may not mount a small file system");
-            Drill.run("full-disk", Clique.threeSites(), Drill.TWO_NODES_A_SITE, drill -> {
+            Drill.onThreeSites("full-disk", drill -> {
                 drill.cluster.kill("madrid-2");
                 Disks.delete(drill.data("madrid-2"));
                 Files.createSymbolicLink(drill.data("madrid-2"), disk);
@@ -100,7 +100,7 @@ class LimitsTest {
     /** Whatever followed the records would be twice as large after the second half as after the first. */
     @Test
     void aLongRunOfRepeatsTakesNoRoomAndLosesNothing() throws Exception {
-        Drill.run("repeats", Clique.threeSites(), Drill.TWO_NODES_A_SITE, drill -> {
+        Drill.onThreeSites("repeats", drill -> {
             drill.hold(12, 12);
             drill.recorder.offer(new Recorder.Load(600_000, true));
             Peak first = peak(drill);

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 class OverloadTest {
     @Test
     void overloadIsRefusedEarlyEnoughToKeepTFresh() throws Exception {
-        Verdict verdict = Drill.run("overload", Clique.threeSites(), Drill.TWO_NODES_A_SITE, drill -> {
+        Verdict verdict = Drill.onThreeSites("overload", drill -> {
             drill.during(
                     Kind.FULL,
                     "flood",

@@ -39,7 +39,7 @@ class SiteFaultTest {
 
     @Test
     void aSiteMayBeDownForLongAndCrashAgainWhileReplaying() throws Exception {
-        Drill.run("long-outage", drill -> {
+        Drill.onThreeSites("long-outage", drill -> {
             String[] nodes = drill.nodesOf("virginia");
             drill.cluster.kill(nodes);
             drill.during(Kind.DOWN, "virginia", () -> drill.hold(45, 600));
