@@ -16,6 +16,10 @@
   <logger name="org.apache.bookkeeper.bookie" level="${TERCET_LIBRARY_LOG:-ERROR}"/>
   <!-- It reports every first start as an error. -->
   <logger name="org.apache.bookkeeper.bookie.Journal" level="${TERCET_LIBRARY_LOG:-OFF}"/>
+  <!-- These repeat a failed flush every few seconds, and report it when a bookie's two ways of stopping meet. -->
+  <logger name="org.apache.bookkeeper.bookie.SyncThread" level="${TERCET_LIBRARY_LOG:-OFF}"/>
+  <logger name="org.apache.bookkeeper.bookie.BookieImpl" level="${TERCET_LIBRARY_LOG:-OFF}"/>
+  <logger name="org.apache.bookkeeper.bookie.BookieThread" level="${TERCET_LIBRARY_LOG:-OFF}"/>
   <logger name="io.netty" level="${TERCET_LIBRARY_LOG:-ERROR}"/>
   <logger name="org.eclipse.jetty" level="${TERCET_LIBRARY_LOG:-ERROR}"/>
 

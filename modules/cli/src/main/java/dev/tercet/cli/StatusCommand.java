@@ -71,12 +71,13 @@ final class StatusCommand implements Callable<Integer> {
             lines.add(
                     "Generation " + status.generation() + " answers while " + status.nextGeneration() + " catches up.");
         }
-        List<String> retired = status.sites().stream()
-                .filter(Status.Site::retired)
+        // The links of a site that is gone are no news.
+        List<String> gone = status.sites().stream()
+                .filter(site -> site.retired() || !site.reachable())
                 .map(Status.Site::name)
                 .toList();
         status.links().stream()
-                .filter(link -> !link.up() && !retired.contains(link.from()) && !retired.contains(link.to()))
+                .filter(link -> !link.up() && !gone.contains(link.from()) && !gone.contains(link.to()))
                 .collect(Collectors.groupingBy(
                         Status.Link::from,
                         LinkedHashMap::new,

@@ -69,7 +69,8 @@ final class FailStopStorage extends DbLedgerStorage {
                         super.checkpoint(checkpoint);
                     } catch (IOException | RuntimeException | Error e) {
                         failed = true;
-                        throw e;
+LOG.error("The bookie cannot flush, and will replay its journal: {}", e.toString());
+throw e;
                     }
                 }
             }
