@@ -68,7 +68,7 @@ final class Diagnosis {
             for (String twin : membership.twins(part)) {
                 if (!membership.isAlive(twin)) {
                     String state = membership.isReachable(part.site()) ? "down" : "out of reach";
-repairs.add(twin + " is " + state + ", and with it a copy of " + partName(part));
+                    repairs.add(twin + " is " + state + ", and with it a copy of " + partName(part));
                 } else if (!isCurrent(part, twin)) {
                     repairs.add(twin + " is catching up on " + partName(part));
                 }
