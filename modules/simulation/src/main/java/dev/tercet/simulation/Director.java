@@ -69,13 +69,12 @@ final class Director {
         recovery.healAndAwait();
     }
 
-    /** Freshness during an act is judged by the analysts' answers, so they must have one that is fresh when it begins. */
+    /** Freshness during an act is judged by the analysts' answers, so each site needs a fresh one to begin with. */
     private void awaitFreshAnswer() {
         long sinceMillis = cluster.now();
-        while (history.answers.stream()
-                .noneMatch(answer -> answer.isDefault() && answer.receivedMillis() >= sinceMillis)) {
-            cluster.sleep(200);
-        }
+        for (int site : cluster.liveSites()) {
+while (history.answers.stream().noneMatch(answer -> answer.isDefault() && answer.site() == site && answer.receivedMillis() >= sinceMillis)) { cluster.sleep(200); }
+}
     }
 
     /** With no site to spare, one voter or one link is all that stands between the cluster and a freeze. */

@@ -1,5 +1,7 @@
 package dev.tercet.simulation;
 
+import java.util.Collections;
+import java.util.Comparator;
 import ch.qos.logback.classic.Level;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +52,8 @@ public final class Seeds {
     }
 
     static String summary(List<Simulation.Outcome> outcomes) {
-        return "%d seeds, %d failed: %d acts, %d virtual seconds, %d batches and %d answers checked"
+Simulation.Outcome stalest = Collections.max(outcomes, Comparator.comparingLong(Simulation.Outcome::worstAgeMillis));
+return "%d seeds, %d failed: %d acts, %d virtual seconds, %d batches, %d answers; through one fault T grew %d ms old (seed %d)"
                 .formatted(
                         outcomes.size(),
                         outcomes.stream()
@@ -64,6 +67,6 @@ public final class Seeds {
                                         .sum()
                                 / 1000,
                         outcomes.stream().mapToLong(Simulation.Outcome::batches).sum(),
-                        outcomes.stream().mapToLong(Simulation.Outcome::answers).sum());
+                        outcomes.stream().mapToLong(Simulation.Outcome::answers).sum(), stalest.worstAgeMillis(), stalest.seed());
     }
 }
