@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
 import dev.tercet.runtime.Scope;
@@ -67,8 +68,15 @@ final class Analysts {
         return reply;
     }
 
+    /** These must be answered. A walk through many small pages may rightly outlast a history of a few seconds. */
     List<Question> oneOfEachKind() {
-        return IntStream.range(0, 6).mapToObj(this::question).toList();
+        return IntStream.range(0, 6)
+                .mapToObj(this::question)
+                .map(question ->
+                        question instanceof Question.Triangles listing && Shapes.forgetsSoon(cluster.topology())
+                                ? new Question.Triangles(listing.number(), Answers.MAX_LIMIT)
+                                : question)
+                .toList();
     }
 
     private Question anyQuestion() {

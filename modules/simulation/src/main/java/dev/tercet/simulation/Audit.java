@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** After the last fault: finds out which batches count, and puts every kind of question to a cluster that must answer. */
 final class Audit {
@@ -39,10 +39,10 @@ final class Audit {
             }
         }
         for (Question question : analysts.oneOfEachKind()) {
-            inquiries.add(() -> persist(
-                    question.toString(),
-                    () -> analysts.ask(cluster.pick(cluster.liveMachines()), question, Moment.LATEST)
-                            .isOk()));
+            inquiries.add(() -> persist(question.toString(), () -> {
+                Cluster.Reply<?> reply = analysts.ask(cluster.pick(cluster.liveMachines()), question, Moment.LATEST);
+                return reply.isOk() ? Optional.empty() : Optional.of(reply.error() + ", " + reply.detail());
+            }));
         }
         inquiries.stream()
                 .map(inquiry -> cluster.world.scope().async(() -> {
@@ -57,7 +57,9 @@ final class Audit {
     private void settle(Batch batch, boolean counts, long watermark, Producers producers) {
         Optional<Batch.Attempt> acknowledgement = batch.acknowledgement();
         if (batch.producer != null && !batch.isImpostor && (acknowledgement.isEmpty() || cluster.oneIn(4))) {
-            persist("the look-up of " + batch, () -> producers.lookUp(batch));
+            persist(
+                    "the look-up of " + batch,
+                    () -> producers.lookUp(batch) ? Optional.empty() : Optional.of("it cannot tell"));
         }
         if (counts) {
             batch.countedFrom = acknowledgement
@@ -91,11 +93,12 @@ final class Audit {
                 .subscribers();
     }
 
-    private void persist(String what, BooleanSupplier attempt) {
+    /** @param attempt gives the reason if it failed */
+    private void persist(String what, Supplier<Optional<String>> attempt) {
         long deadline = cluster.now() + PATIENCE_MILLIS;
-        while (!attempt.getAsBoolean()) {
+        for (Optional<String> failure = attempt.get(); failure.isPresent(); failure = attempt.get()) {
             if (cluster.now() > deadline) {
-                throw new Violation(PROMISE, "no node answers " + what);
+                throw new Violation(PROMISE, "no node answers " + what + ": " + failure.get());
             }
             cluster.sleep(100);
         }

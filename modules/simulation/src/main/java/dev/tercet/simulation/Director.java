@@ -73,8 +73,12 @@ final class Director {
     private void awaitFreshAnswer() {
         long sinceMillis = cluster.now();
         for (int site : cluster.liveSites()) {
-while (history.answers.stream().noneMatch(answer -> answer.isDefault() && answer.site() == site && answer.receivedMillis() >= sinceMillis)) { cluster.sleep(200); }
-}
+            while (history.answers.stream()
+                    .noneMatch(answer ->
+                            answer.isDefault() && answer.site() == site && answer.receivedMillis() >= sinceMillis)) {
+                cluster.sleep(200);
+            }
+        }
     }
 
     /** With no site to spare, one voter or one link is all that stands between the cluster and a freeze. */

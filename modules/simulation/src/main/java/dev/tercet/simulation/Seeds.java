@@ -1,8 +1,8 @@
 package dev.tercet.simulation;
 
+import ch.qos.logback.classic.Level;
 import java.util.Collections;
 import java.util.Comparator;
-import ch.qos.logback.classic.Level;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -52,8 +52,9 @@ public final class Seeds {
     }
 
     static String summary(List<Simulation.Outcome> outcomes) {
-Simulation.Outcome stalest = Collections.max(outcomes, Comparator.comparingLong(Simulation.Outcome::worstAgeMillis));
-return "%d seeds, %d failed: %d acts, %d virtual seconds, %d batches, %d answers; through one fault T grew %d ms old (seed %d)"
+        Simulation.Outcome stalest =
+                Collections.max(outcomes, Comparator.comparingLong(Simulation.Outcome::worstAgeMillis));
+        return "%d seeds, %d failed: %d acts, %d virtual seconds, %d batches, %d answers; through one fault T grew %d ms old (seed %d)"
                 .formatted(
                         outcomes.size(),
                         outcomes.stream()
@@ -67,6 +68,8 @@ return "%d seeds, %d failed: %d acts, %d virtual seconds, %d batches, %d answers
                                         .sum()
                                 / 1000,
                         outcomes.stream().mapToLong(Simulation.Outcome::batches).sum(),
-                        outcomes.stream().mapToLong(Simulation.Outcome::answers).sum(), stalest.worstAgeMillis(), stalest.seed());
+                        outcomes.stream().mapToLong(Simulation.Outcome::answers).sum(),
+                        stalest.worstAgeMillis(),
+                        stalest.seed());
     }
 }

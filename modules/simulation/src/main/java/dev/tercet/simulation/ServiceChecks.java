@@ -10,27 +10,35 @@ final class ServiceChecks {
 
     private ServiceChecks() {}
 
-static Stream<String> freshThroughOneFault(History history) {
-return history.mildFaults.stream().flatMap(span -> span.sites().stream().filter(site -> worstAgeMillis(history, span, site) > FRESH_MILLIS)
- .map(site -> "T grew " + worstAgeMillis(history, span, site) + " ms old at site " + site + " in " + span));
-}
+    static Stream<String> freshThroughOneFault(History history) {
+        return history.mildFaults.stream()
+                .flatMap(span -> span.sites().stream()
+                        .filter(site -> worstAgeMillis(history, span, site) > FRESH_MILLIS)
+                        .map(site -> "T grew " + worstAgeMillis(history, span, site) + " ms old at site " + site
+                                + " in " + span));
+    }
 
-static long worstAgeMillis(History history) {
-return history.mildFaults.stream().flatMapToLong(span -> span.sites().stream().mapToLong(site -> worstAgeMillis(history, span, site))).max().orElse(0);
-}
+    static long worstAgeMillis(History history) {
+        return history.mildFaults.stream()
+                .flatMapToLong(span -> span.sites().stream().mapToLong(site -> worstAgeMillis(history, span, site)))
+                .max()
+                .orElse(0);
+    }
 
-/** How old the best T that the site's analysts had been given ever grew. */
-private static long worstAgeMillis(History history, Span span, int site) {
-long best = 0;
-long worstAge = 0;
-for (History.Answer answer : history.answers) {
-if (answer.isDefault() && answer.site() == site && answer.receivedMillis() <= span.untilMillis()) {
-worstAge = answer.receivedMillis() > span.fromMillis() ? Math.max(worstAge, answer.receivedMillis() - best) : 0;
-best = Math.max(best, answer.watermark());
-}
-}
-return Math.max(worstAge, span.untilMillis() - best);
-}
+    /** How old the best T that the site's analysts had been given ever grew. */
+    private static long worstAgeMillis(History history, Span span, int site) {
+        long best = 0;
+        long worstAge = 0;
+        for (History.Answer answer : history.answers) {
+            if (answer.isDefault() && answer.site() == site && answer.receivedMillis() <= span.untilMillis()) {
+                worstAge = answer.receivedMillis() > span.fromMillis()
+                        ? Math.max(worstAge, answer.receivedMillis() - best)
+                        : 0;
+                best = Math.max(best, answer.watermark());
+            }
+        }
+        return Math.max(worstAge, span.untilMillis() - best);
+    }
 
     static Stream<String> ingestGoesOn(History history) {
         return history.mildFaults.stream()

@@ -17,16 +17,18 @@ import org.slf4j.LoggerFactory;
 /** One seed: a cluster, its clients, a few acts of faults, and then the judgement. */
 final class Simulation {
     /**
- * @param trace the same whenever the seed is run again
- * @param worstAgeMillis of T at any site, while only one node or link was at fault
- */
+     * @param trace the same whenever the seed is run again
+     * @param worstAgeMillis of T at any site, while only one node or link was at fault
+     */
     record Outcome(
             long seed,
             List<Act> acts,
             List<Violation> violations,
             long trace,
             long virtualMillis,
-            int batches, int answers, long worstAgeMillis) {
+            int batches,
+            int answers,
+            long worstAgeMillis) {
         @Override
         public String toString() {
             return "seed " + seed + " " + acts + ": "
@@ -71,7 +73,8 @@ final class Simulation {
                     world.trace(),
                     world.elapsedMillis(),
                     history.batches.size(),
-                    history.answers.size(), ServiceChecks.worstAgeMillis(history));
+                    history.answers.size(),
+                    ServiceChecks.worstAgeMillis(history));
         }
     }
 

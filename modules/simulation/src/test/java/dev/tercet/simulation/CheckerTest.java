@@ -150,10 +150,10 @@ class CheckerTest {
     @Test
     void theWatermarkGrowsStale() {
         history.mildFaults.add(span(3_000, 20_000, 0));
-Batch later = batch(7, 7);
-attempt(later, 10_000, START + 10_100);
-later.countedFrom = START + 10_100;
-count(Moment.LATEST, 17_000, 16_500, 1, 3);
+        Batch later = batch(7, 7);
+        attempt(later, 10_000, START + 10_100);
+        later.countedFrom = START + 10_100;
+        count(Moment.LATEST, 17_000, 16_500, 1, 3);
         assertBreaksOnly(Checker.FRESH_THROUGH_ONE_FAULT);
     }
 
