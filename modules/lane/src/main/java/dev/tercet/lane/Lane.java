@@ -46,6 +46,7 @@ final class Lane {
     private final Door door;
     private final Pace pace;
     private final Mix mix;
+    private final Ration ration;
     private final Signal loaded;
     private final Signal observed;
     private final Map<BatchId, Stamper.Append> inFlight = new HashMap<>();
@@ -74,6 +75,8 @@ final class Lane {
         door = new Door(scheduler, log::unconfirmedBytes, stamper::stalledMillis);
         pace = new Pace(platform.threads(), scheduler.monotonicMillis(), outlook.lagMillis());
         mix = new Mix(scheduler, membership.record().sites());
+        ration = new Ration(
+                membership.record().topology().sites().get(id.site()).recordsPerS(), scheduler.monotonicMillis());
         loaded = new Signal(scheduler);
         observed = new Signal(scheduler);
     }
@@ -159,6 +162,11 @@ final class Lane {
         if (stamper.stalledMillis() > STALLED_MILLIS) {
             throw new TercetException(ErrorCode.NO_SECOND_SITE, "no other site is taking a second copy");
         }
+        if (!ration.allowsMore(scheduler.monotonicMillis(), outlook.lagMillis())) {
+            throw new TercetException(
+                    ErrorCode.FALLING_BEHIND,
+                    "T is far behind, so lane " + id + " takes little more than its usual rate");
+        }
         if (log.storedBytes() >= settings.backlogMb() << 20) {
             throw new TercetException(
                     ErrorCode.BUFFERS_FULL, "lane " + id + " holds its limit of " + settings.backlogMb() + " MB");
@@ -193,6 +201,7 @@ final class Lane {
                     ErrorCode.BUFFERS_FULL, "lane " + id + " cannot remember more batches; send fewer and larger ones");
         }
         Stamper.Append append = stamper.stamp(batch);
+        ration.admitted(batch.records());
         pace.admitted(settings.stampOf(append.epoch()), batch.records());
         if (batch.id() != null) {
             inFlight.put(batch.id(), append);
