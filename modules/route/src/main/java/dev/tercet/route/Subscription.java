@@ -20,6 +20,7 @@ final class Subscription {
     private static final long WAN_SILENCE_MILLIS = 2_500;
     private static final int MAX_PATIENCE = 16;
     private static final long REVIEW_MILLIS = 300;
+    private static final long GLANCE_MILLIS = 250;
     private static final long PACE_MILLIS = 1_500;
     private static final long DRY_MILLIS = 1_500;
     private static final long INLINE_MILLIS = 5_000;
@@ -111,7 +112,7 @@ final class Subscription {
         long limitMillis = patience * (crossesWan ? WAN_SILENCE_MILLIS : SITE_SILENCE_MILLIS);
         long askedMillis = scheduler.monotonicMillis();
         try {
-            Chunk chunk = stream.next(limitMillis);
+            Chunk chunk = nextUnlessReplaced(stream, route, limitMillis);
             if (chunk.through() > cursor && scheduler.monotonicMillis() - askedMillis < limitMillis / 4) {
                 patience = Math.max(1, patience / 2);
             }
@@ -126,6 +127,27 @@ final class Subscription {
             }
             throw e;
         }
+    }
+
+    /** A dead node's stream is left as soon as there is a better one, however much patience is left. */
+    private Chunk nextUnlessReplaced(Network.Inbound<Chunk> stream, Routes.Route route, long limitMillis) {
+        long deadlineMillis = scheduler.monotonicMillis() + limitMillis;
+        while (true) {
+            long askedMillis = scheduler.monotonicMillis();
+            try {
+                return stream.next(GLANCE_MILLIS);
+            } catch (TercetException e) {
+                long now = scheduler.monotonicMillis();
+                boolean silent = e.code() == ErrorCode.NO_REPLY && now - askedMillis >= GLANCE_MILLIS / 2;
+                if (!silent || now >= deadlineMillis || isReplaced(route)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private boolean isReplaced(Routes.Route route) {
+        return !membership.isAlive(route.node()) && !routes.best().orElse(route).equals(route);
     }
 
     private Chunk resolve(Chunk chunk) {

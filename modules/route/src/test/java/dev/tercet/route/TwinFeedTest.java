@@ -45,6 +45,30 @@ class TwinFeedTest {
         }
     }
 
+    /** A narrow link teaches the reader to wait long for a chunk, which must not make it wait long for the dead. */
+    @ParameterizedTest
+    @ValueSource(strings = {"a-1", "a-2"})
+    void aPatientReaderLeavesADeadTwinAsSoonAsGossipKnows(String healthy) {
+        try (World world = new World(3, topology).bootAll()) {
+            world.machines().forEach(machine -> machine.run(() -> start(machine)));
+            world.runFor(5_000);
+            world.starveLink(0, 1, 1);
+            Chunk large = new Chunk(1, List.of(new Chunk.Item(1, Sections.of(0, new byte[800_000], 800_000))));
+            credits.forEach((node, buffer) -> world.machine(node).run(() -> buffer.append(large)));
+            assertThat(world.runUntil(() -> cursor == 1, 120_000)).isTrue();
+            world.heal();
+
+            world.machine(healthy.equals("a-1") ? "a-2" : "a-1").pause();
+            long pausedMillis = world.nowMillis();
+            reach(world, healthy, 2);
+
+            assertThat(world.runUntil(() -> cursor == 2, 120_000)).isTrue();
+            assertThat(world.nowMillis() - pausedMillis)
+                    .as("virtual milliseconds")
+                    .isLessThan(3_500);
+        }
+    }
+
     private void reach(World world, String node, long epoch) {
         world.machine(node).run(() -> credits.get(node).append(Chunk.empty(epoch)));
     }

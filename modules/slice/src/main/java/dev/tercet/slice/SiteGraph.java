@@ -2,6 +2,7 @@ package dev.tercet.slice;
 
 import dev.tercet.membership.Courier;
 import dev.tercet.membership.Membership;
+import dev.tercet.membership.SliceReport;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Homes;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 public final class SiteGraph {
     private static final int NEIGHBOURS_PER_PAGE = 4_096;
     private static final long LOOK_MILLIS = 2_500;
+    private static final long GLANCE_MILLIS = 100;
     private static final long SCAN_MILLIS = 15_000;
 
     /** Stands for the triangle of these two and the subscriber asked about, or for a place in the list of them. */
@@ -172,15 +174,32 @@ public final class SiteGraph {
             Part part, Rpc<Q, SliceQuestions.Found> rpc, Q question, long timeoutMillis) {
         TercetException failure = new TercetException(ErrorCode.NOT_READY, "no node is running part " + part.index());
         for (var twin : membership.slices(part).stream()
-                .sorted(Comparator.comparing(candidate -> candidate.report().loading()))
+                .sorted(Comparator.comparing((Membership.From<SliceReport> candidate) ->
+                                candidate.report().loading())
+                        .thenComparing(candidate -> !candidate.node().equals(membership.self())))
                 .toList()) {
             try {
-                return platform.scheduler().await(platform.network().call(twin.node(), rpc, question, timeoutMillis));
+                CompletableFuture<SliceQuestions.Found> reply =
+                        platform.network().call(twin.node(), rpc, question, timeoutMillis);
+                if (endsWhileAlive(reply, twin.node())) {
+                    return platform.scheduler().await(reply);
+                }
             } catch (TercetException e) {
                 failure = e;
             }
         }
         throw failure;
+    }
+
+    private boolean endsWhileAlive(CompletableFuture<?> reply, String node) {
+        while (!reply.isDone() && (membership.isAlive(node) || !membership.isSettled())) {
+            try {
+                platform.scheduler().await(reply, GLANCE_MILLIS);
+            } catch (TercetException failedOrSlow) {
+                // The caller takes the outcome from the future.
+            }
+        }
+        return reply.isDone();
     }
 
     private Generation generation(int id) {
