@@ -51,6 +51,9 @@ otherwise. T's worst age in `AdmissionTest.theWatermarkStaysFreshWhenCountingSud
 
 As many batches were saved with holding as without (220 and 218 at k = 8). The earlier table was measured without it.
 
+A lane that is merely full holds batches too, while T is under 4 s old and it has not refused lately. Before that, an idle
+cluster with one thread a node refused the batch that came right after one of 1,000,000 records.
+
 ## What it cannot do
 
 About a second of traffic is in before anything shows, so a sudden drop to much under a twelfth can still pass 15 s once.

@@ -128,7 +128,7 @@ final class Lane {
         }
         if (!isKnown(batch)) {
             admit();
-            holdWhileFaltering();
+            keepPace();
             door.pass(batch.bytes().length);
         }
         return settings.stampOf(isKnown(batch) ? originalEpoch(batch) : awaitSaved(append(batch)));
@@ -171,24 +171,14 @@ final class Lane {
             throw new TercetException(
                     ErrorCode.BUFFERS_FULL, "lane " + id + " holds its limit of " + settings.backlogMb() + " MB");
         }
-        if (!pace.allowsMore()) {
-            throw fallingBehind();
-        }
     }
 
-    /** A batch that is held has no stamp yet, so it can still be refused if counting does not pick up again. */
-    private void holdWhileFaltering() {
-        if (pace.isFaltering()) {
-            if (!observed.await(() -> log.isClosed() || !pace.isFaltering(), HOLD_MILLIS)) {
-                pace.noteOverload();
-                throw fallingBehind();
-            }
-            admit();
+    /** A batch that is held has no stamp yet, so it can still be refused if counting does not pick up. */
+    private void keepPace() {
+        observed.await(() -> log.isClosed() || !pace.isUndecided(), HOLD_MILLIS);
+        if (!log.isClosed() && !pace.allowsMore()) {
+            throw new TercetException(ErrorCode.FALLING_BEHIND, "counting is " + outlook.lagMillis() + " ms behind");
         }
-    }
-
-    private TercetException fallingBehind() {
-        return new TercetException(ErrorCode.FALLING_BEHIND, "counting is " + outlook.lagMillis() + " ms behind");
     }
 
     private Stamper.Append append(StoredBatch batch) {

@@ -84,31 +84,16 @@ final class Pace {
 
     /** Whether one more batch, of any size, may come in. A no is remembered as a sign of overload. */
     boolean allowsMore() {
-        Sample now = window.getLast();
-        long floor = now.lagMillis < FRESH_MILLIS && !isOverloaded() ? freshRecords : TRICKLE_RECORDS;
-        if (admittedRecords - passedRecords
-                        < Math.max(floor, passedWithin(isOverloaded() ? OVERLOAD_WINDOW_MILLIS : WINDOW_MILLIS))
-                || isRecovering(now)) {
+        if (hasRoom() && !isFaltering()) {
             return true;
         }
-        noteOverload();
+        refusedMillis = window.getLast().atMillis;
         return false;
     }
 
-    /**
-     * Whether the work in hand would take too long at the speed of the last second alone. That may be a pause or a
-     * lasting drop, so batches should wait to see which.
-     */
-    boolean isFaltering() {
-        Sample now = window.getLast();
-        return now.lagMillis > RECENT_MILLIS
-                && admittedRecords - passedRecords
-                        > Math.max(TRICKLE_RECORDS, MAX_WORK_SECONDS * passedWithin(RECENT_MILLIS))
-                && !isRecovering(now);
-    }
-
-    void noteOverload() {
-        refusedMillis = window.getLast().atMillis;
+    /** Whether a no might only mean a pause, or one large batch just before, so that a batch should wait and see. */
+    boolean isUndecided() {
+        return hasRoom() ? isFaltering() : window.getLast().lagMillis < FRESH_MILLIS && !isOverloaded();
     }
 
     void admitted(long stamp, int records) {
@@ -117,6 +102,20 @@ final class Pace {
             admittedThroughStamp.pollLastEntry();
         }
         admittedThroughStamp.put(stamp, admittedRecords);
+    }
+
+    private boolean hasRoom() {
+        Sample now = window.getLast();
+        long floor = now.lagMillis < FRESH_MILLIS && !isOverloaded() ? freshRecords : TRICKLE_RECORDS;
+        long passed = passedWithin(isOverloaded() ? OVERLOAD_WINDOW_MILLIS : WINDOW_MILLIS);
+        return admittedRecords - passedRecords < Math.max(floor, passed) || isRecovering(now);
+    }
+
+    /** The work in hand would take too long at the speed of the last second alone. */
+    private boolean isFaltering() {
+        Sample now = window.getLast();
+        long allowed = Math.max(TRICKLE_RECORDS, MAX_WORK_SECONDS * passedWithin(RECENT_MILLIS));
+        return now.lagMillis > RECENT_MILLIS && admittedRecords - passedRecords > allowed && !isRecovering(now);
     }
 
     private long passedWithin(long millis) {

@@ -71,6 +71,19 @@ class AdmissionTest {
         }
     }
 
+    @Test
+    void anIdleClusterTakesOneLargestBatchAfterAnother() {
+        try (Cluster cluster = new Cluster(7, Topologies.of(3, 2))) {
+            cluster.world.runFor(10_000);
+            long[] loops = new long[2 * Ingest.MAX_RECORDS];
+            Arrays.fill(loops, 1);
+            for (int sequence = 0; sequence < 4; sequence++) {
+                Ingest.Batch batch = new Ingest.Batch("p", sequence, Edges.wrap(loops));
+                assertThat(Cluster.failureOf(() -> cluster.save("a-1", batch))).isNull();
+            }
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {5, 8, 12})
     void theWatermarkStaysFreshWhenCountingSuddenlySlows(int timesTooSlow) {
