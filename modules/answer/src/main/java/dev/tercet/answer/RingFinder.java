@@ -14,27 +14,30 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Looks for rings among those who surged. Each tally names its top; of these, the suspects are those who closed the most
- * triangles for their number of contacts, which is what tells a ring's member from a hub.
+ * Looks for rings among those who surged. Each tally names two sorts of suspects: those who closed the most triangles,
+ * and those whose contacts were most knit together, whom no crowd of hubs' neighbours can push off the list.
  */
 final class RingFinder {
     private static final int SURGERS_PER_TALLY = 1_000;
-    private static final int SUSPECTS = 5_000;
+    private static final int SURGERS = 5_000;
+    private static final int KNITTERS_PER_TALLY = 200;
+    private static final int KNITTERS = 1_000;
     private static final int MAX_CONTACTS = 4_096;
     private static final int SEARCHES_KEPT = 16;
 
     private record Window(long since, long epoch) {}
 
-    private record Suspect(long number, long closed, long contacts) {
-        /** Chance moves a count by about its root. Dividing by all contacts would hide a ring's busier members. */
-        double suddenness() {
-            return closed / Math.sqrt(contacts);
-        }
-    }
+    private record Suspect(long number, long contacts, double score) {}
+
+    private record Named(List<Suspect> surgers, List<Suspect> knitters) {}
 
     private final Platform platform;
     private final Membership membership;
@@ -100,32 +103,53 @@ final class RingFinder {
     }
 
     private List<Suspect> suspects(Generation generation, long epoch, long windowEpochs) {
-        List<CompletableFuture<List<Suspect>>> asked = generation.allParts().stream()
-                .map(part -> platform.scope().async(() -> surgers(generation, part, epoch, windowEpochs)))
+        List<CompletableFuture<Named>> asked = generation.allParts().stream()
+                .map(part -> platform.scope().async(() -> namedBy(generation, part, epoch, windowEpochs)))
                 .toList();
-        return asked.stream().map(platform.scheduler()::await).toList().stream()
-                .flatMap(List::stream)
-                .filter(suspect -> suspect.contacts <= MAX_CONTACTS)
-                .sorted(Comparator.comparingDouble(Suspect::suddenness)
-                        .reversed()
-                        .thenComparingLong(Suspect::number))
-                .limit(SUSPECTS)
-                .sorted(Comparator.comparingLong(Suspect::number))
-                .toList();
+        List<Named> named = asked.stream().map(platform.scheduler()::await).toList();
+        SortedMap<Long, Suspect> byNumber = new TreeMap<>();
+        Stream.concat(best(named, Named::surgers, SURGERS), best(named, Named::knitters, KNITTERS))
+                .forEach(suspect -> byNumber.put(suspect.number, suspect));
+        return List.copyOf(byNumber.values());
     }
 
-    private List<Suspect> surgers(Generation generation, Part part, long epoch, long windowEpochs) {
+    private static Stream<Suspect> best(List<Named> named, Function<Named, List<Suspect>> sort, int limit) {
+        return named.stream()
+                .flatMap(sort.andThen(List::stream))
+                .filter(suspect -> suspect.contacts <= MAX_CONTACTS)
+                .sorted(Comparator.comparingDouble(Suspect::score).reversed().thenComparingLong(Suspect::number))
+                .limit(limit);
+    }
+
+    private Named namedBy(Generation generation, Part part, long epoch, long windowEpochs) {
         TallyCalls.Epochs at = TallyCalls.Epochs.all(List.of(epoch));
+        CompletableFuture<List<Suspect>> knitters = platform.scope()
+                .async(() -> lookUp(
+                        generation,
+                        part,
+                        at,
+                        tallies.knitters(generation, part, at, windowEpochs, KNITTERS_PER_TALLY)));
         List<Rank> top = tallies.surges(generation, part, at, windowEpochs, SURGERS_PER_TALLY)
                 .getFirst();
+        // Chance moves a count by about its root. Dividing by all contacts would hide a ring's busier members.
+        List<Suspect> surgers = lookUp(generation, part, at, top).stream()
+                .map(surger -> new Suspect(surger.number, surger.contacts, surger.score / Math.sqrt(surger.contacts)))
+                .toList();
+        return new Named(surgers, platform.scheduler().await(knitters));
+    }
+
+    private List<Suspect> lookUp(Generation generation, Part part, TallyCalls.Epochs at, List<Rank> ranks) {
         List<Counts> counts = tallies.subscribers(
-                        generation, part, at, top.stream().map(Rank::subscriber).toList())
+                        generation,
+                        part,
+                        at,
+                        ranks.stream().map(Rank::subscriber).toList())
                 .getFirst();
-        return IntStream.range(0, top.size())
+        return IntStream.range(0, ranks.size())
                 .mapToObj(i -> new Suspect(
-                        top.get(i).subscriber(),
-                        top.get(i).closed(),
-                        counts.get(i).edges()))
+                        ranks.get(i).subscriber(),
+                        counts.get(i).edges(),
+                        ranks.get(i).closed()))
                 .toList();
     }
 }

@@ -64,8 +64,21 @@ final class TallyClient {
     }
 
     List<List<Rank>> surges(Generation generation, Part part, Epochs epochs, long length, int limit) {
-        var ask = new TallyCalls.AskSurges(part, epochs, length, limit);
-        return hedge.call(targets(generation, part, epochs), TallyCalls.SURGES, _ -> ask, SURGES_TIMEOUT_MILLIS)
+        return rank(generation, new TallyCalls.AskSurges(part, epochs, length, limit, false));
+    }
+
+    /** Those whose contacts were most knit together in the window, each with a score in place of the triangles closed. */
+    List<Rank> knitters(Generation generation, Part part, Epochs epoch, long length, int limit) {
+        return rank(generation, new TallyCalls.AskSurges(part, epoch, length, limit, true))
+                .getFirst();
+    }
+
+    private List<List<Rank>> rank(Generation generation, TallyCalls.AskSurges ask) {
+        return hedge.call(
+                        targets(generation, ask.part(), ask.epochs()),
+                        TallyCalls.SURGES,
+                        _ -> ask,
+                        SURGES_TIMEOUT_MILLIS)
                 .byEpoch();
     }
 

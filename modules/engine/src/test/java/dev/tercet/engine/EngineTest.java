@@ -93,6 +93,25 @@ class EngineTest {
     }
 
     @Test
+    void aRingIsNotDrownedByTheNeighboursOfHubsThatMeet() {
+        // More people than their tallies list as surges close 36 triangles each; a member of the ring closes 28.
+        Edges crowd = new Edges(0);
+        for (long hub = 100; hub < 112; hub++) {
+            for (long person = 1_000_000; person < 1_005_000; person++) {
+                crowd.add(hub, person);
+            }
+            for (long other = hub + 1; other < 112; other += 2) {
+                crowd.add(hub, other);
+            }
+        }
+        world.machine("a-1").call(() -> engines.get("a-1").ingest().save(new Ingest.Batch(null, 0, crowd)));
+        long stamp = growClique(9, "a-1", "b-2", "c-3");
+        assertThat(ask("d-2", answers -> answers.rings(30, 5, Moment.atLeast(stamp)))
+                        .rings())
+                .containsExactly(new Answers.Ring(members.stream().sorted().toList(), 84));
+    }
+
+    @Test
     void findsARingOnlyWithinItsWindow() {
         long stamp = growClique(9, "a-1", "b-2", "c-3");
         assertThat(ask("d-2", answers -> answers.rings(30, 5, Moment.atLeast(stamp)))

@@ -74,10 +74,7 @@ final class Ranker {
     List<List<Rank>> top(long length, int limit, List<Long> epochs) {
         Lookup.requireHistory(store.log().span(), Math.max(origin, epochs.getFirst() - length));
         released.await(() -> canServe(nearest(length, epochs.getFirst()), limit, epochs));
-        View view = Objects.requireNonNullElseGet(
-                nearest(length, epochs.getFirst()), () -> open(length, epochs.getFirst()));
-        view.usedMillis = scheduler.monotonicMillis();
-        view.live = store.applied() - epochs.getLast() <= RECENT_EPOCHS;
+        View view = use(length, epochs);
         List<Long> missing =
                 epochs.stream().filter(epoch -> !view.has(epoch, limit)).toList();
         if (!missing.isEmpty()) {
@@ -89,6 +86,16 @@ final class Ranker {
                 .toList();
         view.rankings.keySet().removeIf(epoch -> Math.abs(epoch - view.through) > RECENT_EPOCHS);
         return tops;
+    }
+
+    /** Like {@link #top}, but by {@link Score#KNIT}, which is what each rank holds in place of the triangles closed. */
+    List<Rank> knitters(long length, int limit, long epoch) {
+        Lookup.requireHistory(store.log().span(), Math.max(origin, epoch - length));
+        released.await(() -> isFree(nearest(length, epoch)));
+        List<Long> epochs = List.of(epoch);
+        return slideAndRank(use(length, epochs), epochs, Score.KNIT, limit)
+                .get(epoch)
+                .ranks();
     }
 
     /** Forgets windows that nobody asks about, and slides the other live ones to T, so that an occasional asker waits little. */
@@ -104,10 +111,20 @@ final class Ranker {
     }
 
     private boolean canServe(View view, int limit, List<Long> epochs) {
-        if (view == null) {
-            return views.stream().filter(other -> other.busy).count() < capacity();
-        }
-        return !view.busy || epochs.stream().allMatch(epoch -> view.has(epoch, limit));
+        return isFree(view) || view != null && epochs.stream().allMatch(epoch -> view.has(epoch, limit));
+    }
+
+    /** @param view null for one that is yet to be opened */
+    private boolean isFree(View view) {
+        return view == null ? views.stream().filter(other -> other.busy).count() < capacity() : !view.busy;
+    }
+
+    private View use(long length, List<Long> epochs) {
+        View view = Objects.requireNonNullElseGet(
+                nearest(length, epochs.getFirst()), () -> open(length, epochs.getFirst()));
+        view.usedMillis = scheduler.monotonicMillis();
+        view.live = store.applied() - epochs.getLast() <= RECENT_EPOCHS;
+        return view;
     }
 
     /** A view that is cheaper to slide there than to build anew, or null. */
@@ -133,15 +150,20 @@ final class Ranker {
     }
 
     private void rank(View view, List<Long> epochs, int depth) {
+        view.rankings.putAll(slideAndRank(view, epochs, Score.CLOSED, depth));
+    }
+
+    private Map<Long, Ranking> slideAndRank(View view, List<Long> epochs, Score score, int depth) {
         long oldest = Math.min(view.since, Math.max(origin, epochs.getFirst() - view.length));
         view.busy = true;
         view.through = epochs.getLast();
         try {
-            view.rankings.putAll(store.log().reading(oldest, span -> {
+            Map<Long, Ranking> found = store.log().reading(oldest, span -> {
                 Lookup.requireHistory(span, oldest);
-                return scheduler.offload(() -> slideAndRank(view, span, epochs, depth));
-            }));
+                return scheduler.offload(() -> rankEach(view, span, epochs, score, depth));
+            });
             view.since = view.window.since();
+            return found;
         } catch (TercetException e) {
             views.remove(view);
             throw e;
@@ -151,11 +173,11 @@ final class Ranker {
         }
     }
 
-    private Map<Long, Ranking> slideAndRank(View view, Span span, List<Long> epochs, int depth) {
+    private Map<Long, Ranking> rankEach(View view, Span span, List<Long> epochs, Score score, int depth) {
         Map<Long, Ranking> found = new TreeMap<>();
         for (long epoch : epochs) {
             view.window.slide(span, Math.max(origin, epoch - view.length), Math.max(origin, epoch));
-            found.put(epoch, new Ranking(depth, view.window.top(depth)));
+            found.put(epoch, new Ranking(depth, view.window.top(score, depth)));
         }
         return found;
     }

@@ -82,7 +82,13 @@ final class Session {
     }
 
     TallyCalls.Surges surges(TallyCalls.AskSurges ask) {
-        return question(() -> new TallyCalls.Surges(ranker.top(ask.length(), ask.limit(), applied(ask.epochs()))));
+        return question(() -> {
+            List<Long> epochs = applied(ask.epochs());
+            return new TallyCalls.Surges(
+                    ask.knit()
+                            ? List.of(ranker.knitters(ask.length(), ask.limit(), epochs.getFirst()))
+                            : ranker.top(ask.length(), ask.limit(), epochs));
+        });
     }
 
     TwinCopy.Tail tail(long after) {

@@ -28,8 +28,11 @@ public final class TallyCalls {
 
     public record Subscribers(List<List<Counts>> byEpoch) {}
 
-    /** @param length of the window, in epochs */
-    public record AskSurges(Part part, Epochs epochs, long length, int limit) {}
+    /**
+     * @param length of the window, in epochs
+     * @param knit rank by {@link Score#KNIT}, at the first of the epochs alone
+     */
+    public record AskSurges(Part part, Epochs epochs, long length, int limit, boolean knit) {}
 
     public record Surges(List<List<Rank>> byEpoch) {}
 

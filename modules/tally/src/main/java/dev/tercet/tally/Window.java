@@ -38,10 +38,10 @@ final class Window {
         through = newThrough;
     }
 
-    List<Rank> top(int limit) {
+    List<Rank> top(Score score, int limit) {
         PriorityQueue<Rank> best = new PriorityQueue<>(Comparator.reverseOrder());
         for (int shard = 0; shard < Table.SHARDS; shard++) {
-            shards[shard].offer(table.shard(shard).records(), best, limit);
+            shards[shard].offer(table.shard(shard).records(), score, best, limit);
         }
         return best.stream().sorted().toList();
     }

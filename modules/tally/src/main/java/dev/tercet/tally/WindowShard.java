@@ -50,7 +50,7 @@ final class WindowShard {
     }
 
     /** @param best holds up to {@code limit} ranks, the worst at its head */
-    void offer(Records records, PriorityQueue<Rank> best, int limit) {
+    void offer(Records records, Score score, PriorityQueue<Rank> best, int limit) {
         long needed = best.size() < limit ? 1 : best.peek().closed();
         for (int page = 0; page < ceilings.length; page++) {
             if (ceilings[page] < needed) {
@@ -60,8 +60,9 @@ final class WindowShard {
             for (int id = page << PAGE_BITS; id < (page + 1) << PAGE_BITS; id++) {
                 long closed = small[id] == LARGE ? large.get(id) : small[id];
                 highest = Math.max(highest, closed);
-                if (closed >= needed) {
-                    keep(new Rank(records.get(id, Records.NUMBER), closed), best, limit);
+                long points = closed >= needed ? score.of(closed, records, id) : 0;
+                if (points >= needed) {
+                    keep(new Rank(records.get(id, Records.NUMBER), points), best, limit);
                     needed = best.size() < limit ? 1 : best.peek().closed();
                 }
             }
