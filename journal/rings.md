@@ -52,6 +52,8 @@ planted ring with a member missing.
 - The 32-core machine was shared, with a load average of 80 to 320. In version 3's run acknowledgements took 1.7 s at the
   median and 57 s at worst, against 0.1 s and 5.5 s in version 2's. Records then arrive in lumps, so the two rows do not
   compare for small rings. Our first run, on version 1, stalled as badly (58 s), so we blame the machine, but have not shown it.
+  That run is not in the table: it judged a ring's window by when its records were due, not when they arrived, and
+  scored 21/51 for the workload's rings. The trial now reads the arrival from the members' contacts.
 - Version 3 was not run on `carrier`, and nothing was run above 100,000 records/s.
 - An answer took 1.2 to 2.6 s on average there. It dates edges by reading the window's part of the first-seen logs, so its
   cost grows with rate and window. Consoles therefore ask at multiples of 5 s, and a node does one search for all of them.
