@@ -9,11 +9,11 @@ import dev.tercet.model.Plan;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** {@code CoreRate FILE THREADS}: one slice sifts and counts a whole stream, and every subscriber's total is kept. */
@@ -21,9 +21,12 @@ public final class CoreRate {
     public static final long SEED = 1;
 
     private final Longs[] totals;
+    /** For each part of the totals, an epoch's (subscriber, triangles). */
+    private final long[][] pairs;
 
     private CoreRate(int threads) {
         totals = Stream.generate(Longs::new).limit(threads).toArray(Longs[]::new);
+        pairs = new long[threads][2];
     }
 
     public static void main(String[] args) throws IOException {
@@ -42,26 +45,27 @@ public final class CoreRate {
         return new SliceGraph(new Homes(topology, SEED), plan, 0, index, parts, SEED, threads);
     }
 
-    /** Reading and totalling overlap the counting, as they do in a node and in the peer. */
+    /**
+     * Reading and totalling overlap the counting, as they do in a node and in the peer. They share its pool, so that
+     * there are no more threads than cores.
+     */
     private void run(Recording recording, SliceGraph graph) throws IOException {
         Result result = new Result();
         CompletableFuture<Edges> next = CompletableFuture.completedFuture(recording.epoch(0));
         CompletableFuture<Void> totalled = CompletableFuture.completedFuture(null);
         long triangles = 0;
-        try (ExecutorService beside = Executors.newCachedThreadPool()) {
-            for (int epoch = 1; epoch <= recording.epochs(); epoch++) {
-                Edges records = next.join();
-                int following = epoch;
-                if (following < recording.epochs()) {
-                    next = CompletableFuture.supplyAsync(() -> recording.epoch(following), beside);
-                }
-                Credits credits = graph.apply(graph.sift(records));
-                result.epoch(triangles += credits.triangles());
-                totalled.join();
-                totalled = CompletableFuture.runAsync(() -> total(credits), beside);
+        for (int epoch = 1; epoch <= recording.epochs(); epoch++) {
+            Edges records = next.join();
+            int following = epoch;
+            if (following < recording.epochs()) {
+                next = CompletableFuture.supplyAsync(() -> recording.epoch(following));
             }
+            Credits credits = graph.apply(graph.sift(records));
+            result.epoch(triangles += credits.triangles());
             totalled.join();
+            totalled = CompletableFuture.runAsync(() -> total(credits));
         }
+        totalled.join();
         result.print(
                 "tercet",
                 recording.records(),
@@ -69,21 +73,20 @@ public final class CoreRate {
                 graph.bytes());
     }
 
+    /** In as many parts as the peer has, each on a thread of its own. */
     private void total(Credits credits) {
         int[] lengths = new int[totals.length];
-        long[][] pairs = new long[totals.length][512];
         for (int row = 0; row < credits.size(); row++) {
             int part = Numbers.part(credits.subscribers()[row], SEED, totals.length);
+            if (lengths[part] == pairs[part].length) {
+                pairs[part] = Arrays.copyOf(pairs[part], 2 * lengths[part]);
+            }
             pairs[part][lengths[part]] = credits.subscribers()[row];
             pairs[part][lengths[part] + 1] = credits.closed()[row];
             lengths[part] += 2 * Long.signum(credits.closed()[row]);
-            if (lengths[part] == pairs[part].length) {
-                totals[part].addAll(pairs[part], 0, lengths[part]);
-                lengths[part] = 0;
-            }
         }
-        for (int part = 0; part < totals.length; part++) {
-            totals[part].addAll(pairs[part], 0, lengths[part]);
-        }
+        IntStream.range(0, totals.length)
+                .parallel()
+                .forEach(part -> totals[part].addAll(pairs[part], 0, lengths[part]));
     }
 }
