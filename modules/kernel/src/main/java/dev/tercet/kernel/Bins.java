@@ -44,6 +44,11 @@ final class Bins {
         added.clear();
     }
 
+    /** How many of the sorted pairs are the shard's. */
+    int count(int shard) {
+        return (starts[shard + 1] - starts[shard]) / 2;
+    }
+
     void copyTo(Pairs pairs, int shard) {
         if (starts[shard] < starts[shard + 1]) {
             pairs.addAll(sorted.longs, starts[shard], starts[shard + 1]);

@@ -5,7 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One thread's share of an epoch's intersections. It only reads the graph, which already has the epoch's edges.
+ * One thread's share of an epoch's intersections. The graph's busy rows already have the epoch's edges. Nothing in it
+ * moves meanwhile, and the only writes settle a sifted entry in a row that no other edge reads.
  *
  * <p>An edge with a short row at either end is closed at once. One between long rows is set aside, to be closed along
  * with others that probe the same row while it is in cache; or, if both rows are huge, in pieces by all threads.
@@ -16,12 +17,11 @@ final class Closer {
     private static final int PIECE_CELLS = 1 << 15;
 
     final Purse purse;
-    /** The keys of the probed and the walked end of each edge set aside. */
-    final Bins heavy = new Bins();
-
+    final Heavy heavy = new Heavy();
     final List<Piece> pieces = new ArrayList<>();
     long triangles;
     long edges;
+    boolean metUnsifted;
 
     private final Table graph;
     private final BigRows bigRows;
@@ -29,8 +29,11 @@ final class Closer {
     private final Duties duties;
     private final Wedges wedges;
     private final Prefetch prefetch = new Prefetch();
+    private final Pairs inLongRows = new Pairs();
     private final long[] endKeys = new long[Table.GROUP];
     private final long[] rows = new long[Table.GROUP];
+
+    private BusyRows busy;
 
     record Piece(long uKey, long vKey, int fromCell) {}
 
@@ -40,13 +43,16 @@ final class Closer {
         this.keys = keys;
         this.duties = duties;
         purse = new Purse(keys);
-        wedges = new Wedges(bigRows, duties, purse);
+        wedges = new Wedges(bigRows, duties, purse, keys.salt());
     }
 
-    void open(int epochEdges) {
+    void open(int epochEdges, BusyRows busy) {
+        this.busy = busy;
+        metUnsifted = false;
         triangles = 0;
         edges = 0;
         wedges.probes = 0;
+        wedges.hot.forget();
         pieces.clear();
         purse.open(epochEdges);
     }
@@ -63,17 +69,24 @@ final class Closer {
         }
         graph.findAll(endKeys, 0, 2 * count, rows, prefetch);
         prefetchFilters(2 * count);
+        settleSifted(fresh, from, count);
         for (int i = 0; i < count; i++) {
             closeEdge(fresh.first(from + i), fresh.second(from + i), 2 * i);
         }
         purse.tidy();
     }
 
-    /** Credits a group of the edges that were set aside. */
-    void closeHeavy(long[] pairs, int from, int count) {
-        graph.findAll(pairs, 2 * from, 2 * count, rows, prefetch);
-        for (int i = 0; i < count; i++) {
-            walk(pairs[2 * (from + i)], rows[2 * i], pairs[2 * (from + i) + 1], rows[2 * i + 1], 0);
+    /** Credits a share of the edges that were set aside. */
+    void close(List<Heavy> all, Heavy.Share share) {
+        heavy.take(all, share);
+        long[] ends = heavy.ends.longs;
+        for (int from = 0; from < share.count(); from += GROUP_EDGES) {
+            int count = Math.min(GROUP_EDGES, share.count() - from);
+            graph.findAll(ends, 2 * from, 2 * count, rows, prefetch);
+            for (int i = 0; i < count; i++) {
+                wedges.hot.consider(wedges.probed.view(rows[2 * i]), heavy.probesFrom(share, from + i), prefetch);
+                walk(ends[2 * (from + i)], rows[2 * i], ends[2 * (from + i) + 1], rows[2 * i + 1], 0);
+            }
         }
     }
 
@@ -93,6 +106,46 @@ final class Closer {
             }
         }
         prefetch.run();
+    }
+
+    /** Settles the entries that sifting left in the smaller numbers' rows, which spares each a look-up of its own. */
+    private void settleSifted(Edges fresh, int from, int count) {
+        for (int i = 0; i < count; i++) {
+            long row = rows[2 * i];
+            long entry = Entry.of(fresh.second(from + i), Entry.SETTLED);
+            if (!duties.isHere(Entry.number(entry))) {
+                continue;
+            }
+            if (row == 0) {
+                metUnsifted = true;
+            } else if (Row.block(row) == 0) {
+                Row view = wedges.walked.view(row);
+                settle(Row.scan(view.cells, view.cellCount, view.width, entry));
+            } else if (!busy.has(endKeys[2 * i])) {
+                inLongRows.add(Row.block(row), entry);
+                prefetch.add(bigRows.home(Row.block(row), entry));
+            }
+        }
+        prefetch.run();
+        for (int i = 0; i < inLongRows.length; i += 2) {
+            long block = inLongRows.longs[i];
+            long slot = bigRows.seek(block, inLongRows.longs[i + 1]);
+            settle(Raw.get(slot, BigRows.width(block)) == 0 ? 0 : slot);
+        }
+        inLongRows.clear();
+    }
+
+    /** @param cell 0 if the row lacks the entry */
+    private void settle(long cell) {
+        if (cell == 0) {
+            metUnsifted = true;
+            return;
+        }
+        switch (Entry.state(Raw.getByte(cell))) {
+            case Entry.SETTLED -> throw new IllegalStateException("an edge was applied twice");
+            case Entry.SIFTED -> Entry.settle(cell);
+            default -> {}
+        }
     }
 
     private void closeEdge(long u, long v, int at) {
@@ -118,7 +171,7 @@ final class Closer {
 
     private void setAside(long probedKey, long walkedKey, int cells) {
         if (cells <= PIECE_CELLS) {
-            heavy.add(probedKey, walkedKey);
+            heavy.setAside(probedKey, walkedKey, cells);
             return;
         }
         for (int cell = 0; cell < cells; cell += PIECE_CELLS) {

@@ -2,6 +2,8 @@ package dev.tercet.kernel;
 
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -9,34 +11,38 @@ import java.util.stream.Stream;
 
 /** Shares an epoch's intersections among threads, and joins their credits. */
 final class Closing {
-    /** Enough items that threads finish together, and no more, so that each thread keeps to a few long rows. */
+    /** Enough that threads finish together. */
     private static final int ITEMS_PER_THREAD = 32;
+
+    private static final int SHARES_PER_THREAD = 4;
 
     private final Workers all;
     private final List<Closer> closers;
     private final List<Purse> purses;
-    private final Pairs heavy = new Pairs();
-
-    private interface Group {
-        void close(Closer closer, int from, int count);
-    }
+    private final List<Heavy> heavies;
 
     Closing(Workers all, Supplier<Closer> closer) {
         this.all = all;
         closers = Stream.generate(closer).limit(all.threads()).toList();
         purses = closers.stream().map(each -> each.purse).toList();
+        heavies = closers.stream().map(each -> each.heavy).toList();
     }
 
-    Credits close(Edges fresh) {
-        closers.forEach(closer -> closer.open(fresh.size()));
+    Credits close(Edges fresh, BusyRows busy) {
+        closers.forEach(closer -> closer.open(fresh.size(), busy));
         Workers workers = all.forEdges(fresh.size());
-        inGroups(workers, fresh.size(), (closer, from, count) -> closer.close(fresh, from, count));
-        gatherHeavy(workers);
-        inGroups(all, heavy.length / 2, (closer, from, count) -> closer.closeHeavy(heavy.longs, from, count));
+        closeInGroups(workers, fresh);
+        List<Heavy.Share> shares = shareHeavy(workers);
+        all.forEach(shares.size(), (worker, share) -> closers.get(worker).close(heavies, shares.get(share)));
         List<Closer.Piece> pieces =
                 closers.stream().flatMap(closer -> closer.pieces.stream()).toList();
         all.forEach(pieces.size(), (worker, piece) -> closers.get(worker).close(pieces.get(piece)));
-        return collect(pieces.isEmpty() && heavy.length == 0 ? workers : all);
+        return collect(pieces.isEmpty() && shares.isEmpty() ? workers : all);
+    }
+
+    /** Whether an edge of the last epoch was never sifted here, so that its smaller number's row still lacks it. */
+    boolean metUnsifted() {
+        return closers.stream().anyMatch(closer -> closer.metUnsifted);
     }
 
     /** How many entries were compared in the last epoch. */
@@ -44,28 +50,38 @@ final class Closing {
         return total(Closer::probes);
     }
 
-    private void inGroups(Workers workers, int edges, Group group) {
+    private void closeInGroups(Workers workers, Edges fresh) {
+        int edges = fresh.size();
         int items = Math.min(edges, ITEMS_PER_THREAD * workers.threads());
         workers.forEach(items, (worker, item) -> {
             int to = (int) ((item + 1L) * edges / items);
             for (int from = (int) ((long) item * edges / items); from < to; from += Closer.GROUP_EDGES) {
-                group.close(closers.get(worker), from, Math.min(Closer.GROUP_EDGES, to - from));
+                closers.get(worker).close(fresh, from, Math.min(Closer.GROUP_EDGES, to - from));
             }
         });
     }
 
-    private void gatherHeavy(Workers workers) {
-        heavy.clear();
-        if (total(closer -> closer.heavy.unsorted()) > 0) {
-            workers.forEach(
-                    closers.size(),
-                    (worker, closer) -> closers.get(closer).heavy.sort());
-            for (int shard = 0; shard < Keys.SHARDS; shard++) {
-                for (Closer closer : closers) {
-                    closer.heavy.copyTo(heavy, shard);
-                }
+    /** A shard's edges stay together, so that each long row has one reader, unless that would keep the others waiting. */
+    private List<Heavy.Share> shareHeavy(Workers workers) {
+        long edges = total(closer -> closer.heavy.aside.unsorted());
+        if (edges == 0) {
+            return List.of();
+        }
+        workers.forEach(
+                heavies.size(), (worker, heavy) -> heavies.get(heavy).aside.sort());
+        int most = Math.clamp(edges / (SHARES_PER_THREAD * all.threads()), 1, Heavy.MAX_SHARE_EDGES);
+        List<Heavy.Share> shares = new ArrayList<>();
+        for (int shard = 0; shard < Keys.SHARDS; shard++) {
+            int count = 0;
+            for (Heavy heavy : heavies) {
+                count += heavy.aside.count(shard);
+            }
+            for (int from = 0; from < count; from += most) {
+                shares.add(new Heavy.Share(shard, from, Math.min(most, count - from)));
             }
         }
+        shares.sort(Comparator.comparingInt(share -> -share.count()));
+        return shares;
     }
 
     private Credits collect(Workers workers) {

@@ -48,6 +48,10 @@ final class Entry {
         return before;
     }
 
+    static void settle(long address) {
+        Raw.putByte(address, (byte) (Raw.getByte(address) & ~STATE_MASK));
+    }
+
     /**
      * Whether the edge from a row's subscriber to this entry comes before the fresh edge from the same subscriber to
      * {@code otherEnd}. Among edges that share an end, the order (smaller, larger) is the order of their other ends.

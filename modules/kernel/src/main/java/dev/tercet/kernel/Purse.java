@@ -1,11 +1,13 @@
 package dev.tercet.kernel;
 
 import dev.tercet.model.Credits;
+import java.util.Arrays;
 import java.util.List;
 
 /** The credits that one thread has handed out in an epoch. Its size follows subscribers, never triangles. */
 final class Purse {
-    private static final int MAX_RECENT = 1 << 14;
+    private static final int MAX_RECENT = 1 << 15;
+    private static final int APEXES_AT_ONCE = 512;
     private static final int SUMMED_FROM_PAIRS = 1 << 20;
 
     private final Keys keys;
@@ -14,9 +16,12 @@ final class Purse {
 
     private final Pairs gathered = new Pairs();
     private final Sums sums = new Sums();
-    /** A direct-mapped cache of (apex, triangles): where triangles are dense, a few apexes have most of them. */
+    /** Apexes with one triangle each, which wait to go through {@link #recent} together. */
+    private final long[] apexes = new long[APEXES_AT_ONCE];
+    /** A direct-mapped cache of triangles above a key: where triangles are dense, a few apexes have most of them. */
     private long[] recent = {};
 
+    private int apexCount;
     private int maxPairs;
 
     Purse(Keys keys) {
@@ -25,7 +30,7 @@ final class Purse {
 
     void open(int edges) {
         maxPairs = SUMMED_FROM_PAIRS;
-        int longs = 2 * Math.clamp(Integer.highestOneBit(edges), 16, MAX_RECENT);
+        int longs = Math.clamp(Integer.highestOneBit(edges), 16, MAX_RECENT);
         if (recent.length < longs) {
             recent = new long[longs];
         }
@@ -38,12 +43,10 @@ final class Purse {
     }
 
     void creditApex(long apex) {
-        int slot = (int) (apex * 0x9e3779b97f4a7c15L >>> 48) & (recent.length - 2);
-        if (recent[slot] != apex) {
-            evict(slot);
-            recent[slot] = apex;
+        apexes[apexCount++] = apex;
+        if (apexCount == apexes.length) {
+            cacheApexes();
         }
-        recent[slot + 1]++;
     }
 
     /** Sums the credits by subscriber if they have piled up. */
@@ -67,9 +70,11 @@ final class Purse {
     }
 
     void close() {
-        for (int slot = 0; slot < recent.length; slot += 2) {
-            evict(slot);
+        cacheApexes();
+        for (long cached : recent) {
+            evict(cached);
         }
+        Arrays.fill(recent, 0);
         credits.sort();
     }
 
@@ -82,8 +87,30 @@ final class Purse {
         return sums.of(gathered, keys);
     }
 
-    private void evict(int slot) {
-        creditEnd(keys.of(recent[slot]), recent[slot + 1], 0);
-        recent[slot + 1] = 0;
+    /** Without a branch, so that the misses overlap. What leaves the cache takes the place of what came. */
+    private void cacheApexes() {
+        for (int i = 0; i < apexCount; i++) {
+            long key = keys.of(apexes[i]);
+            int slot = Keys.place(key, recent.length);
+            long cached = recent[slot];
+            // All ones if the slot has another key, or its count has reached the sign bit.
+            long leaves = (-(cached & Keys.MASK ^ key) | cached) >> 63;
+            recent[slot] = (cached & ~leaves | key) + (1L << Keys.BITS);
+            apexes[i] = cached & leaves;
+        }
+        int evicted = 0;
+        for (int i = 0; i < apexCount; i++) {
+            long cached = apexes[i];
+            apexes[evicted] = cached;
+            evicted += (int) ((cached | -cached) >>> 63);
+        }
+        for (int i = 0; i < evicted; i++) {
+            evict(apexes[i]);
+        }
+        apexCount = 0;
+    }
+
+    private void evict(long cached) {
+        creditEnd(cached & Keys.MASK, cached >>> Keys.BITS, 0);
     }
 }

@@ -53,8 +53,14 @@ final class Raw {
         return getLong(address) & mask(width);
     }
 
+    /** Two overlapping stores where they fit: reading a word that was just partly written stalls the processor. */
     static void put(long address, int width, long value) {
-        putLong(address, getLong(address) & ~mask(width) | value);
+        if (width >= Integer.BYTES) {
+            putInt(address, (int) value);
+            putInt(address + width - Integer.BYTES, (int) (value >>> Byte.SIZE * (width - Integer.BYTES)));
+        } else {
+            putLong(address, getLong(address) & ~mask(width) | value);
+        }
     }
 
     /** The ranges may overlap. */

@@ -8,7 +8,7 @@ package dev.tercet.kernel;
  * </pre>
  *
  * A row grows into its bucket's gap, and when that is used up, pushes the next buckets into theirs. When the block is
- * nearly full it is copied to a slightly bigger one with even gaps. So there are no pointers to short rows, no empty
+ * nearly full it is copied to a slightly bigger one with fresh gaps. So there are no pointers to short rows, no empty
  * slots and no free lists, and a look-up is two dependent cache misses.
  */
 final class Shard {
@@ -19,6 +19,7 @@ final class Shard {
 
     private static final double GROWTH = 1.18;
     private static final double MAX_LOAD = 0.9;
+    private static final double NEARLY = 0.96;
 
     private final Memory memory;
     private final BigRows bigRows;
@@ -38,6 +39,10 @@ final class Shard {
         rebuild();
     }
 
+    boolean isNearlyFull() {
+        return rowBytes > NEARLY * maxRowBytes;
+    }
+
     void prefetchIndex(long key, Prefetch prefetch) {
         prefetch.add(index(Keys.place(key, buckets)));
     }
@@ -55,12 +60,18 @@ final class Shard {
         return row < end && Row.rest(Raw.getLong(row)) == Row.rest(key) ? row : 0;
     }
 
-    /** Adds the entry to the key's long row, or lowers the state of the one with its number. Returns the state before. */
-    int putLong(long key, long entry) {
-        return bigRows.put(find(key) + Row.HEADER_BYTES, entry);
+    /** Gives the key's long row a block with room for the entry, and returns it. */
+    long growLong(long key, long entry) {
+        long pointer = find(key) + Row.HEADER_BYTES;
+        long block = bigRows.grow(Raw.getLong(pointer), entry);
+        Raw.putLong(pointer, block);
+        return block;
     }
 
-    /** As {@link #putLong}, for a short row or none. For a long row it only returns the block, which exceeds any state. */
+    /**
+     * Adds the entry to the key's row, or lowers the state of the one with its number, and returns the state before. For a
+     * long row it only returns the block, which exceeds any state.
+     */
     long putShort(long key, long entry) {
         int bucket = Keys.place(key, buckets);
         long end = base + end(bucket);
@@ -169,15 +180,20 @@ final class Shard {
         capacityBytes = newCapacityBytes;
         buckets = newBuckets;
         maxRowBytes = (int) Math.ceil(MAX_LOAD * rungBytes);
-        spread(oldBase, oldBuckets, indexBytes, (roomBytes - rowBytes) / buckets);
+        spread(oldBase, oldBuckets, indexBytes, roomBytes - rowBytes);
         Raw.putInt(index(buckets), capacityBytes - Long.BYTES);
         if (oldBase != 0) {
             memory.free(oldBase, oldCapacityBytes);
         }
     }
 
-    /** Rows keep their order whatever the number of buckets, so this is one pass from front to back. */
-    private void spread(long oldBase, int oldBuckets, int start, int gapBytes) {
+    /**
+     * Rows keep their order whatever the number of buckets, so this is one pass from front to back. Half the spare room
+     * is shared evenly, for new rows, and half by size, for the rows that are there.
+     */
+    private void spread(long oldBase, int oldBuckets, int start, int spareBytes) {
+        int gapBytes = spareBytes / 2 / buckets;
+        double gapPerByte = spareBytes / 2.0 / Math.max(1, rowBytes);
         int bucket = 0;
         int end = start;
         for (long index = oldBase; index < oldBase + (long) oldBuckets * INDEX_BYTES; index += INDEX_BYTES) {
@@ -186,7 +202,7 @@ final class Shard {
                 long header = Raw.getLong(row);
                 for (int place = Keys.place(header, buckets); bucket < place; bucket++) {
                     setBounds(bucket, start, end);
-                    start = end += gapBytes;
+                    start = end += gapBytes + (int) (gapPerByte * (end - start));
                 }
                 int bytes = Row.bytes(header);
                 Raw.move(row, base + end, bytes);
@@ -196,7 +212,7 @@ final class Shard {
         }
         for (; bucket < buckets; bucket++) {
             setBounds(bucket, start, end);
-            start = end += gapBytes;
+            start = end += gapBytes + (int) (gapPerByte * (end - start));
         }
     }
 

@@ -50,7 +50,7 @@ public final class SliceGraph implements AutoCloseable {
         bigRows = new BigRows(memory, salts.nextLong());
         graph = new Table(memory, bigRows);
         kept = new Table(memory, bigRows);
-        all = new Workers(threads);
+        all = new Workers(threads, new Crew());
         List<Table> tables = List.of(graph, kept);
         cleanable = CLEANER.register(this, () -> tables.forEach(Table::free));
     }
@@ -102,12 +102,15 @@ public final class SliceGraph implements AutoCloseable {
         Credits credits = deal(fresh, (smaller, larger, bins) -> {
                     bins.add(
                             keys.of(smaller),
-                            duties.isHere(larger) ? Entry.of(larger, Entry.SETTLED) : Writer.READ_ONLY);
+                            duties.isHere(larger) ? Entry.of(larger, Entry.SIFTED) : Writer.READ_ONLY);
                     bins.add(
                             keys.of(larger),
                             duties.isHere(smaller) ? Entry.of(smaller, Entry.SETTLED) : Writer.READ_ONLY);
                 })
-                .putEpoch(graph, () -> closing.close(fresh));
+                .putEpoch(graph, busy -> closing.close(fresh, busy));
+        if (closing.metUnsifted()) {
+            load(fresh);
+        }
         work.add(2L * fresh.size() + closing.probes());
         return credits;
     }

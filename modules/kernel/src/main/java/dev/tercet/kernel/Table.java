@@ -21,6 +21,19 @@ final class Table {
         return shards[shard];
     }
 
+    /** Every shard's number. Those that may have to be copied come first, so that no step ends waiting for a copy. */
+    int[] fullestFirst() {
+        int[] order = new int[Keys.SHARDS];
+        int front = 0;
+        int back = order.length;
+        for (int i = 0; i < Keys.SHARDS; i++) {
+            // Neighbours are kept apart in time, since their objects may share a cache line.
+            int shard = i * 37 % Keys.SHARDS;
+            order[shards[shard] != null && shards[shard].isNearlyFull() ? front++ : --back] = shard;
+        }
+        return order;
+    }
+
     /** The address of the key's row, or 0. */
     long find(long key) {
         Shard shard = shards[Keys.shard(key)];

@@ -11,6 +11,7 @@ final class Wedges {
     final Row walked = new Row();
 
     final Row probed = new Row();
+    final HotRow hot;
     long probedEnd;
     long walkedEnd;
     long probes;
@@ -18,8 +19,9 @@ final class Wedges {
     private final BigRows bigRows;
     private final Duties duties;
     private final Purse purse;
-    private final Prefetch prefetch = new Prefetch();
     private final long[] passed = new long[RUN_CELLS];
+    private final long[] outcomes = new long[RUN_CELLS];
+    private final long[] hits = new long[2 * RUN_CELLS];
     private final long[] passedBits = new long[RUN_CELLS / Long.SIZE];
     /** For two short rows: by hash, one more than the last walked cell with that hash. */
     private final byte[] marks = new byte[1 << MARK_BITS];
@@ -28,7 +30,8 @@ final class Wedges {
 
     private int apexHomes;
 
-    Wedges(BigRows bigRows, Duties duties, Purse purse) {
+    Wedges(BigRows bigRows, Duties duties, Purse purse, long salt) {
+        hot = new HotRow(salt);
         this.bigRows = bigRows;
         this.duties = duties;
         this.purse = purse;
@@ -74,10 +77,18 @@ final class Wedges {
     int walk(int from, int cells) {
         int closed = 0;
         for (int done = 0; done < cells; done += RUN_CELLS) {
-            closed += verify(filter(from + done, Math.min(RUN_CELLS, cells - done)));
+            closed += creditHits(find(from + done, Math.min(RUN_CELLS, cells - done)));
         }
         probes += cells;
         return closed;
+    }
+
+    /** Fills {@link #hits}, and returns its length. */
+    private int find(int from, int cells) {
+        if (hot.holds(probed)) {
+            return hot.findAll(walked, from, cells, hits);
+        }
+        return bigRows.findAll(probed.block, passed, filter(from, cells), outcomes, hits);
     }
 
     /** Copies out the walked entries that pass the probed row's filter, and returns how many there are. */
@@ -100,17 +111,10 @@ final class Wedges {
         return size;
     }
 
-    private int verify(int size) {
-        for (int i = 0; i < size; i++) {
-            prefetch.add(bigRows.home(probed.block, passed[i]));
-        }
-        prefetch.run();
+    private int creditHits(int length) {
         int closed = 0;
-        for (int i = 0; i < size; i++) {
-            long found = bigRows.find(probed.block, passed[i]);
-            if (found != 0) {
-                closed += credit(passed[i], found);
-            }
+        for (int i = 0; i < length; i += 2) {
+            closed += credit(hits[i], hits[i + 1]);
         }
         return closed;
     }

@@ -7,14 +7,14 @@ final class Writer {
     /** A pair with this entry says only that the key's row will be read in this epoch. */
     static final long READ_ONLY = 0;
 
-    private static final int BITS_PER_PAIR = 32;
-
     private final BigRows bigRows;
     private final Prefetch prefetch = new Prefetch();
     private final Pairs pairs = new Pairs();
     private final Pairs noted = new Pairs();
     /** (index in pairs, block) for each put to a long row, which waits for cache misses of its own. */
     private final Pairs waiting = new Pairs();
+
+    private final FreshEntries fresh = new FreshEntries();
 
     Writer(BigRows bigRows) {
         this.bigRows = bigRows;
@@ -29,48 +29,48 @@ final class Writer {
         return pairs.length > 0;
     }
 
-    void take(long[] longs) {
+    /** Puts the pairs in hand as an epoch's, and returns what {@link #settle} must be given when the epoch is over. */
+    FreshEntries.Unsettled putEpoch(Shard shard) {
+        if (put(shard, Entry.SIFTED).length != pairs.length) {
+            throw new IllegalStateException("an edge was applied twice");
+        }
+        return fresh.unsettled();
+    }
+
+    void settle(Shard shard, FreshEntries.Unsettled unsettled) {
+        for (long cell : unsettled.cells()) {
+            Entry.settle(cell);
+        }
         pairs.clear();
-        pairs.addAll(longs, 0, longs.length);
+        pairs.addAll(unsettled.pairs(), 0, unsettled.pairs().length);
+        put(shard, Integer.MAX_VALUE);
     }
 
     /**
-     * Drops the read-only pairs, and marks as fresh the entries of rows that have several edges in this epoch. Any other
-     * row is read only for its one new edge, so its entry can be settled at once.
-     *
-     * @return the pairs that must be put again, as settled, when the epoch is over
+     * Marks the entries for busy rows as fresh. Drops the read-only pairs, and those still marked as sifted, which {@link
+     * Closer} settles while it has their row in cache.
      */
-    long[] markFresh() {
+    void markFresh(int shard, BusyRows busy) {
+        busy.find(shard, pairs);
         long[] longs = pairs.longs;
-        int places = (int) Math.min(1 << 24, pairs.length / 2L * BITS_PER_PAIR);
-        long[] once = new long[places / Long.SIZE + 1];
-        long[] twice = new long[once.length];
-        for (int i = 0; i < pairs.length; i += 2) {
-            int place = Keys.place(longs[i], places);
-            twice[place >>> 6] |= once[place >>> 6] & 1L << place;
-            once[place >>> 6] |= 1L << place;
-        }
-        noted.clear();
         int length = 0;
         for (int i = 0; i < pairs.length; i += 2) {
             long key = longs[i];
             long entry = longs[i + 1];
-            int place = Keys.place(key, places);
-            if ((twice[place >>> 6] >>> place & 1) != 0 && entry != READ_ONLY) {
-                noted.add(key, entry);
+            if (busy.has(key) && entry != READ_ONLY) {
                 entry = Entry.of(Entry.number(entry), Entry.FRESH);
             }
             longs[length] = key;
             longs[length + 1] = entry;
-            length += 2 * Long.signum(entry);
+            length += 2 * (Long.signum(entry) & Integer.signum(Entry.SIFTED - Entry.state(entry)));
         }
         pairs.length = length;
-        return noted.toArray();
     }
 
     /** Puts the pairs in hand. Returns those whose state was at least {@code notedFrom} before, valid until the next call. */
     Pairs put(Shard shard, int notedFrom) {
         noted.clear();
+        fresh.clear();
         long[] longs = pairs.longs;
         for (int from = 0; from < pairs.length; from += 2 * Table.GROUP) {
             int to = Math.min(pairs.length, from + 2 * Table.GROUP);
@@ -79,8 +79,13 @@ final class Writer {
                 long before = shard.putShort(longs[i], longs[i + 1]);
                 if (before > Entry.ABSENT) {
                     waiting.add(i, before);
-                } else if (before >= notedFrom) {
+                    continue;
+                }
+                if (before >= notedFrom) {
                     noted.add(longs[i], longs[i + 1]);
+                }
+                if (Entry.state(longs[i + 1]) == Entry.FRESH) {
+                    fresh.putAgain(longs[i], longs[i + 1]);
                 }
             }
             putWaiting(shard, notedFrom);
@@ -116,10 +121,34 @@ final class Writer {
         prefetch.run();
         for (int w = 0; w < waiting.length; w += 2) {
             int i = (int) waiting.longs[w];
-            if (shard.putLong(pairs.longs[i], pairs.longs[i + 1]) >= notedFrom) {
-                noted.add(pairs.longs[i], pairs.longs[i + 1]);
+            long key = pairs.longs[i];
+            long entry = pairs.longs[i + 1];
+            long slot = bigRows.seek(waiting.longs[w + 1], entry);
+            int before = bigRows.put(waiting.longs[w + 1], slot, entry);
+            if (before == BigRows.NO_ROOM) {
+                long block = shard.growLong(key, entry);
+                redirect(w, block);
+                fresh.grown(key);
+                slot = bigRows.seek(block, entry);
+                before = bigRows.put(block, slot, entry);
+            }
+            if (before >= notedFrom) {
+                noted.add(key, entry);
+            }
+            if (Entry.state(entry) == Entry.FRESH) {
+                fresh.placed(key, entry, slot);
             }
         }
         waiting.clear();
+    }
+
+    /** Points this waiting put, and the later ones to the same row, at the row's new block. */
+    private void redirect(int from, long block) {
+        long freed = waiting.longs[from + 1];
+        for (int w = from; w < waiting.length; w += 2) {
+            if (waiting.longs[w + 1] == freed) {
+                waiting.longs[w + 1] = block;
+            }
+        }
     }
 }

@@ -6,8 +6,8 @@ import dev.tercet.model.Numbers;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Shares a batch of puts among threads: first sorts it by shard, so that each shard then has one writer. */
@@ -34,13 +34,13 @@ final class Writing {
         this.puts = puts;
         writers =
                 Stream.generate(() -> new Writer(bigRows)).limit(all.threads()).toList();
-        bins = Stream.generate(Bins::new).limit(all.threads()).toList();
+        bins = Stream.generate(Bins::new).limit(shares(all)).toList();
     }
 
     /** Starts a batch, which one of the put methods then writes. */
     Writing deal(Edges edges, Dealer dealer) {
         workers = all.forEdges(edges.size());
-        int shares = workers.threads();
+        int shares = shares(workers);
         workers.forEach(shares, (worker, share) -> {
             Bins own = bins.get(share);
             int to = (int) ((share + 1L) * edges.size() / shares);
@@ -59,15 +59,17 @@ final class Writing {
     }
 
     void put(Table table) {
-        forEachShard((writer, shard) -> put(writer, table, shard, Integer.MAX_VALUE));
+        forEachShard(table, (writer, shard) -> put(writer, table, shard, Integer.MAX_VALUE));
     }
 
     /** Returns the edges that were absent. */
     Edges putAndList(Table table) {
         long[][] absent = new long[Keys.SHARDS][];
         Arrays.fill(absent, NONE);
-        forEachShard((writer, shard) ->
-                absent[shard] = put(writer, table, shard, Entry.ABSENT).toArray());
+        forEachShard(
+                table,
+                (writer, shard) ->
+                        absent[shard] = put(writer, table, shard, Entry.ABSENT).toArray());
         int[] starts = new int[Keys.SHARDS + 1];
         for (int shard = 0; shard < Keys.SHARDS; shard++) {
             starts[shard + 1] = starts[shard] + absent[shard].length;
@@ -86,32 +88,39 @@ final class Writing {
     }
 
     /** Puts an epoch's edges, calls {@code count} while they can be told from older ones, and then settles them. */
-    Credits putEpoch(Table table, Supplier<Credits> count) {
-        long[][] unsettled = new long[Keys.SHARDS][];
-        Arrays.fill(unsettled, NONE);
-        forEachShard((writer, shard) -> {
-            unsettled[shard] = writer.markFresh();
-            if (writer.size() > 0 && put(writer, table, shard, Entry.SIFTED).length != 2 * writer.size()) {
-                throw new IllegalStateException("an edge was applied twice");
+    Credits putEpoch(Table table, Function<BusyRows, Credits> count) {
+        BusyRows busy = new BusyRows();
+        FreshEntries.Unsettled[] unsettled = new FreshEntries.Unsettled[Keys.SHARDS];
+        forEachShard(table, (writer, shard) -> {
+            writer.markFresh(shard, busy);
+            if (writer.size() > 0) {
+                puts.add(writer.size());
+                unsettled[shard] = writer.putEpoch(table.forWriting(shard));
             }
         });
-        Credits credits = count.get();
+        Credits credits = count.apply(busy);
         workers.forEach(Keys.SHARDS, (worker, shard) -> {
-            if (unsettled[shard].length > 0) {
-                writers.get(worker).take(unsettled[shard]);
-                put(writers.get(worker), table, shard, Integer.MAX_VALUE);
+            if (unsettled[shard] != null) {
+                puts.add(unsettled[shard].pairs().length / 2);
+                writers.get(worker).settle(table.forWriting(shard), unsettled[shard]);
             }
         });
         return credits;
     }
 
-    private void forEachShard(ObjIntConsumer<Writer> job) {
-        List<Bins> used = bins.subList(0, workers.threads());
-        workers.forEach(Keys.SHARDS, (worker, shard) -> {
-            if (writers.get(worker).gather(used, shard)) {
-                job.accept(writers.get(worker), shard);
+    private void forEachShard(Table table, ObjIntConsumer<Writer> job) {
+        List<Bins> used = bins.subList(0, shares(workers));
+        int[] order = table.fullestFirst();
+        workers.forEach(Keys.SHARDS, (worker, item) -> {
+            if (writers.get(worker).gather(used, order[item])) {
+                job.accept(writers.get(worker), order[item]);
             }
         });
+    }
+
+    /** More than the threads, so that one that comes late does not double the time. */
+    private static int shares(Workers workers) {
+        return 2 * workers.threads() - 1;
     }
 
     private Pairs put(Writer writer, Table table, int shard, int notedFrom) {

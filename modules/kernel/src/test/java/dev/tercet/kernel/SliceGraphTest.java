@@ -11,6 +11,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SliceGraphTest {
     @Test
@@ -87,6 +90,45 @@ class SliceGraphTest {
             assertThat(credits.triangles()).isEqualTo(size * (size - 1L) * (size - 2) / 6);
             assertThat(credits.closed()).hasSize(size).containsOnly((size - 1L) * (size - 2) / 2);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, true", "3, false", "300, true", "300, false"})
+    void aRowsOnlyEdgeOfTheEpochIsSettledOnce(int degree, boolean sifted) {
+        Edges spokes = new Edges(0);
+        for (long leaf = 10; leaf < 10 + degree; leaf++) {
+            spokes.add(1, leaf);
+        }
+        Edges edge = Edges.wrap(1, 2);
+        try (SliceGraph graph = Sites.single(0, 1, 1)) {
+            graph.load(spokes);
+            graph.apply(sifted ? graph.sift(edge) : edge);
+            assertThat(graph.neighbours(1, 0, 2)).containsExactly(2, 10);
+            assertThat(graph.sift(edge).size()).isZero();
+            assertThat(graph.apply(Edges.wrap(2, 10)).triangles()).isEqualTo(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {20, 300})
+    void theSliceOfTheLargerNumberAloneNoticesARepeat(int degree) {
+        Edges spokes = new Edges(0);
+        for (long leaf = 10; leaf < 10 + degree; leaf++) {
+            spokes.add(1, leaf);
+        }
+        int noticed = 0;
+        for (int index = 0; index < 2; index++) {
+            try (SliceGraph graph = Sites.single(index, 2, 1)) {
+                graph.load(spokes);
+                long[] here = graph.neighbours(1, 0, 1);
+                if (here.length > 0 && graph.neighbours(here[0], 0, 1).length == 0) {
+                    assertThatThrownBy(() -> graph.apply(Edges.wrap(1, here[0])))
+                            .hasMessageContaining("twice");
+                    noticed++;
+                }
+            }
+        }
+        assertThat(noticed).isEqualTo(1);
     }
 
     @Test
