@@ -2,6 +2,7 @@ package dev.tercet.engine;
 
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
+import dev.tercet.membership.Report;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Json;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class Changes {
     private static final Logger LOG = LoggerFactory.getLogger(Changes.class);
     private static final int MAX_GENERATIONS = 3;
+    private static final double USABLE_MEMORY = 0.9;
     private static final long TIDY_MILLIS = 2_000;
 
     private final Platform platform;
@@ -78,6 +80,7 @@ final class Changes {
                     refuseIf(
                             record.generations().size() >= MAX_GENERATIONS,
                             "earlier changes of plan are still under way");
+                    checkRoom(record.topology(), topology);
                     return withGeneration(
                             record,
                             topology,
@@ -140,6 +143,23 @@ final class Changes {
                     || scheduler.await(registry.write(ClusterRecord.KEY, Json.write(next), present.version()))) {
                 membership.learn(next);
                 return next;
+            }
+        }
+    }
+
+    /** A recount runs beside the old generation, and cannot be called off, so it must fit. */
+    private void checkRoom(Topology present, Topology wanted) {
+        for (int site = 0; site < present.sites().size(); site++) {
+            List<Report> reports = membership.liveNodes(site).stream()
+                    .flatMap(node -> membership.report(node).stream())
+                    .toList();
+            long shareBytes = reports.stream().mapToLong(Report::memoryBytes).sum()
+                    / wanted.nodeNames(site).size();
+            for (Report report : reports) {
+                refuseIf(
+                        report.memoryBytes() + shareBytes > USABLE_MEMORY * report.memoryBudgetBytes(),
+                        report.node() + " has no room for " + (shareBytes >> 20)
+                                + " MB more during the recount; add more nodes at once, or raise its memory");
             }
         }
     }

@@ -1,10 +1,12 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
@@ -130,6 +132,21 @@ class EngineTest {
         growClique(5, "c-2");
         awaitGeneration(1);
         assertExact(growClique(5, "d-3"));
+    }
+
+    @Test
+    void aRecountThatWouldNotFitIsRefused() {
+        growClique(20, "a-1", "b-1", "c-1", "d-1");
+        world.runFor(3_000);
+        Operations operations = engines.get("a-1").operations();
+        long usedBytes =
+                world.machine("a-1").call(operations::status).nodes().get(4).memoryBytes();
+        world.machine("b-2").setMemoryBytes(usedBytes * 3 / 2);
+        world.machine("b-2").boot();
+        startEngine("b-2");
+        world.runFor(20_000);
+        assertThatThrownBy(() -> world.machine("a-1").run(() -> operations.replan(null)))
+                .hasMessageContaining("b-2 has no room");
     }
 
     @Test

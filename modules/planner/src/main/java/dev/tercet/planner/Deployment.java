@@ -23,12 +23,13 @@ public record Deployment(
     /** @param edges distinct ones, to be held */
     public record Goal(long edges, long newEdgesPerDay, int machineCores, long machineMemoryBytes) {}
 
-    // The unit costs, on the carrier workload and for one copy. They are planning assumptions until measured.
-    private static final double MEMORY_BYTES_PER_EDGE = 24;
+    // The unit costs, on the carrier workload and for one copy. They are fitted to the run of 10 billion
+    // edges in docs/performance.md; of the two rates, only the sum of their costs was measured.
+    private static final double MEMORY_BYTES_PER_EDGE = 19;
     private static final double MEMORY_BYTES_PER_SUBSCRIBER = 40;
-    private static final double DISK_BYTES_PER_EDGE = 20;
+    private static final double DISK_BYTES_PER_EDGE = 16;
     private static final double INGESTED_RECORDS_PER_CORE_S = 1_000_000;
-    private static final double COUNTED_RECORDS_PER_CORE_S = 500_000;
+    private static final double COUNTED_RECORDS_PER_CORE_S = 600_000;
 
     private static final int TWINS = 2;
     /** The rest is for the heap, the page cache, and a second generation while the plan changes. */
