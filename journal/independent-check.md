@@ -39,4 +39,14 @@ counted, and T never went back.** Thirteen kept every promise. Two broke the pro
 The outside audit passed on ego-Facebook and ca-GrQc, ending on their published counts. For CollegeMsg the cluster did
 not start: `cluster up` took its link emulator for dead after half a second, which looks like a race in reading `/proc`.
 
-`bin/test --full` has not been run.
+## After the first fixes
+
+At 5376dc3, which has 8347cb3 (leave a dead node as soon as gossip knows), at a load average of up to 124:
+
+- The node test passed, with 8.7 s at worst and 6.7 s for the isolated leader. The machine was also less busy, so the
+  fix may not be all of the difference.
+- The narrow links still failed, at 39.4 s. The test stays as it is.
+- At 1319ec3 the audit passed on all three graphs, one cluster at a time. That does not show the race to be gone.
+
+The other tests have not been repeated since these fixes. `bin/test --full` has not
+been run.
