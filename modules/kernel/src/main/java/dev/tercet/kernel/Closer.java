@@ -15,6 +15,7 @@ final class Closer {
     static final int GROUP_EDGES = Table.GROUP / 2;
 
     private static final int PIECE_CELLS = 1 << 15;
+    private static final int FETCHED_CELLS = 4096;
 
     final Purse purse;
     final Heavy heavy = new Heavy();
@@ -83,7 +84,10 @@ final class Closer {
         for (int from = 0; from < share.count(); from += GROUP_EDGES) {
             int count = Math.min(GROUP_EDGES, share.count() - from);
             graph.findAll(ends, 2 * from, 2 * count, rows, prefetch);
-            for (int i = 0; i < count; i++) {
+            for (int i = 0, fetched = 0; i < count; i++) {
+                if (i == fetched) {
+                    fetched = prefetchWalked(i, count);
+                }
                 wedges.hot.consider(wedges.probed.view(rows[2 * i]), heavy.probesFrom(share, from + i), prefetch);
                 walk(ends[2 * (from + i)], rows[2 * i], ends[2 * (from + i) + 1], rows[2 * i + 1], 0);
             }
@@ -91,7 +95,23 @@ final class Closer {
     }
 
     void close(Piece piece) {
-        walk(piece.uKey(), graph.find(piece.uKey()), piece.vKey(), graph.find(piece.vKey()), piece.fromCell());
+        long walkedRow = graph.find(piece.vKey());
+        Row row = wedges.walked.view(walkedRow);
+        int toCell = Math.min(row.cellCount, piece.fromCell() + PIECE_CELLS);
+        prefetch.addRange(row.address(piece.fromCell()), row.address(toCell));
+        prefetch.run();
+        walk(piece.uKey(), graph.find(piece.uKey()), piece.vKey(), walkedRow, piece.fromCell());
+    }
+
+    /** Fetches the walked rows of the next few edges together. Returns the first edge that it left out. */
+    private int prefetchWalked(int edge, int edges) {
+        for (int cells = 0; edge < edges && cells < FETCHED_CELLS; edge++) {
+            Row row = wedges.walked.view(rows[2 * edge + 1]);
+            prefetch.addRange(row.address(0), row.address(row.cellCount));
+            cells += row.cellCount;
+        }
+        prefetch.run();
+        return edge;
     }
 
     /** Where a short row meets a long one. */
@@ -184,8 +204,6 @@ final class Closer {
         long v = keys.number(vKey);
         wedges.face(v, vRow, u, uRow, duties.apexHomes(duties.home(u), duties.home(v)));
         int cells = Math.min(wedges.walked.cellCount - fromCell, PIECE_CELLS);
-        prefetch.addRange(wedges.walked.address(fromCell), wedges.walked.address(fromCell + cells));
-        prefetch.run();
         int closed = wedges.walk(fromCell, cells);
         triangles += closed;
         purse.creditEnd(uKey, closed, 0);
