@@ -12,6 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A node's way to offer feeds and to read them. */
 public final class Feeds {
+    /** On a narrow link a large message looks like silence, and a reader that gives up on it has gained nothing. */
+    private static final int PIECE_BYTES = 32 << 10;
+
     private final Platform platform;
     private final Membership membership;
     private final Gateway gateway;
@@ -25,7 +28,7 @@ public final class Feeds {
         platform.network().serveStream(Pull.RPC, (pull, out) -> {
             Network.Inbound<Chunk> local = new LocalStream(pull);
             while (true) {
-                out.accept(local.next(Scheduler.FOREVER));
+                local.next(Scheduler.FOREVER).split(PIECE_BYTES).forEach(out);
             }
         });
     }

@@ -23,6 +23,7 @@ final class Subscription {
     private static final long GLANCE_MILLIS = 250;
     private static final long PACE_MILLIS = 1_500;
     private static final long DRY_MILLIS = 1_500;
+    private static final int MAX_PACE_DOUBLINGS = 2;
     private static final long INLINE_MILLIS = 5_000;
 
     private final Feeds feeds;
@@ -34,6 +35,7 @@ final class Subscription {
     private final Consumer<Chunk> sink;
     private long cursor;
     private int patience = 1;
+    private int slowPaths;
     private long inlineUntilMillis = Long.MIN_VALUE;
 
     /** @param sink may wait, to hold the feed back */
@@ -93,6 +95,7 @@ final class Subscription {
                 if (crossesWan && pace.isLosingGround(waitedMillis)) {
                     LOG.info("{} is too slow from {}; trying another path", feed, route.node());
                     routes.shunPath(route);
+                    slowPaths++;
                 }
                 long now = scheduler.monotonicMillis();
                 if (now - reviewedMillis >= REVIEW_MILLIS) {
@@ -167,13 +170,15 @@ final class Subscription {
 
         boolean isLosingGround(long justWaitedMillis) {
             waitedMillis += justWaitedMillis;
-            if (waitedMillis < PACE_MILLIS) {
+            // Each move wastes what was in flight, so when path after path is slow, the next gets longer.
+            if (waitedMillis < PACE_MILLIS << Math.min(slowPaths, MAX_PACE_DOUBLINGS)) {
                 return false;
             }
             ClusterRecord record = membership.record();
             boolean isBehind = routes.head() - cursor > record.epochs(1_000);
             boolean losing = wasBehind && isBehind && cursor - startCursor < record.epochs(waitedMillis * 5 / 4);
             wasBehind = isBehind && !losing;
+            slowPaths = isBehind ? slowPaths : 0;
             startCursor = cursor;
             waitedMillis = 0;
             return losing;
