@@ -1,5 +1,6 @@
 package dev.tercet.local;
 
+import java.util.concurrent.atomic.AtomicReference;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.File;
@@ -80,9 +81,13 @@ record Daemon(Folder folder, String name) {
 
     boolean isRunning() throws IOException {
         String marker = marker() + "\0";
-        // A process has no command line for a moment while it starts, and again while it dies.
-        Waiting.atMost(DEATH_TIMEOUT, () -> hasEnded() || !proc("cmdline").isEmpty());
-        return proc("cmdline").contains(marker);
+        // A process has no command line for a moment at each exec, and while it dies, so one reading must decide.
+AtomicReference<String> command = new AtomicReference<>("");
+Waiting.atMost(DEATH_TIMEOUT, () -> {
+    command.set(proc("cmdline"));
+    return !command.get().isEmpty() || hasEnded();
+});
+return command.get().contains(marker);
     }
 
     /** A zombie counts once its last thread has gone, and its ports and file locks with that. */
