@@ -2,6 +2,7 @@ package dev.tercet.answer;
 
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.Progress;
+import dev.tercet.model.Crc;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Disk;
@@ -13,7 +14,6 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.zip.CRC32C;
 
 /**
  * The progress that local answers use. It goes to disk before it is shown, so that a node that restarts while its site
@@ -92,22 +92,16 @@ final class LocalProgress {
     private static byte[] encode(Progress progress) {
         byte[] body = Wire.encode(progress);
         return ByteBuffer.allocate(Integer.BYTES + body.length)
-                .putInt(checksum(body))
+                .putInt(Crc.of(body))
                 .put(body)
                 .array();
     }
 
     private static Progress decode(byte[] bytes) {
         byte[] body = Arrays.copyOfRange(bytes, Math.min(Integer.BYTES, bytes.length), bytes.length);
-        if (body.length == 0 || ByteBuffer.wrap(bytes).getInt() != checksum(body)) {
+        if (body.length == 0 || ByteBuffer.wrap(bytes).getInt() != Crc.of(body)) {
             throw new TercetException(ErrorCode.CORRUPT, PATH + " fails its checksum");
         }
         return Wire.decode(body, Progress.class);
-    }
-
-    private static int checksum(byte[] body) {
-        CRC32C crc = new CRC32C();
-        crc.update(body);
-        return (int) crc.getValue();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tercet.route;
 
+import dev.tercet.model.Crc;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Disk;
@@ -7,7 +8,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.CRC32C;
 
 /**
  * One file of an {@link EpochLog}, and where its records lie. Calls that take a file block.
@@ -45,11 +45,11 @@ final class LogSegment {
         for (long offset = Long.BYTES; offset + HEADER_BYTES <= size; offset = end(places)) {
             ByteBuffer header = ByteBuffer.wrap(file.read(offset, HEADER_BYTES));
             Place place = new Place(header.getLong(0), offset, header.getInt(8));
-            if (header.getInt(16) != crc(header.array(), 0, 16) || place.end() > size) {
+            if (header.getInt(16) != Crc.of(header.array(), 0, 16) || place.end() > size) {
                 break;
             }
             if (checkPayloads
-                    && header.getInt(12) != crc(file.read(offset + HEADER_BYTES, place.length), 0, place.length)) {
+                    && header.getInt(12) != Crc.of(file.read(offset + HEADER_BYTES, place.length), 0, place.length)) {
                 break;
             }
             places.add(place);
@@ -75,8 +75,8 @@ final class LogSegment {
         for (Chunk.Item item : items) {
             int at = out.position();
             byte[] payload = item.payload();
-            out.putLong(item.epoch()).putInt(payload.length).putInt(crc(payload, 0, payload.length));
-            out.putInt(crc(out.array(), at, 16)).put(payload);
+            out.putLong(item.epoch()).putInt(payload.length).putInt(Crc.of(payload, 0, payload.length));
+            out.putInt(Crc.of(out.array(), at, 16)).put(payload);
             places.add(new Place(item.epoch(), keep + at, payload.length));
         }
         file.append(out.array(), 0, out.position());
@@ -90,7 +90,7 @@ final class LogSegment {
         List<Chunk.Item> items = new ArrayList<>();
         for (Place place : places) {
             int at = (int) (place.offset - base) + HEADER_BYTES;
-            if (ByteBuffer.wrap(bytes).getInt(at - 8) != crc(bytes, at, place.length)) {
+            if (ByteBuffer.wrap(bytes).getInt(at - 8) != Crc.of(bytes, at, place.length)) {
                 throw new TercetException(ErrorCode.CORRUPT, path + " is damaged at byte " + place.offset);
             }
             if (place.length > 0) {
@@ -98,11 +98,5 @@ final class LogSegment {
             }
         }
         return items;
-    }
-
-    private static int crc(byte[] bytes, int offset, int length) {
-        CRC32C crc = new CRC32C();
-        crc.update(bytes, offset, length);
-        return (int) crc.getValue();
     }
 }
