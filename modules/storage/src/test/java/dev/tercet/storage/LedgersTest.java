@@ -43,17 +43,17 @@ class LedgersTest {
     @Test
     void aFenceStopsTheWriterAndMakesAbsenceCertain() throws Exception {
         Writer writer = written(3);
-        assertThat(ledgers.fence("node1", writer.id()).join()).isEqualTo(1);
+        assertThat(ledgers.fence("host-1", writer.id()).join()).isEqualTo(1);
         assertThat(failure(writer.append(payload(3)))).isEqualTo(ErrorCode.FENCED);
         assertThat(failure(writer.append(payload(4)))).isEqualTo(ErrorCode.FENCED);
-        assertThat(ledgers.read("node1", writer.id(), 2).join().bytes()).isEqualTo(payload(2));
+        assertThat(ledgers.read("host-1", writer.id(), 2).join().bytes()).isEqualTo(payload(2));
         assertThat(presence(writer, 3)).isEqualTo(Presence.ABSENT);
     }
 
     @Test
     void aLedgerCanBeFencedBeforeItsFirstEntry() throws Exception {
         Writer writer = written(0);
-        assertThat(ledgers.fence("node1", writer.id()).join()).isEqualTo(-1);
+        assertThat(ledgers.fence("host-1", writer.id()).join()).isEqualTo(-1);
         assertThat(presence(writer, 0)).isEqualTo(Presence.ABSENT);
         assertThat(failure(writer.append(payload(0)))).isEqualTo(ErrorCode.FENCED);
     }
@@ -70,7 +70,7 @@ class LedgersTest {
                 .forEach(CompletableFuture::join);
         assertThat(order).isSorted().hasSize(100);
         assertThat(cluster.node(0).bytesSent().get("site1")).isGreaterThan(100L << 20);
-        assertThat(ledgers.read("node1", writer.id(), 99).join().bytes()).hasSize(Ledgers.MAX_ENTRY_BYTES);
+        assertThat(ledgers.read("host-1", writer.id(), 99).join().bytes()).hasSize(Ledgers.MAX_ENTRY_BYTES);
 
         assertThat(bookieBytes()).isGreaterThan(100L << 20);
         ledgers.delete(writer.id()).join();
@@ -87,7 +87,7 @@ class LedgersTest {
         Writer writer = written(2);
         cluster.backUp(1);
         writer.append(payload(2)).join();
-        ledgers.fence("node1", writer.id()).join();
+        ledgers.fence("host-1", writer.id()).join();
         cluster.stop(1);
         cluster.rollBack(1);
         cluster.start(1);
@@ -106,7 +106,7 @@ class LedgersTest {
         Folders.delete(cluster.data(1));
         cluster.start(1);
 
-        assertThat(answer(() -> ledgers.fence("node1", writer.id()))).isEqualTo(-1);
+        assertThat(answer(() -> ledgers.fence("host-1", writer.id()))).isEqualTo(-1);
         assertThat(presence(writer, 0)).isEqualTo(Presence.UNSURE);
         assertThat(presence(written(1), 0)).isEqualTo(Presence.FOUND);
     }
@@ -123,7 +123,7 @@ class LedgersTest {
 
         assertThat(presence(writer, 1)).isEqualTo(Presence.FOUND);
         assertThat(presence(writer, 2)).isEqualTo(Presence.UNSURE);
-        assertThat(ledgers.fence("node1", writer.id()).join()).isEqualTo(-1);
+        assertThat(ledgers.fence("host-1", writer.id()).join()).isEqualTo(-1);
     }
 
     @Test
@@ -180,7 +180,7 @@ class LedgersTest {
         List<Long> ids = new ArrayList<>();
         for (long term = 1; term <= 3; term++) {
             Ledgers.Author author = new Ledgers.Author("sought", term);
-            ids.add(answer(() -> ledgers.create(author, "node0", "node1")).id());
+            ids.add(answer(() -> ledgers.create(author, "host-0", "host-1")).id());
         }
         written(0);
         answer(() -> ledgers.delete(ids.getFirst()));
@@ -212,7 +212,7 @@ class LedgersTest {
     }
 
     private static Writer written(int entries) throws InterruptedException {
-        Writer writer = answer(() -> ledgers.create(new Ledgers.Author("log", 1), "node0", "node1"));
+        Writer writer = answer(() -> ledgers.create(new Ledgers.Author("log", 1), "host-0", "host-1"));
         for (int entry = 0; entry < entries; entry++) {
             writer.append(payload(entry)).join();
         }
@@ -224,7 +224,7 @@ class LedgersTest {
     }
 
     private static Presence presence(Writer writer, long entry) throws InterruptedException {
-        return answer(() -> ledgers.read("node1", writer.id(), entry)).presence();
+        return answer(() -> ledgers.read("host-1", writer.id(), entry)).presence();
     }
 
     private static Path bookie() throws IOException {

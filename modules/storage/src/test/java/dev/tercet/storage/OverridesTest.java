@@ -56,10 +56,10 @@ class OverridesTest {
 
             Ledgers ledgers = cluster.node(0).ledgers();
             Ledgers.Writer writer =
-                    Outcomes.answer(() -> ledgers.create(new Ledgers.Author("log", 1), "node0", "node1"));
+                    Outcomes.answer(() -> ledgers.create(new Ledgers.Author("log", 1), "host-0", "host-1"));
             writer.append(new byte[] {7}).join();
 
-            assertThat(ledgers.read("node1", writer.id(), 0).join().bytes()).containsExactly(7);
+            assertThat(ledgers.read("host-1", writer.id(), 0).join().bytes()).containsExactly(7);
             assertThat(cluster.data(0).resolve("voter")).doesNotExist();
         }
     }

@@ -58,7 +58,7 @@ class RegistryTest {
         write(2, 1);
         Ledgers.Writer writer = cluster.node(3)
                 .ledgers()
-                .create(new Ledgers.Author("log", 1), "node3", "node4")
+                .create(new Ledgers.Author("log", 1), "host-3", "host-4")
                 .join();
         writer.append(new byte[] {7}).join();
 
@@ -66,7 +66,7 @@ class RegistryTest {
         CompletableFuture<?> withoutQuorum = cluster.node(3).registry().read(KEY);
         assertThat(cluster.node(3)
                         .ledgers()
-                        .read("node4", writer.id(), 0)
+                        .read("host-4", writer.id(), 0)
                         .join()
                         .bytes())
                 .containsExactly(7);

@@ -72,7 +72,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     static String name(int node) {
-        return "node" + node;
+        return "host-" + node;
     }
 
     /** Does not wait, since a node may need the others. */

@@ -24,8 +24,8 @@ class TlsTest {
         Certificates members = selfSigned(root.resolve("secrets"));
         Certificates stranger = selfSigned(root.resolve("stranger"));
         for (int node = 0; node < 3; node++) {
-            Files.copy(members.certificate(), root.resolve("secrets/node" + node + ".pem"));
-            Files.copy(members.key(), root.resolve("secrets/node" + node + ".key"));
+            Files.copy(members.certificate(), root.resolve("secrets/host-" + node + ".pem"));
+            Files.copy(members.key(), root.resolve("secrets/host-" + node + ".key"));
         }
         try (TestCluster cluster = new TestCluster(3, root, root.resolve("secrets"))) {
             cluster.start(0, 1, 2);
@@ -36,21 +36,21 @@ class TlsTest {
                     .isTrue();
             assertThat(cluster.node(1).registry().read("key").join().bytes()).containsExactly(1);
             Ledgers.Writer writer =
-                    answer(() -> first.ledgers().create(new Ledgers.Author("log", 1), "node0", "node1"));
+                    answer(() -> first.ledgers().create(new Ledgers.Author("log", 1), "host-0", "host-1"));
             writer.append(new byte[] {2}).join();
-            assertThat(first.ledgers().read("node1", writer.id(), 0).join().bytes())
+            assertThat(first.ledgers().read("host-1", writer.id(), 0).join().bytes())
                     .containsExactly(2);
 
             Certificates forged = new Certificates(members.authority(), stranger.certificate(), stranger.key());
             for (Optional<Certificates> credentials : List.of(Optional.<Certificates>empty(), Optional.of(forged))) {
                 try (BookieLedgers intruder = new BookieLedgers(cluster.topology, null, credentials)) {
-                    assertThat(failure(intruder.read("node1", writer.id(), 0))).isEqualTo(ErrorCode.NO_REPLY);
+                    assertThat(failure(intruder.read("host-1", writer.id(), 0))).isEqualTo(ErrorCode.NO_REPLY);
                 }
             }
 
             // The voters have read their certificates already, so this changes only new clients.
             ZooKeeperSettings.apply(Optional.of(forged), root);
-            try (Quorum intruder = new Quorum(new Voters(cluster.topology).nearestFirst("node0"))) {
+            try (Quorum intruder = new Quorum(new Voters(cluster.topology).nearestFirst("host-0"))) {
                 assertThat(failure(new ZooRegistry(intruder).read("key"))).isEqualTo(ErrorCode.NO_QUORUM);
             }
         }
