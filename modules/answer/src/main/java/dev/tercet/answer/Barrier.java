@@ -43,8 +43,8 @@ final class Barrier {
     }
 
     /**
-     * Committed progress that is no older than any that was committed before the call. Waits up to the timeout for it to
-     * reach the epoch, and returns it whether or not it has.
+     * Committed progress that is no older than any that was committed before the call. Waits up to the timeout for it
+     * to reach the epoch, and returns it whether or not it has.
      */
     Progress confirm(long epoch, long timeoutMillis) {
         long ticket = readsBegun + 1;

@@ -22,9 +22,9 @@ import java.util.stream.LongStream;
 /**
  * Collects the shares of an answer from several tallies, all at one watermark: every share, or a failure.
  *
- * <p>Confirming T and reaching a distant tally each take a round trip, so they run side by side. Tallies are ahead of T,
- * and are asked at once for the last known T and the few epochs after it. The one that the quorum then names is picked
- * out; a tally is asked a second time only if it did not have that one.
+ * <p>Confirming T and reaching a distant tally each take a round trip, so they run side by side. Tallies are ahead of
+ * T, and are asked at once for the last known T and the few epochs after it. The one that the quorum then names is
+ * picked out; a tally is asked a second time only if it did not have that one.
  */
 final class Gather {
     private static final int GUESSED_EPOCHS = 10;

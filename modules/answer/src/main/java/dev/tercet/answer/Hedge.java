@@ -17,7 +17,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Puts a question to nodes that would all give the same answer: to the first at once, to the next if that fails or dawdles. */
+/**
+ * Puts a question to nodes that would all give the same answer: to the first at once, to the next if that fails or
+ * dawdles.
+ */
 final class Hedge {
     private static final long DAWDLE_MILLIS = 100;
 
@@ -33,7 +36,9 @@ final class Hedge {
         this.courier = courier;
     }
 
-    /** Fails with HISTORY_GONE if a target said so, and otherwise with SITE_UNREACHABLE naming the first target's site. */
+    /**
+     * Fails with HISTORY_GONE if a target said so, and otherwise with SITE_UNREACHABLE naming the first target's site.
+     */
     <Q, R> R call(List<Target> targets, Rpc<Q, R> rpc, Function<Part, Q> request, long timeoutMillis) {
         Map<Target, CompletableFuture<R>> pending = new LinkedHashMap<>();
         List<TercetException> failures = new ArrayList<>();

@@ -16,9 +16,9 @@ import java.util.stream.Stream;
  * Finds the tightly knit groups in a small graph of suspects.
  *
  * <p>Only triangles that closed in the window bind people. Those that share edges form a cluster, from which the most
- * loosely tied member is dropped until all who are left know most of the others. Somebody for whom the group is a sliver
- * of all contacts, such as a voicemail number that all members call, is no member. What is left is a ring if
- * at least half of its triangles closed in the window; otherwise it is an old circle that gained a tie or two.
+ * loosely tied member is dropped until all who are left know most of the others. Somebody for whom the group is a
+ * sliver of all contacts, such as a voicemail number that all members call, is no member. What is left is a ring if at
+ * least half of its triangles closed in the window; otherwise it is an old circle that gained a tie or two.
  */
 final class Knots {
     private static final int MIN_MEMBERS = 5;

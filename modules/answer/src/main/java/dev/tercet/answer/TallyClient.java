@@ -15,7 +15,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Asks one tally one question, choosing between its twins. Each reply has an item for each epoch, as {@link Epochs} says. */
+/**
+ * Asks one tally one question, choosing between its twins. Each reply has an item for each epoch, as {@link Epochs}
+ * says.
+ */
 final class TallyClient {
     private static final long LOOKUP_TIMEOUT_MILLIS = 3_000;
 
@@ -24,7 +27,9 @@ final class TallyClient {
 
     private static final int GLOBAL_TRIES_PER_SITE = 3;
 
-    /** Reports are a few hundred milliseconds old, so only a twin that seems further behind than this is passed over. */
+    /**
+     * Reports are a few hundred milliseconds old, so only a twin that seems further behind than this is passed over.
+     */
     private static final long BEHIND_MILLIS = 1_000;
 
     private final Membership membership;
@@ -67,7 +72,9 @@ final class TallyClient {
         return rank(generation, new TallyCalls.AskSurges(part, epochs, length, limit, false));
     }
 
-    /** Those whose contacts were most knit together in the window, each with a score in place of the triangles closed. */
+    /**
+     * Those whose contacts were most knit together in the window, each with a score in place of the triangles closed.
+     */
     List<Rank> knitters(Generation generation, Part part, Epochs epoch, long length, int limit) {
         return rank(generation, new TallyCalls.AskSurges(part, epoch, length, limit, true))
                 .getFirst();

@@ -59,7 +59,9 @@ final class TriangleLister {
         this.graphs = graphs;
     }
 
-    /** A page may be short, or even empty, when many of a hub's neighbours close nothing. Only a null cursor is the end. */
+    /**
+     * A page may be short, or even empty, when many of a hub's neighbours close nothing. Only a null cursor is the end.
+     */
     Answers.TrianglePage page(long number, int limit, String cursorText, Moment moment) {
         Cursor cursor = cursorText == null ? null : Cursor.parse(cursorText);
         Watermarks.Mark mark = watermarks.resolve(

@@ -40,8 +40,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Three sites of three nodes with real tallies and answers. The slices are stand-ins that serve {@link Traffic} and keep
- * two seconds of it before what is tallied. Each site's first node hosts no part; a-1 publishes T.
+ * Three sites of three nodes with real tallies and answers. The slices are stand-ins that serve {@link Traffic} and
+ * keep two seconds of it before what is tallied. Each site's first node hosts no part; a-1 publishes T.
  */
 final class Rig implements AutoCloseable {
     static final int HISTORY_S = 12;

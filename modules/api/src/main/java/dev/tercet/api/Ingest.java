@@ -11,7 +11,9 @@ public interface Ingest {
 
     record Receipt(long stamp, int records) {}
 
-    /** The numbers must be valid. Fails with IN_DOUBT if the batch may have been saved; any other failure is a refusal. */
+    /**
+     * The numbers must be valid. Fails with IN_DOUBT if the batch may have been saved; any other failure is a refusal.
+     */
     Receipt save(Batch batch);
 
     /** Fails with NOT_FOUND if the batch is not saved. */

@@ -11,7 +11,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
-/** Carrier traffic at a steady rate, for as long as the process lives. A site that is refused waits, then catches up. */
+/**
+ * Carrier traffic at a steady rate, for as long as the process lives. A site that is refused waits, then catches up.
+ */
 final class DemoTraffic {
     private static final long SEED = 1;
     private static final long TICK_MS = 250;

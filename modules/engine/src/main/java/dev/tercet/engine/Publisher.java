@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
  * Moves the {@link Progress} document, and with it T, forward.
  *
  * <p>Any node may do so safely, since each write is a compare-and-set that only raises fields to what replicas have
- * reported. To avoid collisions the most central site's spokesman does, and each other site steps in after a longer wait.
+ * reported. To avoid collisions the most central site's spokesman does, and each other site steps in after a longer
+ * wait.
  */
 final class Publisher {
     private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);

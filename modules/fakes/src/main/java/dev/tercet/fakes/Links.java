@@ -63,7 +63,9 @@ final class Links {
         return delay + loop.skewedMicros(100 + delay / 25);
     }
 
-    /** Messages overtake one another. One that meets a cut is lost, unless the cut is so brief that a resend gets by. */
+    /**
+     * Messages overtake one another. One that meets a cut is lost, unless the cut is so brief that a resend gets by.
+     */
     void send(Machine from, Machine to, Traffic traffic, int bytes, Runnable arrive, Runnable lost) {
         Direction direction = directions[from.site()][to.site()];
         long queuedMicros = Math.max(0, direction.busyUntilMicros[traffic.ordinal()] - loop.nowMicros());

@@ -14,8 +14,8 @@ import java.time.Instant;
 import java.util.Arrays;
 
 /**
- * Who looked at which subscribers, and who changed the cluster: one line of JSON each, in {@code audit.log} and then, as
- * it ages, {@code audit.log.1} and onward. The line is written first; what cannot be recorded is refused.
+ * Who looked at which subscribers, and who changed the cluster: one line of JSON each, in {@code audit.log} and then,
+ * as it ages, {@code audit.log.1} and onward. The line is written first; what cannot be recorded is refused.
  */
 final class AuditLog implements AutoCloseable {
     static final long FILE_BYTES = 64 << 20;

@@ -7,8 +7,8 @@ import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.server.Request;
 
 /**
- * Closes connections that take too long over the head of a request. An idle timeout cannot: a client that sends one byte
- * now and then is never idle. A connection that is merely kept alive between requests is left alone.
+ * Closes connections that take too long over the head of a request. An idle timeout cannot: a client that sends one
+ * byte now and then is never idle. A connection that is merely kept alive between requests is left alone.
  */
 final class Connections implements Connection.Listener {
     static final long KEEP_ALIVE_MS = 600_000;

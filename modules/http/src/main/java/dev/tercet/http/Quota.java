@@ -5,7 +5,9 @@ import dev.tercet.model.TercetException;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Something scarce, of which one token may hold no more than half, so that a greedy client leaves room for the rest. */
+/**
+ * Something scarce, of which one token may hold no more than half, so that a greedy client leaves room for the rest.
+ */
 final class Quota {
     private final String what;
     private final long capacity;

@@ -6,7 +6,10 @@ import dev.tercet.model.TercetException;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
-/** The status of a moment ago, so that watchers and callers without a token, however many, cost the node a few look-ups a second. */
+/**
+ * The status of a moment ago, so that watchers and callers without a token, however many, cost the node a few look-ups
+ * a second.
+ */
 final class RecentStatus {
     private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 

@@ -10,7 +10,9 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Status as gauges. Each node reports its own figures and its site's links, so series grow in step with the cluster. */
+/**
+ * Status as gauges. Each node reports its own figures and its site's links, so series grow in step with the cluster.
+ */
 final class StatusGauges {
     private record Family(MultiGauge gauge, Function<Status, Stream<MultiGauge.Row<?>>> rows) {}
 

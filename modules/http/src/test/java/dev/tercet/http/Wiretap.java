@@ -15,7 +15,9 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** One raw connection: it sends exactly the bytes that it is given, all of them before it reads, and never reconnects. */
+/**
+ * One raw connection: it sends exactly the bytes that it is given, all of them before it reads, and never reconnects.
+ */
 final class Wiretap implements AutoCloseable {
     record Reply(int status, Map<String, String> headers, byte[] body) {
         JsonNode json() {

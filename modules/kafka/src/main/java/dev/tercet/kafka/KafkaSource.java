@@ -25,8 +25,8 @@ import org.slf4j.LoggerFactory;
  * Feeds a cluster from Kafka topics whose values are lines of {@code a,b}.
  *
  * <p>An offset is committed only when every message before it is acknowledged by Tercet or by the dead-letter topic, so
- * a crash repeats messages and loses none. Batches carry no producer name: a replay is cut into different batches, which
- * under the old sequence numbers would be conflicts, and a repeated record cannot change a count anyway.
+ * a crash repeats messages and loses none. Batches carry no producer name: a replay is cut into different batches,
+ * which under the old sequence numbers would be conflicts, and a repeated record cannot change a count anyway.
  */
 public final class KafkaSource {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);

@@ -12,7 +12,9 @@ record BatchId(long high, long low) {
         return new BatchId(digest.getLong(), digest.getLong());
     }
 
-    /** All of a producer's batches at one site go through the same lane, whose retry table is then the only one to ask. */
+    /**
+     * All of a producer's batches at one site go through the same lane, whose retry table is then the only one to ask.
+     */
     static int laneOf(String producer, int lanes) {
         return Math.floorMod(of(producer, 0).high, lanes);
     }

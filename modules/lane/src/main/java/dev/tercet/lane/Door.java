@@ -38,7 +38,10 @@ final class Door {
         this.inFlightBytes = inFlightBytes;
     }
 
-    /** Returns, first come first served, when there is room or the door is shut. The caller must not wait again before it appends. */
+    /**
+     * Returns, first come first served, when there is room or the door is shut. The caller must not wait again before
+     * it appends.
+     */
     void pass(int bytes) {
         if (queue.size() >= MAX_WAITING || waitingBytes + bytes > MAX_WAITING_BYTES) {
             throw full();

@@ -13,7 +13,9 @@ final class Epochs {
     /** @param place null if it cannot be referred to */
     record Piece(byte[] edges, LogRecord.Place place) {}
 
-    /** Small, so that a reader on a starved link hears something before it gives up and asks for the same bytes again. */
+    /**
+     * Small, so that a reader on a starved link hears something before it gives up and asks for the same bytes again.
+     */
     static final int CHUNK_BYTES = 128 << 10;
 
     private static final int PIECE_OVERHEAD_BYTES = 128;

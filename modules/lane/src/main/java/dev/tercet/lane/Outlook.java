@@ -15,7 +15,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** What gossip says about the cluster's ability to take more records. Worked out a few times a second, not per batch. */
+/**
+ * What gossip says about the cluster's ability to take more records. Worked out a few times a second, not per batch.
+ */
 final class Outlook {
     private static final double MAX_MEMORY_SHARE = 0.9;
     private static final long MIN_FREE_BYTES = 512 << 20;

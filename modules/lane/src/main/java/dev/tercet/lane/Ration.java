@@ -1,8 +1,8 @@
 package dev.tercet.lane;
 
 /**
- * Keeps a lane near its usual rate while T is far behind. A site's feeds come back from an outage with a backlog of their
- * own; taken at once, it would fill a few epochs so full that T loses ground there, and every site is refused.
+ * Keeps a lane near its usual rate while T is far behind. A site's feeds come back from an outage with a backlog of
+ * their own; taken at once, it would fill a few epochs so full that T loses ground there, and every site is refused.
  */
 final class Ration {
     private static final long FAR_BEHIND_MILLIS = 15_000;

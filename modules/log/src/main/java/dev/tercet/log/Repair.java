@@ -23,7 +23,10 @@ final class Repair {
         return catalog.closed().values().stream().allMatch(segment -> bookies.areSound(segment.copies()));
     }
 
-    /** Newest first, since the oldest are the first to be trimmed. A segment that cannot be mended now is left for later. */
+    /**
+     * Newest first, since the oldest are the first to be trimmed. A segment that cannot be mended now is left for
+     * later.
+     */
     void mendAll() {
         for (Segment segment : List.copyOf(catalog.closed().values()).reversed()) {
             try {

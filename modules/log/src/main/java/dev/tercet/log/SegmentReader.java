@@ -53,7 +53,9 @@ final class SegmentReader {
         return readFirstOf(entryId, 1, Math.min(last, entryId + readAhead));
     }
 
-    /** An entry shortly before the first that has at least the given mark. Many are probed at once to save round trips. */
+    /**
+     * An entry shortly before the first that has at least the given mark. Many are probed at once to save round trips.
+     */
     long seek(long mark, long last) {
         long low = 1;
         long high = last;

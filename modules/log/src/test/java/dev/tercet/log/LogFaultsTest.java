@@ -13,7 +13,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Rival writers, frequent rolls and a fault every few seconds. All that any of them confirmed must be in the final log. */
+/**
+ * Rival writers, frequent rolls and a fault every few seconds. All that any of them confirmed must be in the final log.
+ */
 class LogFaultsTest {
     private static final int SEEDS = Integer.getInteger("seeds", 15);
     private static final int FIRST_SEED = Integer.getInteger("firstSeed", 1);

@@ -9,8 +9,8 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * The time of day as the median of the sites' clocks, each of which is the median of its nodes' clocks. It is kept as an
- * offset from the monotonic clock, so it runs on unharmed while too few sites are heard.
+ * The time of day as the median of the sites' clocks, each of which is the median of its nodes' clocks. It is kept as
+ * an offset from the monotonic clock, so it runs on unharmed while too few sites are heard.
  */
 public final class AgreedClock {
     private static final long SAMPLE_LIFE_MILLIS = 3_000;
@@ -91,7 +91,9 @@ public final class AgreedClock {
                 .toList();
     }
 
-    /** A tie goes to the side that keeps the clock steady, or else to the earlier: a late clock only costs freshness. */
+    /**
+     * A tie goes to the side that keeps the clock steady, or else to the earlier: a late clock only costs freshness.
+     */
     private long median(List<Long> sorted) {
         long low = sorted.get((sorted.size() - 1) / 2);
         long high = sorted.get(sorted.size() / 2);

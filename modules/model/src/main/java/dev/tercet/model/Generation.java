@@ -7,7 +7,8 @@ import java.util.List;
  * One complete set of slices and tallies. Every generation computes the same answers from the same logs, so the plan
  * changes by letting a new one catch up beside the old.
  *
- * @param hosts by site, then by part: the twin nodes that each run that part's slice and tally. Retired sites have none.
+ * @param hosts by site, then by part: the twin nodes that each run that part's slice and tally. Retired sites have
+ *     none.
  */
 public record Generation(int id, Plan plan, List<List<List<String>>> hosts) {
     public int parts(int site) {

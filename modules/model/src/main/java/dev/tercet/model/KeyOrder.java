@@ -6,7 +6,10 @@ import java.util.Arrays;
 public final class KeyOrder {
     private KeyOrder() {}
 
-    /** Sorts the first {@code size} keys, none negative, and returns where each one came from. Equal keys keep their order. */
+    /**
+     * Sorts the first {@code size} keys, none negative, and returns where each one came from. Equal keys keep their
+     * order.
+     */
     public static int[] sort(long[] keys, int size) {
         int digitBits = size < 1024 ? 6 : 11;
         int mask = (1 << digitBits) - 1;

@@ -6,7 +6,9 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 
-/** The configuration file: sites, their nodes, the links between them, and settings. A site's number is its position. */
+/**
+ * The configuration file: sites, their nodes, the links between them, and settings. A site's number is its position.
+ */
 public record Topology(List<Site> sites, List<Link> links, Settings settings) {
     public Topology {
         settings = settings == null ? Settings.DEFAULT : settings;

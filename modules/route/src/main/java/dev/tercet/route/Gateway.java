@@ -10,8 +10,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Fetches feeds from other sites once, for however many readers. It is only a cache: any node can stand in, and a reader
- * that is far from the others gets a window of its own.
+ * Fetches feeds from other sites once, for however many readers. It is only a cache: any node can stand in, and a
+ * reader that is far from the others gets a window of its own.
  */
 final class Gateway {
     private static final long READ_AHEAD_BYTES = 4 << 20;

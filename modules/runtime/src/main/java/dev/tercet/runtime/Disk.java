@@ -3,8 +3,8 @@ package dev.tercet.runtime;
 import java.util.List;
 
 /**
- * A node's own files, named by relative paths such as {@code parts/3-0/first-seen/17}. Calls block, so they belong inside
- * {@link Scheduler#offload}. They fail with DISK_FULL, or with CORRUPT for any other I/O error. Thread-safe.
+ * A node's own files, named by relative paths such as {@code parts/3-0/first-seen/17}. Calls block, so they belong
+ * inside {@link Scheduler#offload}. They fail with DISK_FULL, or with CORRUPT for any other I/O error. Thread-safe.
  */
 public interface Disk {
     /** A power cut may lose or tear whatever was appended after the last {@link #sync}. */

@@ -7,11 +7,12 @@ import java.util.random.RandomGenerator;
 /**
  * Time and waiting for protocol code.
  *
- * <p>A node's tasks take turns: only one runs at a time, and it gives way only inside {@link #await}, {@link #sleep} and
- * {@link #offload}. So protocol state needs no locks, but may have changed after any of the three. Each of them throws
- * {@link Cancelled} once the calling task's scope is closed.
+ * <p>A node's tasks take turns: only one runs at a time, and it gives way only inside {@link #await}, {@link #sleep}
+ * and {@link #offload}. So protocol state needs no locks, but may have changed after any of the three. Each of them
+ * throws {@link Cancelled} once the calling task's scope is closed.
  *
- * <p>Futures may be completed by any thread, so protocol code awaits them and attaches no callback that touches its state.
+ * <p>Futures may be completed by any thread, so protocol code awaits them and attaches no callback that touches its
+ * state.
  */
 public interface Scheduler {
     long FOREVER = Long.MAX_VALUE;

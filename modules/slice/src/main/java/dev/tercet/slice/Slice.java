@@ -28,8 +28,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One replica of a slice: a {@link Sieve} that fills the first-seen log, and a {@link Closer} that turns the site's logs
- * into credits. Always applied &le; sifted. The log is all that it keeps on disk.
+ * One replica of a slice: a {@link Sieve} that fills the first-seen log, and a {@link Closer} that turns the site's
+ * logs into credits. Always applied &le; sifted. The log is all that it keeps on disk.
  */
 final class Slice implements HostedParts.Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Slice.class);
@@ -132,7 +132,9 @@ final class Slice implements HostedParts.Replica {
                         graph.work()));
     }
 
-    /** Runs a question once the graph has reached the epoch. It runs in the replica's scope, so the graph outlives it. */
+    /**
+     * Runs a question once the graph has reached the epoch. It runs in the replica's scope, so the graph outlives it.
+     */
     <T> T ask(long epoch, long patienceMillis, Supplier<T> question) {
         return scheduler().await(scope.async(() -> {
             if (!advanced.await(() -> closer != null && applied() >= epoch, patienceMillis)) {

@@ -114,7 +114,9 @@ final class BookieLink {
                 "ledger " + ledger + " on " + node + ": " + BKException.getMessage(code));
     }
 
-    /** A backlog is no failure while replies keep coming. A silent connection is dropped, so the next one starts afresh. */
+    /**
+     * A backlog is no failure while replies keep coming. A silent connection is dropped, so the next one starts afresh.
+     */
     void dropIfSilent() {
         if (outstanding.silentMillis() > SILENCE_MILLIS) {
             Optional.ofNullable(client.lookupClient(bookie)).ifPresent(pool -> pool.disconnect(false));

@@ -8,9 +8,9 @@ import java.util.List;
  *
  * <p>A committed write was on a quorum of disks, so it is still on all but one of those: with five voters, on the two
  * most advanced. ZooKeeper elects the most advanced member of a quorum, so the one quorum that could lose the write is
- * that of all the other three. A voter therefore starts only if it is surely not one of those three, or if a voter behind
- * it is waiting. The last of the three to be waiting then has no reason to start, and stays out until there is a leader.
- * This holds even when the voters have heard from different peers.
+ * that of all the other three. A voter therefore starts only if it is surely not one of those three, or if a voter
+ * behind it is waiting. The last of the three to be waiting then has no reason to start, and stays out until there is a
+ * leader. This holds even when the voters have heard from different peers.
  */
 final class ColdStart {
     enum State {

@@ -15,8 +15,8 @@ import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
 
 /**
- * A bookie that does not trust its own disk. To a ledger that is in {@link Doubt} it takes no appends, since it may have
- * forgotten a fence, and it never says that an entry is absent, since it may have forgotten the entry. That makes
+ * A bookie that does not trust its own disk. To a ledger that is in {@link Doubt} it takes no appends, since it may
+ * have forgotten a fence, and it never says that an entry is absent, since it may have forgotten the entry. That makes
  * BookKeeper's cookies unnecessary, and it does not register in ZooKeeper either.
  */
 final class DoubtingBookie extends BookieImpl {
@@ -73,7 +73,9 @@ final class DoubtingBookie extends BookieImpl {
         }
     }
 
-    /** BookKeeper adds this to every reply. Nobody uses it, and a damaged last entry would fail the reads of all others. */
+    /**
+     * BookKeeper adds this to every reply. Nobody uses it, and a damaged last entry would fail the reads of all others.
+     */
     @Override
     public long readLastAddConfirmed(long ledger) {
         return -1;

@@ -23,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this node's bookie running. It serves reads and fences as soon as its files are open, and appends once ZooKeeper
- * has told it which ledgers are newer than itself. Files that cannot be opened are set aside.
+ * Keeps this node's bookie running. It serves reads and fences as soon as its files are open, and appends once
+ * ZooKeeper has told it which ledgers are newer than itself. Files that cannot be opened are set aside.
  */
 final class LocalBookie implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalBookie.class);

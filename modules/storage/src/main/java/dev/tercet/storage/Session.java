@@ -18,8 +18,8 @@ import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.HostProvider;
 
 /**
- * One connection to one voter. It is proven once the voter has shown that it can commit, and is thrown away at the first
- * trouble, because ZooKeeper's own reconnection sleeps for up to two seconds. Thread-safe.
+ * One connection to one voter. It is proven once the voter has shown that it can commit, and is thrown away at the
+ * first trouble, because ZooKeeper's own reconnection sleeps for up to two seconds. Thread-safe.
  */
 final class Session implements AutoCloseable {
     static final int TIMEOUT_MILLIS = 10_000;

@@ -35,8 +35,8 @@ public final class Storage implements AutoCloseable {
      * Waits until the registry has a quorum and this node's bookie takes appends, so it must not be called from a task.
      * All traffic uses mutual TLS if the secrets folder holds {@code ca.pem}, {@code NODE.pem} and {@code NODE.key}.
      *
-     * <p>If the system property {@code tercet.zookeeper} lists an ensemble as {@code host:port,...}, nearest first, that
-     * is used and no voter is run.
+     * <p>If the system property {@code tercet.zookeeper} lists an ensemble as {@code host:port,...}, nearest first,
+     * that is used and no voter is run.
      *
      * @param secrets may be null
      * @param network must be listening already
@@ -101,7 +101,9 @@ public final class Storage implements AutoCloseable {
         ledgers.learn(topology);
     }
 
-    /** This node's requests to bookies, by the receiving site's name. Replies and the voters' traffic are not counted. */
+    /**
+     * This node's requests to bookies, by the receiving site's name. Replies and the voters' traffic are not counted.
+     */
     public Map<String, Long> bytesSent() {
         return ledgers.bytesSent();
     }

@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs this node's ZooKeeper server, and holds it back until it cannot do harm: a voter does not know whether its disk is
- * old, and with an old one it could help to elect a leader that lacks a committed write.
+ * Runs this node's ZooKeeper server, and holds it back until it cannot do harm: a voter does not know whether its disk
+ * is old, and with an old one it could help to elect a leader that lacks a committed write.
  *
  * <p>It starts once the other voters have committed a write without it, for then a quorum of them holds everything and
  * its own disk is not needed. If they cannot, {@link ColdStart} decides. The system property {@code
@@ -144,7 +144,9 @@ final class Voter implements AutoCloseable {
                 .toList();
     }
 
-    /** A voter that restarted since the evidence was gathered may have lost its part in it, and counts on our waiting. */
+    /**
+     * A voter that restarted since the evidence was gathered may have lost its part in it, and counts on our waiting.
+     */
     private synchronized boolean stopWaiting(long restartsBeforeEvidence) {
         if (restartsBeforeEvidence != restartsHeardOf) {
             return false;

@@ -177,8 +177,9 @@ final class VoterServer implements AutoCloseable {
     }
 
     /**
-     * A new leader opens its port about when its followers dial. They retry a refusal, but a proxy accepts and then hangs
-     * up, upon which they call another election, and so on for many seconds. So they give the leader a head start.
+     * A new leader opens its port about when its followers dial. They retry a refusal, but a proxy accepts and then
+     * hangs up, upon which they call another election, and so on for many seconds. So they give the leader a head
+     * start.
      */
     private static final class PatientPeer extends QuorumPeer {
         private static final long HEAD_START_MILLIS = 300;
@@ -192,7 +193,9 @@ final class VoterServer implements AutoCloseable {
         }
     }
 
-    /** ZooKeeper does not sync most snapshots, yet cannot start without one: a power cut could ruin every voter at once. */
+    /**
+     * ZooKeeper does not sync most snapshots, yet cannot start without one: a power cut could ruin every voter at once.
+     */
     private static final class SyncedSnapshots extends FileTxnSnapLog {
         SyncedSnapshots(File folder) throws IOException {
             super(folder, folder);

@@ -11,7 +11,8 @@ import java.util.function.Function;
  * A tally's recent entries, on disk, with their headers in memory. It is at once the redo log, the history of every
  * subscriber and the input of surges. The operating system's cache keeps the newest part warm.
  *
- * <p>{@link #scan} and {@link #cut} are for recovery, inside an offload. The rest is called by tasks, and only one appends.
+ * <p>{@link #scan} and {@link #cut} are for recovery, inside an offload. The rest is called by tasks, and only one
+ * appends.
  */
 final class ChangeLog implements AutoCloseable {
     private static final long SEGMENT_BYTES = 64 << 20;

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves a store forward, from the credits of every slice. When they no longer reach back to it, it is <i>stranded</i>, and
- * turns to its twin's log. If that too stays no help, it is <i>stuck</i>, but goes on trying both.
+ * Moves a store forward, from the credits of every slice. When they no longer reach back to it, it is <i>stranded</i>,
+ * and turns to its twin's log. If that too stays no help, it is <i>stuck</i>, but goes on trying both.
  */
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);

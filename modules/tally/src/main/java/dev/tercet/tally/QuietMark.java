@@ -5,8 +5,9 @@ import dev.tercet.runtime.Disk;
 import java.nio.ByteBuffer;
 
 /**
- * Records that nothing changed between the log's last entry and a later epoch. Each mark replaces the last, so idle time
- * takes no room; a mark that is torn, or belongs to another entry, merely says nothing. All calls block on the disk.
+ * Records that nothing changed between the log's last entry and a later epoch. Each mark replaces the last, so idle
+ * time takes no room; a mark that is torn, or belongs to another entry, merely says nothing. All calls block on the
+ * disk.
  *
  * <pre>
  * version (4) | the last entry's epoch (8) | quiet through (8) | checksum (4)

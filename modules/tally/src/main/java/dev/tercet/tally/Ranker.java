@@ -12,7 +12,8 @@ import java.util.TreeMap;
 
 /**
  * Answers surge questions from a few {@link Window}s. A window is built when first asked for, follows T while
- * it is in use, and is forgotten when nobody asks; so surges cost nothing until someone wants them, and askers share the work.
+ * it is in use, and is forgotten when nobody asks; so surges cost nothing until someone wants them, and askers share
+ * the work.
  */
 final class Ranker {
     private static final long IDLE_MS = 60_000;
@@ -98,7 +99,10 @@ final class Ranker {
                 .ranks();
     }
 
-    /** Forgets windows that nobody asks about, and slides the other live ones to T, so that an occasional asker waits little. */
+    /**
+     * Forgets windows that nobody asks about, and slides the other live ones to T, so that an occasional asker waits
+     * little.
+     */
     void keepUp(long watermark) {
         views.removeIf(view -> !view.busy && scheduler.monotonicMillis() - view.usedMillis > IDLE_MS);
         long epoch = Math.min(watermark, store.applied());

@@ -14,7 +14,9 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** A loaded store at work. Whatever uses the store runs in this scope, so the store may be closed once that has ended. */
+/**
+ * A loaded store at work. Whatever uses the store runs in this scope, so the store may be closed once that has ended.
+ */
 final class Session {
     private static final long CHORE_MILLIS = 1_000;
     private static final long CATCH_UP_WAIT_MILLIS = 1_000;

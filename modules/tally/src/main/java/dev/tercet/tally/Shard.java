@@ -58,7 +58,9 @@ final class Shard {
         }
     }
 
-    /** Turns credits, keyed by number, into a {@link Block}, whose bytes do not depend on their order. Changes nothing. */
+    /**
+     * Turns credits, keyed by number, into a {@link Block}, whose bytes do not depend on their order. Changes nothing.
+     */
     byte[] prepare(long epoch, Rows credits) {
         int[] ids = findAll(credits.keys, credits.size);
         int missing = 0;

@@ -24,7 +24,9 @@ record Snapshot(long began, long ended) {
     private static final int VERSION = 1;
     private static final int FRAME_RECORDS = 4096;
 
-    /** Called by a task, as is {@code out}. Once it returns, the log must be made durable before the frames are used. */
+    /**
+     * Called by a task, as is {@code out}. Once it returns, the log must be made durable before the frames are used.
+     */
     static Snapshot take(Store store, Scheduler scheduler, Consumer<byte[]> out) {
         Table table = store.table();
         int[] sizes = new int[Table.SHARDS];

@@ -45,7 +45,9 @@ final class Store implements AutoCloseable {
         log = new ChangeLog(scheduler, disk, identity.path(LOG), identity.origin(), segmentEpochs);
     }
 
-    /** Comes back at the newest epoch that the files can prove, or fails with CORRUPT. Nobody else may call meanwhile. */
+    /**
+     * Comes back at the newest epoch that the files can prove, or fails with CORRUPT. Nobody else may call meanwhile.
+     */
     void recover() {
         scheduler.offload(() -> {
             Snapshot snapshot = loadSnapshot();

@@ -12,8 +12,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
- * Every subscriber's present counts. It changes in two steps: {@link #prepare} works out an epoch's {@link Entry} and only
- * reads; {@link #commit} applies an entry, whether it is new, replayed from the log or copied from the twin.
+ * Every subscriber's present counts. It changes in two steps: {@link #prepare} works out an epoch's {@link Entry} and
+ * only reads; {@link #commit} applies an entry, whether it is new, replayed from the log or copied from the twin.
  */
 final class Table implements AutoCloseable {
     static final int SHARDS = 64;

@@ -4,7 +4,9 @@ import dev.tercet.model.Part;
 import dev.tercet.runtime.Rpc;
 import java.util.List;
 
-/** What a tally can be asked. It answers at any epoch that it has applied; which of them is T is the asker's business. */
+/**
+ * What a tally can be asked. It answers at any epoch that it has applied; which of them is T is the asker's business.
+ */
 public final class TallyCalls {
     /**
      * @param ascending the reply has one item for each, up to the last that has been applied

@@ -54,7 +54,9 @@ final class TwinCopy {
         });
     }
 
-    /** Sends a fresh snapshot, the global history and the log, all of them verified, while the store goes on applying. */
+    /**
+     * Sends a fresh snapshot, the global history and the log, all of them verified, while the store goes on applying.
+     */
     static void sendFiles(Scheduler scheduler, Store store, Consumer<Piece> out) {
         store.log().reading(Long.MIN_VALUE, _ -> {
             Snapshot.take(store, scheduler, frame -> out.accept(new Piece(Store.NEW_SNAPSHOT, frame)));

@@ -48,6 +48,9 @@ public record Figures(
         }
     }
 
-    /** One second of a run: what was acknowledged in it, the worst delays of the batches due in it, and its worst staleness. */
+    /**
+     * One second of a run: what was acknowledged in it, the worst delays of the batches due in it, and its worst
+     * staleness.
+     */
     public record Second(long second, long records, long refusals, long ackMaxMs, long visibleMaxMs, long staleMaxMs) {}
 }

@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 
 /**
  * {@link Carrier} plus ten hubs. They gain their neighbours over the first 70% of the stream, each a random 45% of one
- * pool. At 75% the 45 edges between them arrive within nine seconds, and then keep repeating. From 300M records on a hub
- * has its full 5M neighbours; in a shorter stream it has a sixtieth of the records.
+ * pool. At 75% the 45 edges between them arrive within nine seconds, and then keep repeating. From 300M records on a
+ * hub has its full 5M neighbours; in a shorter stream it has a sixtieth of the records.
  */
 final class Hubs implements Workload {
     static final int HUBS = 10;

@@ -16,7 +16,10 @@ import java.util.stream.IntStream;
 final class TimedGraph {
     /** The rows of this many vertices share an array. */
     private static final int CHUNK = 4096;
-    /** Beyond this many records, ranks need not be told apart, and counting on would make all threads fight over the hubs. */
+    /**
+     * Beyond this many records, ranks need not be told apart, and counting on would make all threads fight over the
+     * hubs.
+     */
     private static final int TOP_RANK = 1 << 16;
 
     interface Visitor {
