@@ -1,0 +1,42 @@
+# Journal
+
+Why Tercet is as it is: each problem, the options, what was measured, and what went wrong. For how it works today, read
+[the architecture](../docs/architecture.md) first.
+
+## Decisions, along the data's path
+
+- [security](security.md): who gets in at the HTTP door, and how much they may hold.
+- [admission](admission.md): refusing by work in flight, and only when refusing helps.
+- [encoding](encoding.md): packing edges to fit the budget of the long links.
+- [log](log.md): a lane's log as a list of ledgers, and how a new writer ends the last one.
+- [old-disks](old-disks.md): voters and bookies that come back with an old disk and cannot tell.
+- [placement](placement.md): which site counts which triangles.
+- [order](order.md): the order of edges that lets each triangle count once.
+- [layout](layout.md): how a site's graph is split and stored.
+- [tally](tally.md): totals, their history, and their recovery.
+- [surges](surges.md): the exact top subscribers of any window.
+- [rings](rings.md): finding dense groups without searching the whole graph.
+
+## Evidence
+
+- [workloads](workloads.md): reference traffic, and knowing that a run too large to store was right.
+- [flink-peer](flink-peer.md): the counting core against a hand-written Flink job.
+- [local-links](local-links.md): distant sites on one machine.
+- [simulation](simulation.md): whole clusters under seeded faults, and what that cannot see.
+- [independent-check](independent-check.md): clients' histories, judged by a checker that shares no code with the system.
+- [test-changes](test-changes.md): tests that were changed after they failed, and whether they are still as strict.
+
+## Bugs
+
+- [A node with a full disk told analysts that they were asking too much](bugs/audit-log-on-a-full-disk.md)
+- [ZooKeeper's election did not settle behind a proxy](bugs/election-behind-a-proxy.md)
+- [A full disk made a bookie drop acknowledged entries](bugs/full-disk-flush.md)
+- [A listing could show a triangle that closed after its watermark](bugs/listing-across-twins.md)
+- [One full disk kept T frozen after a retirement](bugs/one-twin-holds-up-a-recount.md)
+- [Readers went on waiting for a node that everybody knew was gone](bugs/patience-with-the-dead.md)
+- [A killed node could not start again: its port was taken](bugs/port-taken-while-down.md)
+- [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md)
+- [Readers stayed with a stalled twin that was less than a second behind](bugs/stalled-twin-just-behind.md)
+- [T fell 35 s behind when no link was wide enough](bugs/starved-links.md)
+- [T stood still when one twin was down and the other had lost its totals](bugs/stuck-beside-a-dead-twin.md)
+- [After a cold start, two sites believed the wrong one of their two clocks](bugs/two-clocks-after-a-cold-start.md)
