@@ -11,6 +11,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class GossipTest {
+    /** A few ticks and a round trip. */
+    private static final long FIRST_NEWS_MILLIS = 500;
+
     private final Gossipers cluster = new Gossipers(3, 3, Map.of());
     private final World world = cluster.world;
 
@@ -27,7 +30,13 @@ class GossipTest {
         assertThat(cluster.running()).allMatch(node -> node.liveNodes(1).equals(List.of("b-2", "b-3")));
 
         cluster.boot("b-1");
-        cluster.throughout(6_000, this::assertAllSitesInReach);
+        cluster.throughout(FIRST_NEWS_MILLIS, () -> {
+            // It has heard of nobody yet, and must know that. The others have no excuse.
+            Membership newcomer = cluster.at("b-1");
+            assertThat(newcomer.isSettled()).isFalse();
+            assertThat(cluster.running()).allMatch(node -> node == newcomer || reachesAllSites(node));
+        });
+        cluster.throughout(6_000 - FIRST_NEWS_MILLIS, this::assertAllSitesInReach);
         assertThat(cluster.at("b-3").spokesman()).isEqualTo("b-1");
         assertThat(cluster.running()).allMatch(node -> node.liveNodes(1).size() == 3);
     }
@@ -80,10 +89,10 @@ class GossipTest {
     }
 
     private void assertAllSitesInReach() {
-        // A node that has only just started has heard of nobody, and knows it.
-        assertThat(cluster.running())
-                .filteredOn(Membership::isSettled)
-                .hasSizeGreaterThanOrEqualTo(8)
-                .allMatch(node -> IntStream.range(0, 3).allMatch(node::isReachable));
+        assertThat(cluster.running()).allMatch(GossipTest::reachesAllSites);
+    }
+
+    private static boolean reachesAllSites(Membership node) {
+        return IntStream.range(0, 3).allMatch(node::isReachable);
     }
 }
