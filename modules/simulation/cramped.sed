@@ -6,7 +6,9 @@ s/\b(KEEP_BYTES|RECENT_BYTES|AHEAD_BYTES) = [0-9]+ << [0-9]+;/\1 = 2_000;/
 s/\bCREDIT_BYTES = [0-9]+ << [0-9]+;/CREDIT_BYTES = 8_000;/
 s/\b(SEGMENT_RECORDS|MAX_ENTRIES|FRAME_RECORDS) = [0-9_]+;/\1 = 12;/
 s/\bCACHED_INDEXES = [0-9_]+;/CACHED_INDEXES = 3;/
-s/\bNEIGHBOURS_PER_PAGE = [0-9_]+;/NEIGHBOURS_PER_PAGE = 40;/
+s/\bNEIGHBOURS_PER_PAGE = [0-9_]+;/NEIGHBOURS_PER_PAGE = 3;/
+# With so few neighbours to a page no walk is short, so a listing may always get its 410 once that is due.
+/^ +demandLargePages\(/d
 s/\b(RECENT_EPOCHS|SHORT_EPOCHS) = [0-9]{3};/\1 = 8;/
 s/\b(ROLL_MILLIS|KEEP_MILLIS|LANE_SLACK_MILLIS) = [0-9_]+;/\1 = 3_000;/
 s/\bGIANT_EDGES = [0-9_]+;/GIANT_EDGES = 300;/

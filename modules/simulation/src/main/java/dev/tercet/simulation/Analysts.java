@@ -1,6 +1,5 @@
 package dev.tercet.simulation;
 
-import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
 import dev.tercet.runtime.Scope;
@@ -68,15 +67,8 @@ final class Analysts {
         return reply;
     }
 
-    /** These must be answered. A walk through many small pages may rightly outlast a history of a few seconds. */
     List<Question> oneOfEachKind() {
-        return IntStream.range(0, 6)
-                .mapToObj(this::question)
-                .map(question ->
-                        question instanceof Question.Triangles listing && Shapes.forgetsSoon(cluster.topology())
-                                ? new Question.Triangles(listing.number(), Answers.MAX_LIMIT)
-                                : question)
-                .toList();
+        return IntStream.range(0, 6).mapToObj(this::question).toList();
     }
 
     private Question anyQuestion() {

@@ -2,6 +2,7 @@ package dev.tercet.simulation;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -10,7 +11,7 @@ import java.util.function.Supplier;
 
 /** After the last fault: finds out which batches count, and puts every kind of question to a cluster that must answer. */
 final class Audit {
-    private static final String PROMISE = "answers when whole";
+    static final String PROMISE = "answers when whole";
     private static final long PATIENCE_MILLIS = 15_000;
 
     private final Cluster cluster;
@@ -23,9 +24,7 @@ final class Audit {
 
     void run(Producers producers, Analysts analysts) {
         Moment afterAll = Moment.atLeast(cluster.now() + 1_000);
-        long watermark = cluster.insist(
-                        PROMISE, PATIENCE_MILLIS, engine -> engine.answers().count(afterAll))
-                .watermark();
+        long watermark = watermark(afterAll);
         List<Runnable> inquiries = new ArrayList<>();
         for (int from = 0; from < history.batches.size(); from += Answers.MAX_SUBSCRIBERS) {
             List<Batch> some =
@@ -39,10 +38,7 @@ final class Audit {
             }
         }
         for (Question question : analysts.oneOfEachKind()) {
-            inquiries.add(() -> persist(question.toString(), () -> {
-                Cluster.Reply<?> reply = analysts.ask(cluster.pick(cluster.liveMachines()), question, Moment.LATEST);
-                return reply.isOk() ? Optional.empty() : Optional.of(reply.error() + ", " + reply.detail());
-            }));
+            inquiries.add(() -> demand(question, analysts));
         }
         inquiries.stream()
                 .map(inquiry -> cluster.world.scope().async(() -> {
@@ -52,6 +48,44 @@ final class Audit {
                 .toList()
                 .forEach(cluster.world.scheduler()::await);
         history.isAudited = true;
+    }
+
+    private void demand(Question question, Analysts analysts) {
+        if (question instanceof Question.Triangles listing && Shapes.forgetsSoon(cluster.topology())) {
+            persist(listing.toString(), () -> failureWithinHistory(listing, analysts));
+            demandLargePages(listing.number(), analysts);
+        } else {
+            persist(question.toString(), () -> failure(ask(question, analysts)));
+        }
+    }
+
+    private void demandLargePages(long number, Analysts analysts) {
+        Question listing = new Question.Triangles(number, Answers.MAX_LIMIT);
+        persist(listing.toString(), () -> failure(ask(listing, analysts)));
+    }
+
+    /** A walk through many pages may rightly get a 410, but only if T has moved on by the whole history meanwhile. */
+    private Optional<String> failureWithinHistory(Question listing, Analysts analysts) {
+        long before = watermark(Moment.LATEST);
+        Cluster.Reply<?> reply = ask(listing, analysts);
+        boolean hasExpired = reply.error() == ErrorCode.HISTORY_GONE
+                && watermark(Moment.LATEST) - before
+                        > 1_000L * cluster.topology().settings().historyS();
+        return hasExpired ? Optional.empty() : failure(reply);
+    }
+
+    private Cluster.Reply<?> ask(Question question, Analysts analysts) {
+        return analysts.ask(cluster.pick(cluster.liveMachines()), question, Moment.LATEST);
+    }
+
+    private static Optional<String> failure(Cluster.Reply<?> reply) {
+        return reply.isOk() ? Optional.empty() : Optional.of(reply.error() + ", " + reply.detail());
+    }
+
+    private long watermark(Moment moment) {
+        return cluster.insist(
+                        PROMISE, PATIENCE_MILLIS, engine -> engine.answers().count(moment))
+                .watermark();
     }
 
     private void settle(Batch batch, boolean counts, long watermark, Producers producers) {

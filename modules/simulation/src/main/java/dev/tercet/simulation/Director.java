@@ -76,6 +76,9 @@ final class Director {
             while (history.answers.stream()
                     .noneMatch(answer ->
                             answer.isDefault() && answer.site() == site && answer.receivedMillis() >= sinceMillis)) {
+                if (cluster.now() - sinceMillis > ServiceChecks.FRESH_MILLIS) {
+                    throw new Violation(Audit.PROMISE, "no default answer at site " + site + " between acts");
+                }
                 cluster.sleep(200);
             }
         }

@@ -6,7 +6,7 @@ import java.util.stream.Stream;
 
 /** What must go on working during a fault. Saying nothing would pass every other checker. */
 final class ServiceChecks {
-    private static final long FRESH_MILLIS = 15_000;
+    static final long FRESH_MILLIS = 15_000;
 
     private ServiceChecks() {}
 
