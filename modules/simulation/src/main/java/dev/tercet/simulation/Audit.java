@@ -9,7 +9,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** After the last fault: finds out which batches count, and puts every kind of question to a cluster that must answer. */
+/**
+ * After the last fault: finds out which batches count, and puts every kind of question to a cluster that must answer.
+ */
 final class Audit {
     static final String PROMISE = "answers when whole";
     private static final long PATIENCE_MILLIS = 15_000;

@@ -17,7 +17,9 @@ final class Recount {
     private final Map<Long, List<Long>> edgeStamps = new HashMap<>();
     private final List<Triangle> triangles = new ArrayList<>();
 
-    /** An acknowledged batch counts from the stamp that its producer was told; one in doubt, from whenever it turned up. */
+    /**
+     * An acknowledged batch counts from the stamp that its producer was told; one in doubt, from whenever it turned up.
+     */
     Recount(List<Batch> batches) {
         Map<Long, Map<Long, Long>> higher = new TreeMap<>();
         for (Batch batch : batches) {

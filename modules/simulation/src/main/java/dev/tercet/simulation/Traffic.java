@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Draws numbers and edges. Most fall among a few recent numbers, so triangles keep closing, within and across regions. */
+/**
+ * Draws numbers and edges. Most fall among a few recent numbers, so triangles keep closing, within and across regions.
+ */
 final class Traffic {
     private static final int CROWD = 14;
     private static final int MAX_EDGES = 6;
@@ -53,7 +55,9 @@ final class Traffic {
         return LongStream.concat(LongStream.of(ends), more).toArray();
     }
 
-    /** Enough bytes to be passed by reference and to fill logs. Callers only call callees, so the recount stays cheap. */
+    /**
+     * Enough bytes to be passed by reference and to fill logs. Callers only call callees, so the recount stays cheap.
+     */
     private LongStream bulk() {
         return IntStream.range(0, 2 * BULK_EDGES)
                 .mapToLong(end -> inAnyRegion((end % 2 == 0 ? FIRST_CALLER : FIRST_CALLEE)
