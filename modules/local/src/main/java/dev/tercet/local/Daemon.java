@@ -1,6 +1,5 @@
 package dev.tercet.local;
 
-import java.util.concurrent.atomic.AtomicReference;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.File;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -82,12 +82,12 @@ record Daemon(Folder folder, String name) {
     boolean isRunning() throws IOException {
         String marker = marker() + "\0";
         // A process has no command line for a moment at each exec, and while it dies, so one reading must decide.
-AtomicReference<String> command = new AtomicReference<>("");
-Waiting.atMost(DEATH_TIMEOUT, () -> {
-    command.set(proc("cmdline"));
-    return !command.get().isEmpty() || hasEnded();
-});
-return command.get().contains(marker);
+        AtomicReference<String> command = new AtomicReference<>("");
+        Waiting.atMost(DEATH_TIMEOUT, () -> {
+            command.set(proc("cmdline"));
+            return !command.get().isEmpty() || hasEnded();
+        });
+        return command.get().contains(marker);
     }
 
     /** A zombie counts once its last thread has gone, and its ports and file locks with that. */

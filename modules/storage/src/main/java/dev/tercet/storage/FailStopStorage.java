@@ -69,8 +69,8 @@ final class FailStopStorage extends DbLedgerStorage {
                         super.checkpoint(checkpoint);
                     } catch (IOException | RuntimeException | Error e) {
                         failed = true;
-LOG.error("The bookie cannot flush, and will replay its journal: {}", e.toString());
-throw e;
+                        LOG.error("The bookie cannot flush, and will replay its journal: {}", e.toString());
+                        throw e;
                     }
                 }
             }

@@ -20,7 +20,7 @@ final class Supervisor implements AutoCloseable {
 
     private final Thread thread;
     private volatile boolean closed;
-private String lastReason;
+    private String lastReason;
 
     Supervisor(String name, Life life) {
         thread = Thread.ofPlatform().name(name).daemon().start(() -> {
@@ -40,16 +40,16 @@ private String lastReason;
     }
 
     /** A full disk fails the same way every second, for hours. */
-private void report(String name, Exception failure) {
- String reason = Throwables.getRootCause(failure).toString();
- if (!reason.equals(lastReason)) {
-   LOG.error("The {} has failed, and will start again: {}", name, reason);
-   LOG.debug("Where the {} failed", name, failure);
- }
- lastReason = reason;
-}
+    private void report(String name, Exception failure) {
+        String reason = Throwables.getRootCause(failure).toString();
+        if (!reason.equals(lastReason)) {
+            LOG.error("The {} has failed, and will start again: {}", name, reason);
+            LOG.debug("Where the {} failed", name, failure);
+        }
+        lastReason = reason;
+    }
 
-static void join(Thread thread) {
+    static void join(Thread thread) {
         Uninterruptibles.joinUninterruptibly(thread, STOP_TIMEOUT);
     }
 

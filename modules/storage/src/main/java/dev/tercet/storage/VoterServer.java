@@ -68,7 +68,8 @@ final class VoterServer implements AutoCloseable {
             open();
         } catch (IOException | RuntimeException e) {
             Folders.requireRoom(folder, e);
-            LOG.error("The voter's files in {} are damaged, and are set aside: {}", folder, e.toString()); close();
+            LOG.error("The voter's files in {} are damaged, and are set aside: {}", folder, e.toString());
+            close();
             Folders.setAside(folder);
             open();
         }
