@@ -59,15 +59,25 @@ final class PlantedBugs {
 
     /** A reader that hears nothing from a feed takes it that there was nothing to hear. */
     static Platform advanceByTimeout(Platform platform, Settings settings) {
-        return tamperWithFeeds(platform, "", (_, stream) -> timeoutMillis -> {
-            long sinceMillis = platform.scheduler().monotonicMillis();
-            try {
-                return stream.next(timeoutMillis);
-            } catch (TercetException silence) {
-                if (platform.scheduler().monotonicMillis() - sinceMillis < 1_000) {
-                    throw silence;
+        return tamperWithFeeds(platform, "", (_, stream) -> new LongFunction<>() {
+            /** Summed, since a reader may sit out one silence in many short waits. */
+            private long silentMillis;
+
+            @Override
+            public Chunk apply(long timeoutMillis) {
+                long sinceMillis = platform.scheduler().monotonicMillis();
+                try {
+                    Chunk chunk = stream.next(timeoutMillis);
+                    silentMillis = 0;
+                    return chunk;
+                } catch (TercetException silence) {
+                    silentMillis += platform.scheduler().monotonicMillis() - sinceMillis;
+                    if (silentMillis < 1_000) {
+                        throw silence;
+                    }
+                    silentMillis = 0;
+                    return Chunk.empty(settings.epochAt(platform.scheduler().wallMillis() - 500));
                 }
-                return Chunk.empty(settings.epochAt(platform.scheduler().wallMillis() - 500));
             }
         });
     }
