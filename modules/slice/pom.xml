@@ -19,10 +19,5 @@
       <groupId>dev.tercet</groupId>
       <artifactId>tercet-route</artifactId>
     </dependency>
-    <dependency>
-      <groupId>dev.tercet</groupId>
-      <artifactId>tercet-fakes</artifactId>
-      <scope>test</scope>
-    </dependency>
   </dependencies>
 </project>

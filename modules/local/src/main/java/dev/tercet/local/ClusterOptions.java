@@ -32,10 +32,6 @@ public record ClusterOptions(
         return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned);
     }
 
-    public ClusterOptions withSlices(int slices) {
-        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned);
-    }
-
     public ClusterOptions withMemoryMb(long memoryMb) {
         return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned);
     }

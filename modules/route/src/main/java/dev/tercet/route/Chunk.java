@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A run of whole epochs, from just after the reader's cursor through {@code through}. Only those that hold something are
- * listed, in order, once each.
+ * A run of whole epochs, from just after the reader's cursor through {@code through}. Only those that hold something
+ * are listed, in order, once each.
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record Chunk(long through, List<Item> items) {

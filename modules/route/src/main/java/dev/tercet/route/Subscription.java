@@ -78,7 +78,7 @@ final class Subscription {
         Pull pull = new Pull(feed, tags, cursor, route.role(), byReference ? membership.site() : FeedSource.NO_SITE);
         long reviewedMillis = scheduler.monotonicMillis();
         long movedMillis = reviewedMillis;
-        Pace pace = new Pace();
+        Headway headway = new Headway();
         try (Network.Inbound<Chunk> stream = feeds.connect(route.node(), pull)) {
             while (true) {
                 long askedMillis = scheduler.monotonicMillis();
@@ -92,7 +92,7 @@ final class Subscription {
                     // The other twin may never get far ahead, since it may be waiting for this reader.
                     routes.shunNode(route, 2 * DRY_MILLIS);
                 }
-                if (crossesWan && pace.isLosingGround(waitedMillis)) {
+                if (crossesWan && headway.isLosingGround(waitedMillis)) {
                     LOG.info("{} is too slow from {}; trying another path", feed, route.node());
                     routes.shunPath(route);
                     slowPaths++;
@@ -162,8 +162,10 @@ final class Subscription {
         }
     }
 
-    /** Compares the epochs gained with the time spent waiting for them. Time spent in the sink is not the path's fault. */
-    private final class Pace {
+    /**
+     * Compares the epochs gained with the time spent waiting for them. Time spent in the sink is not the path's fault.
+     */
+    private final class Headway {
         private long startCursor = cursor;
         private boolean wasBehind;
         private long waitedMillis;
