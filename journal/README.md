@@ -13,9 +13,11 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [placement](placement.md): which site counts which triangles.
 - [order](order.md): the order of edges that lets each triangle count once.
 - [layout](layout.md): how a site's graph is split and stored.
+- [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
 - [tally](tally.md): totals, their history, and their recovery.
 - [surges](surges.md): the exact top subscribers of any window.
 - [rings](rings.md): finding dense groups without searching the whole graph.
+- [generations](generations.md): every change to a cluster as a recount beside the old one.
 
 ## Evidence
 

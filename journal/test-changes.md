@@ -1,0 +1,49 @@
+# Tests that were changed after they failed
+
+When a fault test fails, the system is fixed, not the test. If the test itself was wrong, its replacement must be as
+strict, and someone who did not write it checks that. Of five such changes, one held as it was and four had let something go.
+
+| | Change | Was the old test wrong? | As strict? |
+|---|---|---|---|
+| a | An act first waits for a default answer at each site | Yes | No; restored |
+| b | With 6 s of history, the audit's listing asks for 1,000 triangles a page | Yes | No; restored |
+| c | `cramped.sed` puts 40 neighbours on a page, not 3 | Only as in b | No; undone |
+| d | Runs that break off are judged too, and the planted one-copy bug is narrower | Yes | Yes |
+| e | `GossipTest` excuses a node that has just started | Yes | No; restored |
+
+**a.** With no answer yet, the freshness checker took T to be 0, so it failed a cluster that had done nothing wrong.
+But the wait had no limit short of the run's 900 s, so a healed site could give no answer for minutes and pass. It now
+fails after 15 s. A run that passes takes the same course as before.
+
+**b.** The contract promises a 410 once a cursor's watermark has left the history. But a quarter of all clusters were no
+longer required to finish any walk of small pages, so a 410 that came too *early* would have passed there. The audit
+again asks for the page size that it drew. It accepts a 410 only if T, read before and after the walk, moved by more than
+the whole history, and it demands the large pages too.
+
+**c.** This changed the workload to avoid the failure that b later explained, and it left far fewer page boundaries to
+get wrong. Pages hold 3 again. No walk is short then, so the cramped run drops the demand for large pages, and keeps the rule for
+the 410.
+
+**d.** A run that breaks off still fails, and now may fail for more reasons. Answers are compared with the recount only up to
+the first batch in doubt; before, none were. The planted bug used to report *every* append as done, even one that had
+already failed, which is a second bug. It now hurries only those under way. That is a subset of the old misbehaviour, and
+the same two checkers must catch it.
+
+**e.** A node that has just started has heard of nobody: without an excuse the test fails on that one node. But the excuse
+covered any one node that was not yet settled, in every phase of two tests, and for the whole 2 s that settling takes.
+Now only the restarted node is excused, for 500 ms, during which it must say that it is not settled.
+
+## A planted bug that had gone missing
+
+During this check `PlantedBugsTest.aWatermarkAdvancedByTimeoutIsCaught` failed: none of its 20 seeds caught the bug. The
+checker was not at fault. The bug fired when one wait on a feed lasted a second, and since
+[a fix](bugs/patience-with-the-dead.md) readers wait 250 ms at a time, so it never fired. It now adds up consecutive waits.
+The second, the seeds and the checker are unchanged, and seed 0 catches it again.
+
+## Runs after these changes
+
+| Run | Result |
+|---|---|
+| `SimulationTest`, seeds 0 to 7, and the same-trace test | Passed. |
+| Cramped, with pages of 3, seeds 0 to 119 | None failed: 44,889 batches, 50,613 answers. Of the audit's 31 walks under a short history, 29 finished and 2 got a 410 that was due. |
+| `PlantedBugsTest`, `CheckerTest`, `GossipTest` | Passed. |
