@@ -20,11 +20,11 @@ At each start a bookie draws a ledger number. To every older ledger it takes no 
 and of what it lacks there it says UNSURE. What it has and can check by CRC is still good. The price is a new ledger for
 each writer that used it, and that a log whose bookies have both restarted must hear from both.
 
-That rule made cookies, registration and BookKeeper's ledger metadata unnecessary. A ledger is one empty sequential znode,
+That rule made cookies, registration and BookKeeper's ledger metadata unnecessary. A ledger is one sequential znode,
 so creating one is one round of the quorum, and fences and reads need none. What we gave up: BookKeeper's shell and
 auto-recovery cannot see these ledgers, an operator's own bookies cannot be used, and numbers end at 2^31 (about 20 years
-for 100 logs that each roll every 30 s). A ledger whose writer died before recording it is never deleted: it costs a znode,
-and whatever was appended to it.
+for 100 logs that each roll every 30 s). A writer may die before recording a ledger, so the znode names its log and term, and
+the log's next writer deletes those of earlier terms that it does not list.
 
 ## Voters
 

@@ -74,7 +74,7 @@ final class Pace {
         }
 
         if (atMillis - movedMillis >= STILL_MILLIS
-                && (trouble == Trouble.OUTAGE || (trouble == Trouble.HICCUP && !isOverloaded()))) {
+                && (trouble == Trouble.OUTAGE || (trouble == Trouble.HICCUP && wasKeepingUp()))) {
             excused = sample;
         } else if (excused != null
                 && lagMillis < (atMillis - excused.atMillis > WINDOW_MILLIS ? WINDOW_MILLIS : CAUGHT_UP_MILLIS)) {
@@ -126,6 +126,14 @@ final class Pace {
                         .findFirst()
                         .orElseThrow()
                         .passedRecords;
+    }
+
+    /** A choked link delays gossip and so looks like a takeover, but it comes with more work in hand than T was passing. */
+    private boolean wasKeepingUp() {
+        return !isOverloaded()
+                && (excused != null
+                        || admittedRecords - passedRecords
+                                <= Math.max(TRICKLE_RECORDS, passedWithin(WINDOW_MILLIS) * 2 / 3));
     }
 
     private boolean isOverloaded() {
