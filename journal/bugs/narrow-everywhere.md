@@ -10,6 +10,8 @@ refused and every answer was exact, but too much had got in first. **This is onl
 | Feeds sent in 32 kB pieces, and paths changed less often | 18.2 s | 23.9 s |
 | No excuse for a lane that was not keeping up | 16.6 s | 24.0 s (35 s, a run of its own) |
 
+A further rule, admitting only a trickle once T is 8 s old, gave 18.0 s and was dropped. So the last row's gain is within the noise.
+
 **Readers threw away nearly finished chunks.** A backlog went as one message of up to 1 MB. On a narrow link that looks like
 silence, so the reader gave up, and asked for the same bytes through a relay whose links were as narrow.
 
