@@ -131,6 +131,12 @@ final class CostModel {
         return wan / (meanBytePrice * EDGE_BYTES) + MACHINE_WEIGHT * machines + EXCESS_PENALTY * excess;
     }
 
+    /** How many times a record crosses between sites. */
+    double copies(Placement placement) {
+        measure(placement);
+        return copies;
+    }
+
     Forecast forecast(Placement placement) {
         measure(placement);
         double bytes = 0;

@@ -17,7 +17,7 @@ public final class Planner {
     /** A retired site owns nothing, holds nothing and is nobody's partner. */
     public static Plan plan(Topology topology, Set<Integer> retired, Traffic traffic) {
         CostModel model = new CostModel(topology, retired, traffic);
-        Search search = new Search(model);
+        Search search = new Search(model, new CostModel(topology, retired, Traffic.expected(topology, 0)));
         Placement placement = switch (topology.settings().routing()) {
             case PLAN -> search.cheapest();
             case BROADCAST -> heldEverywhere(model, search.cheapest());

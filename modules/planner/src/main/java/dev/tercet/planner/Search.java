@@ -14,10 +14,16 @@ final class Search {
     private static final double FIRST_TEMPERATURE = 0.05;
     private static final double LAST_TEMPERATURE = 0.0002;
 
+    /** What a WAN copy of traffic without locality weighs, beside one of the expected traffic. */
+    private static final double HEDGE = 0.5;
+
     private final CostModel model;
+    private final CostModel scattered;
     private final SplittableRandom random = new SplittableRandom(1);
 
-    Search(CostModel model) {
+    /** @param scattered the same sites under traffic without locality, against which every plan is hedged */
+    Search(CostModel model, CostModel scattered) {
+        this.scattered = scattered;
         this.model = model;
     }
 
@@ -124,6 +130,6 @@ final class Search {
 
     private double score(Placement placement) {
         model.complete(placement);
-        return model.objective(placement);
+        return model.objective(placement) + HEDGE * scattered.copies(placement);
     }
 }

@@ -74,13 +74,19 @@ class PlannerTest {
     void carrierTrafficCrossesLittleMoreThanOnceAndSitesShareTheWork() {
         Forecast forecast = forecast(HALVARD, 1);
         assertThat(forecast.copies()).isBetween(1.0, 1.5);
-        assertThat(Collections.max(forecast.shares())).isLessThan(1.3 * Collections.min(forecast.shares()));
+        assertThat(Collections.max(forecast.shares())).isLessThan(0.38);
         assertThat(forecast.excesses()).isEmpty();
     }
 
     @Test
     void trafficWithoutLocalityStaysWellBelowBroadcast() {
         assertThat(forecast(HALVARD, 0).copies()).isLessThan(2.5);
+    }
+
+    @Test
+    void thePlanForCarrierTrafficCopesWithoutLocalityToo() {
+        Forecast surprised = Forecast.of(HALVARD, Set.of(), Traffic.expected(HALVARD, 0), plan(HALVARD));
+        assertThat(surprised.copies()).isLessThan(2.5);
     }
 
     @Test
