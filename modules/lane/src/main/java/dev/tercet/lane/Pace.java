@@ -115,17 +115,25 @@ final class Pace {
     private boolean isFaltering() {
         Sample now = window.getLast();
         long allowed = Math.max(TRICKLE_RECORDS, MAX_WORK_SECONDS * passedWithin(RECENT_MILLIS));
-        return now.lagMillis > RECENT_MILLIS && admittedRecords - passedRecords > allowed && !isRecovering(now);
+        return isSlow(now) && admittedRecords - passedRecords > allowed && !isRecovering(now);
+    }
+
+    /** When load has only just begun, T has passed few records lately without being slow. */
+    private boolean isSlow(Sample now) {
+        long lostMillis = now.lagMillis - sampleAgo(RECENT_MILLIS).lagMillis;
+        return now.lagMillis > (lostMillis > RECENT_MILLIS / 2 ? RECENT_MILLIS : CAUGHT_UP_MILLIS);
     }
 
     private long passedWithin(long millis) {
+        return passedRecords - sampleAgo(millis).passedRecords;
+    }
+
+    private Sample sampleAgo(long millis) {
         long fromMillis = window.getLast().atMillis - millis;
-        return passedRecords
-                - window.stream()
-                        .filter(sample -> sample.atMillis >= fromMillis)
-                        .findFirst()
-                        .orElseThrow()
-                        .passedRecords;
+        return window.stream()
+                .filter(sample -> sample.atMillis >= fromMillis)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** A choked link delays gossip and so looks like a takeover, but it comes with more work in hand than T was passing. */
