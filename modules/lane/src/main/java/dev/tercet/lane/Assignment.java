@@ -23,20 +23,26 @@ import java.util.stream.Stream;
 final class Assignment {
     private static final long TURN_MILLIS = 10_000;
     private static final long STEADY_MILLIS = 30_000;
+    private static final long FOUNDING_MILLIS = 8_000;
 
     private final Scheduler scheduler;
     private final Membership membership;
     private final Map<LaneId, Long> orphanedMillis = new TreeMap<>();
+    private final long startedMillis;
     private Object lastView;
     private long steadySinceMillis;
 
     Assignment(Scheduler scheduler, Membership membership) {
         this.scheduler = scheduler;
         this.membership = membership;
+        this.startedMillis = scheduler.monotonicMillis();
     }
 
     /** @param mayRebalance whether a lane's pause would go unnoticed now */
     List<LaneId> wanted(boolean mayRebalance) {
+        if (awaitsFounders()) {
+            return List.of();
+        }
         // Last first: the first node has the most other work, as the site's voter and spokesman.
         Map<String, List<LaneId>> owned = new LinkedHashMap<>();
         membership.liveNodes(membership.site()).reversed().forEach(node -> owned.put(node, new ArrayList<>()));
@@ -72,6 +78,15 @@ final class Assignment {
     /** The node whose report has the highest term, if it is alive. */
     static Optional<String> owner(Membership membership, LaneId id) {
         return membership.lane(id.site(), id.index()).map(Membership.From::node).filter(membership::isAlive);
+    }
+
+    /** In a new cluster the first node up would take every lane, and pause one under load to give it back. */
+    private boolean awaitsFounders() {
+        int site = membership.site();
+        return membership.progress().watermark() == membership.record().firstEpoch()
+                && scheduler.monotonicMillis() - startedMillis < FOUNDING_MILLIS
+                && membership.liveNodes(site).size()
+                        < membership.record().topology().nodeNames(site).size();
     }
 
     private List<LaneId> surplus(Map<String, List<LaneId>> owned) {
