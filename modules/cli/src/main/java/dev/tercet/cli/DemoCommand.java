@@ -72,8 +72,8 @@ final class DemoCommand implements Callable<Void> {
 
     /** Standbys show nothing new, and on a small machine they double the wait. */
     private ClusterOptions options() {
-        ClusterOptions given = shape.options(true);
-        return given.nodesPerSite() > 0 ? given : given.withNodesPerSite(ClusterOptions.isSmallMachine() ? 1 : 2);
+        ClusterOptions given = shape.options(true).withoutRehearsal();
+        return given.nodesPerSite() == 0 && ClusterOptions.isSmallMachine() ? given.withNodesPerSite(1) : given;
     }
 
     private void show(LocalCluster cluster) throws InterruptedException {

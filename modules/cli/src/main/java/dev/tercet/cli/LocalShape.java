@@ -16,10 +16,7 @@ final class LocalShape {
             description = "Sites and links; nodes may be left out. Default: Halvard's five sites.")
     private Path topology;
 
-    @Option(
-            names = "--nodes-per-site",
-            paramLabel = "N",
-            description = "Default: 4 with 16 cores or more, otherwise 2.")
+    @Option(names = "--nodes-per-site", paramLabel = "N", description = "Default: 2.")
     private int nodesPerSite;
 
     @Option(names = "--slices", paramLabel = "N", description = "How many parts each site's graph is split into.")
@@ -39,6 +36,13 @@ final class LocalShape {
             description = "Emulate the network inside sites too, which 'cluster isolate' needs.")
     private boolean isolatable;
 
+    @Option(
+            names = "--rehearse",
+            paramLabel = "SECONDS",
+            description =
+                    "How long a new cluster's nodes warm up on scratch data. Default: 20 with 16 cores or more, otherwise 0.")
+    private int rehearseS = ClusterOptions.defaultRehearseS();
+
     Topology topology() {
         return topology == null ? Topology.halvard() : TopologyFile.read(topology);
     }
@@ -52,7 +56,7 @@ final class LocalShape {
     }
 
     ClusterOptions options(boolean owned) {
-        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned);
+        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned, rehearseS);
     }
 
     static String console(ClusterFile cluster) {

@@ -56,10 +56,27 @@ final class NodeCommand implements Callable<Void> {
             description = "For fault tests: milliseconds to add to the clock.")
     private Path clockOffsetFile;
 
+    @Option(
+            names = "--rehearse",
+            paramLabel = "SECONDS",
+            description =
+                    "Warm the JVM up on scratch data before joining, so that full load can come at once. Default: 0.")
+    private int rehearseS;
+
     @Override
     public Void call() throws IOException {
         Node.run(new NodeOptions(
-                config, name, data, insecure, secrets, httpHost, memoryMb, threads, linkCounters, clockOffsetFile));
+                config,
+                name,
+                data,
+                insecure,
+                secrets,
+                httpHost,
+                memoryMb,
+                threads,
+                linkCounters,
+                clockOffsetFile,
+                rehearseS));
         return null;
     }
 }

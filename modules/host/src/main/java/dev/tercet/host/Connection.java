@@ -88,26 +88,33 @@ final class Connection {
 
     /** Pings a peer that is being waited for and has gone quiet, and reports it if that brings no word either. */
     void probe(Runnable whenSilent) {
-        long askedNanos = System.nanoTime();
         boolean waitedFor = usedLately || callsOpen.get() > 0;
-        if (waitedFor && askedNanos - heardNanos > QUIET_NANOS && probing.compareAndSet(false, true)) {
-            CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(patienceMillis, TimeUnit.MILLISECONDS);
-            start(Protocol.PING, new byte[0], options, 1, new Receiver() {
-                @Override
-                public void message(byte[] bytes) {
-                    // Having heard it is all that matters.
-                }
-
-                @Override
-                public void end(TercetException why) {
-                    if (options.getDeadline().isExpired() && heardNanos - askedNanos < 0) {
-                        whenSilent.run();
-                    }
-                    probing.set(false);
-                }
-            });
+        if (waitedFor && System.nanoTime() - heardNanos > QUIET_NANOS) {
+            ping(whenSilent);
         }
         usedLately = false;
+    }
+
+    void ping(Runnable whenSilent) {
+        if (!probing.compareAndSet(false, true)) {
+            return;
+        }
+        long askedNanos = System.nanoTime();
+        CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(patienceMillis, TimeUnit.MILLISECONDS);
+        start(Protocol.PING, new byte[0], options, 1, new Receiver() {
+            @Override
+            public void message(byte[] bytes) {
+                // Having heard it is all that matters.
+            }
+
+            @Override
+            public void end(TercetException why) {
+                if (options.getDeadline().isExpired() && heardNanos - askedNanos < 0) {
+                    whenSilent.run();
+                }
+                probing.set(false);
+            }
+        });
     }
 
     private final class Exchange extends ClientCall.Listener<byte[]> {

@@ -177,6 +177,12 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         }
     }
 
+    /** Otherwise the first question to a distant node would also pay two round trips for the connection. */
+    public void dialAll() {
+        sockets.callbacks.execute(
+                () -> peers.values().forEach(peer -> peer.calls().ping(peer.calls()::drop)));
+    }
+
     private void countSent(String toSite, long messageBytes) {
         LongAdder counter = bytesBySite.get(toSite);
         if (counter != null) {

@@ -11,11 +11,12 @@ import dev.tercet.model.TercetException;
  * @param isolatable send traffic inside sites through the link emulator too, which costs CPU but lets a node be cut off
  *     from its own site
  * @param owned end the cluster if the process that brought it up ends, even by SIGKILL
+ * @param rehearseS how long the nodes of a new cluster warm up on scratch data; 0 is not at all
  */
 public record ClusterOptions(
-        int nodesPerSite, int slices, long memoryMb, boolean tls, boolean isolatable, boolean owned) {
+        int nodesPerSite, int slices, long memoryMb, boolean tls, boolean isolatable, boolean owned, int rehearseS) {
     /** For tests and the demo, which must leave nothing running. */
-    public static final ClusterOptions OWNED = new ClusterOptions(0, 0, 0, false, false, true);
+    public static final ClusterOptions OWNED = new ClusterOptions(0, 0, 0, false, false, true, 0);
 
     public ClusterOptions {
         if (nodesPerSite < 0 || slices < 0 || memoryMb < 0) {
@@ -28,19 +29,27 @@ public record ClusterOptions(
         return Sizing.isSmallMachine();
     }
 
+    public static int defaultRehearseS() {
+        return Sizing.defaultRehearseS();
+    }
+
     public ClusterOptions withNodesPerSite(int nodesPerSite) {
-        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned);
+        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned, rehearseS);
+    }
+
+    public ClusterOptions withoutRehearsal() {
+        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned, 0);
     }
 
     public ClusterOptions withMemoryMb(long memoryMb) {
-        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned);
+        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned, rehearseS);
     }
 
     public ClusterOptions withTls() {
-        return new ClusterOptions(nodesPerSite, slices, memoryMb, true, isolatable, owned);
+        return new ClusterOptions(nodesPerSite, slices, memoryMb, true, isolatable, owned, rehearseS);
     }
 
     public ClusterOptions withIsolation() {
-        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, true, owned);
+        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, true, owned, rehearseS);
     }
 }

@@ -32,7 +32,8 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
     /** Starts what is not running, and ends every fault. A cluster whose ports are taken moves to other ones. */
     static void up(Folder folder, Topology topology, ClusterOptions options) throws IOException {
         Files.createDirectories(folder.logs());
-        Launcher launcher = Files.exists(folder.options())
+        boolean exists = Files.exists(folder.options());
+        Launcher launcher = exists
                 ? read(folder).withMemoryMb(options.memoryMb())
                 : new Launcher(folder, options, Layout.plan(topology, options, Block.anyFree()));
         if (!launcher.emulator().isRunning()) {
@@ -47,7 +48,8 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
         for (Daemon node : launcher.nodes()) {
             node.signal("CONT");
         }
-        launcher.start(launcher.nodes());
+        // A cluster with data has something better to do than rehearse: catch up.
+        launcher.start(launcher.nodes(), exists ? 0 : options.rehearseS());
     }
 
     private Launcher withMemoryMb(long memoryMb) {
@@ -125,10 +127,14 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
 
     /** Starts those that are not running, and brings cluster.json up to date. */
     void start(List<Daemon> nodes) throws IOException {
+        start(nodes, 0);
+    }
+
+    private void start(List<Daemon> nodes, int rehearseS) throws IOException {
         try {
             for (Daemon node : nodes) {
                 if (!node.isRunning()) {
-                    start(node);
+                    start(node, rehearseS);
                 }
             }
         } finally {
@@ -136,7 +142,7 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
         }
     }
 
-    private void start(Daemon node) throws IOException {
+    private void start(Daemon node, int rehearseS) throws IOException {
         Sizing sizing = sizing();
         long budgetMb = options.memoryMb() > 0 ? options.memoryMb() : sizing.budgetMb();
         List<String> flags = new ArrayList<>(sizing.nodeFlags(budgetMb));
@@ -150,6 +156,7 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
                         "--http-host=" + HTTP_HOST,
                         "--memory-mb=" + budgetMb,
                         "--threads=" + sizing.threads(),
+                        "--rehearse=" + rehearseS,
                         "--link-counters=" + folder.counters(),
                         "--clock-offset-file=" + folder.clockOffset(layout.siteOf(node.name())))
                 .toList();

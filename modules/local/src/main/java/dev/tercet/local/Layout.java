@@ -21,7 +21,7 @@ record Layout(Topology topology, boolean isolatable) {
         for (Topology.Site site : given.sites()) {
             List<String> names = site.nodes().stream().map(Topology.Node::name).toList();
             if (names.isEmpty() || options.nodesPerSite() > 0) {
-                int count = options.nodesPerSite() > 0 ? options.nodesPerSite() : Sizing.defaultNodesPerSite();
+                int count = options.nodesPerSite() > 0 ? options.nodesPerSite() : Sizing.DEFAULT_NODES_PER_SITE;
                 names = IntStream.rangeClosed(1, count)
                         .mapToObj(n -> site.name() + "-" + n)
                         .toList();

@@ -8,7 +8,11 @@ import java.util.List;
 
 /** Shares one machine among many JVMs, each of which would otherwise size itself as if it had all of it. */
 record Sizing(int cores, long machineMb, int nodes) {
+    /** Enough to survive the loss of one. Every further JVM must compile the same code again, on the same cores. */
+    static final int DEFAULT_NODES_PER_SITE = 2;
+
     private static final int LARGE_MACHINE_CORES = 16;
+    private static final int REHEARSE_S = 20;
     private static final int SMALL_MACHINE_CORES = 4;
 
     private static final int SMALL_MACHINE_EPOCH_MS = 500;
@@ -24,8 +28,9 @@ record Sizing(int cores, long machineMb, int nodes) {
         return new Sizing(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, nodes);
     }
 
-    static int defaultNodesPerSite() {
-        return Runtime.getRuntime().availableProcessors() >= LARGE_MACHINE_CORES ? 4 : 2;
+    /** A smaller machine cannot be given a load for which it would matter. */
+    static int defaultRehearseS() {
+        return Runtime.getRuntime().availableProcessors() >= LARGE_MACHINE_CORES ? REHEARSE_S : 0;
     }
 
     static boolean isSmallMachine() {

@@ -32,6 +32,10 @@ final class DataFolder implements AutoCloseable {
         return root.resolve("files");
     }
 
+    Path scratch() {
+        return root.resolve("scratch");
+    }
+
     Path audit() {
         return root.resolve("audit");
     }

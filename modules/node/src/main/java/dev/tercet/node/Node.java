@@ -17,6 +17,7 @@ import dev.tercet.storage.Storage;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -72,8 +73,8 @@ public final class Node {
             running.interrupt();
             stopped.completeOnTimeout(null, STOP_S, TimeUnit.SECONDS).join();
         }));
-        try {
-            node.serve();
+        try (DataFolder data = new DataFolder(options.data())) {
+            node.serve(data);
         } catch (InterruptedException e) {
             LOG.info("{} has stopped", options.name());
         } catch (IOException | RuntimeException e) {
@@ -86,16 +87,18 @@ public final class Node {
         }
     }
 
-    private void serve() throws IOException, InterruptedException {
+    private void serve(DataFolder data) throws IOException, InterruptedException {
+        CompletableFuture<Void> rehearsal =
+                Rehearsal.start(data.scratch(), threads(), Duration.ofSeconds(options.rehearseS()));
         Optional<Path> tlsFolder = secrets.tls() == null ? Optional.empty() : Optional.of(options.secrets());
-        try (DataFolder data = new DataFolder(options.data());
-                ApiServer _ = serveClients(data);
+        try (ApiServer _ = serveClients(data);
                 ClockOffset offset = new ClockOffset(options.clockOffsetFile());
                 HostScheduler scheduler = new HostScheduler(offset);
                 GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, self.name(), tlsFolder);
                 Storage storage = Storage.start(topology, self.name(), data.storage(), options.secrets(), network);
                 // Closed first, so that no task finds its storage or network gone.
                 HostScheduler _ = scheduler) {
+            rehearsal.get();
             Platform platform = new Platform(
                     scheduler,
                     scheduler.scope(),
@@ -111,6 +114,7 @@ public final class Node {
             platform.scope()
                     .async(() -> {
                         engine.start();
+                        network.dialAll();
                         return scheduler.await(engine.retired());
                     })
                     .get();

@@ -13,6 +13,7 @@ import java.nio.file.Path;
  * @param threads by default one for each core
  * @param linkCounters a link emulator's byte counts, which status then reports in place of the nodes' own
  * @param clockOffsetFile holds milliseconds to add to the clock, for fault tests
+ * @param rehearseS how long to warm the JVM up on a scratch cluster before joining the real one
  */
 public record NodeOptions(
         Path config,
@@ -24,4 +25,5 @@ public record NodeOptions(
         long memoryMb,
         int threads,
         Path linkCounters,
-        Path clockOffsetFile) {}
+        Path clockOffsetFile,
+        int rehearseS) {}
