@@ -31,15 +31,17 @@ So WAN figures taken at a low rate overstate the bytes. `EdgeCodecTest` holds th
 
 ## Speed
 
-Per edge, best of several rounds, on a machine that other work kept busy; the range is over two such runs.
+Per edge, best of several rounds of a throwaway driver, over two runs on each machine. The quiet one had 8 AMD EPYC cores and ran
+nothing else; the busy one was an Intel Xeon shared with heavy builds.
 
-| | Aim | Measured |
-|---|--:|--:|
-| Encode | 60 ns | 62 to 81 ns |
-| Decode, every edge validated | 8 ns | 9.6 to 11.7 ns |
-| `Homes.of` (comparing text took 17.6 ns) | a few | 3.7 to 5.7 ns |
+| | Aim | Quiet | Busy |
+|---|--:|--:|--:|
+| Encode | 60 ns | 34 ns | 62 to 81 ns |
+| Decode, every edge validated | 8 ns | 4.1 ns | 9.6 to 11.7 ns |
+| `Homes.of` (comparing text took 17.6 ns when busy) | a few | 4.5 to 4.6 ns | 3.7 to 5.7 ns |
 
-Both aims were missed narrowly. At 2M records/s the slower encoding figure is a sixth of one core, so we stopped there.
+The aims are met on the quiet machine, and narrowly missed on the busy one. At 2M records/s even the slowest encoding figure is a
+sixth of one core, so we stopped there.
 
 The sort is a radix sort from the top whose buckets span only the range present. A sort from the bottom would need a pass for
 each digit of two 50-bit numbers, which the few far numbers force on all the rest; it was not measured.

@@ -1,19 +1,32 @@
 # The counting core against a hand-written Flink job
 
-The target: on 8 cores, at least 3 times the peer's rate in at most half its memory. **The rate is missed.** The core
-takes half the peer's CPU time on both workloads. Live memory meets the target on `carrier` and just misses it on `kronecker`.
+The target: on 8 cores, at least 3 times the peer's rate in at most half its memory. **The memory is met. The rate is missed
+on `carrier`, at 2.7 to 2.8 times. On `kronecker` it is on the line:** five of six rounds reach 3, and the worst is 2.93.
 
-`CORES=24-31 ROUNDS=1 experiments/flink-peer/run.sh carrier:60000000 kronecker:8000000`, and again with the larger sizes.
-Flink 2.3.0 and JDK 25. **The machine was shared**, with load averages of 56 to 108 on 32 cores, and the pinned cores
-were not reserved: neither side averaged more than 5.1 of the 8. So the rates and their ratio are loose, and the CPU
-ratio is the figure to trust. One run each.
+`experiments/flink-peer/run.sh carrier:100000000 kronecker:16000000 kronecker:32000000`
 
-| Stream | M records/s: Tercet / Flink | Ratio | CPU s | Ratio | Live MB | Share | Peak RSS, MB |
+Flink 2.3.0 and JDK 25, on a virtual machine with 8 AMD EPYC cores that ran nothing else. The script's Java commands were
+run there from jars built elsewhere. Contenders took turns, and these are all the rounds of the final build. The host was
+shared, and over the session one build's time varied by more than a third, so compare only within a row.
+
+| Stream | Round | M records/s: Tercet / Flink | **Ratio** | CPU s | Live MB | Share | The first kernel: rate, ratio |
 |---|--:|--:|--:|--:|--:|--:|--:|
-| `carrier`, 60M | 1.67 / 1.38 | 1.2 | 109 / 221 | 2.0 | 622 / 1,837 | 34% | 1,314 / 7,370 |
-| `carrier`, 100M | 1.33 / 0.90 | 1.5 | 167 / 349 | 2.1 | 1,015 / 3,326 | 31% | 1,809 / 12,304 |
-| `kronecker`, 8M | 0.61 / 0.23 | 2.6 | 64 / 128 | 2.0 | 275 / 501 | 55% | 855 / 2,906 |
-| `kronecker`, 16M | 0.44 / 0.20 | 2.2 | 140 / 276 | 2.0 | 456 / 883 | 52% | 1,128 / 4,808 |
+| `carrier`, 100M | 1 | 9.94 / 3.51 | **2.83** | 65 / 147 | 1,028 / 3,335 | 31% | 9.20, 2.62 |
+| | 2 | 10.10 / 3.65 | **2.77** | 68 / 144 | 1,032 / 3,329 | 31% | 9.69, 2.65 |
+| | 3 | 10.05 / 3.70 | **2.72** | 68 / 144 | 1,030 / 3,335 | 31% | 9.69, 2.62 |
+| `kronecker`, 16M | 1 | 2.37 / 0.81 | **2.93** | 52 / 112 | 382 / 884 | 43% | 2.21, 2.73 |
+| | 2 | 2.73 / 0.85 | **3.21** | 45 / 112 | 384 / 889 | 43% | 2.21, 2.60 |
+| | 3 | 2.38 / 0.78 | **3.05** | 52 / 115 | 384 / 888 | 43% | 2.27, 2.91 |
+| `kronecker`, 32M | 1 | 2.46 / 0.77 | **3.19** | 100 / 259 | 705 / 1,732 | 41% | |
+| | 2 | 2.26 / 0.74 | **3.05** | 109 / 264 | 705 / 1,730 | 41% | |
+| | 3 | 2.46 / 0.67 | **3.67** | 100 / 288 | 706 / 1,730 | 41% | |
+
+One earlier run of the peer on `kronecker` 16M reached 0.92M records/s; against that, none of the three rounds would pass.
+Peak RSS was about 1.8 GB against 8.8 on `carrier`, and 1.0 against 5.1 on `kronecker` 16M.
+
+Our first figures came from a machine at load averages of 56 to 108 on 32 cores: 1.2 to 1.5 times on `carrier`, and 2.2 to 2.6
+on `kronecker`. The core's steps end in barriers, which a busy machine probably hurts more than it does the peer's queues.
+**Most of the rise since is the quiet machine, not our work** ([kernel-speed.md](kernel-speed.md)).
 
 In every run the two agreed on the global count at each epoch and on every subscriber's final count. They share only
 the stream, the hash function and the map that holds the totals.
@@ -38,7 +51,13 @@ Little of it should be blamed on Flink itself. Flink gives a subtask one thread 
 slices that each look up both ends of every edge, and a separate set of edges. The core shares one graph among 8 threads and
 sifts in it. That also means this is the core's best case: a real site has several slices ([layout.md](layout.md)).
 
-A profile of the core on `carrier` (40M records) puts 24% in look-ups and their cache misses, 20% in inserting into rows
-and moving bytes, and 10% in intersecting. On `kronecker` 41% is walking long rows. No one part holds the missing third.
-The next things to try are a filter that tests several entries an instruction, once the Vector API leaves incubation, and
-flipping a sifted entry while its row is in cache for the intersection, which would save one of a new edge's five look-ups.
+The core uses 2.1 to 2.9 times less CPU. The rest of the ratio is that it keeps 6.4 to 7.8 cores busy, some of that spinning,
+and the peer 5.2 to 6.1.
+
+## Why `carrier` still misses
+
+It needs another 10%. A new edge is looked up four times, and a repeat once; in a profile of a build close to the last,
+those look-ups and their cache misses take 29% of the CPU, inserting and moving bytes 17%, intersecting and crediting 10%, and the
+totals that both sides keep 7%. Rows are packed so as to use 31% of the peer's memory, and that is paid for in every look-up,
+which scans a bucket of several cache lines. An index of rows should be faster and would fit this target, but by our estimate not the
+96 bytes an edge of the whole cluster ([layout.md](layout.md)). Compiling also takes most of a second of a ten-second run.

@@ -1,7 +1,8 @@
 # How a site's graph is split and stored
 
-Every figure here comes from a 32-core virtual machine that was **shared with heavy builds and tests**, at load averages
-of 50 to 180 unless stated. Each is one run. Bytes are exact; rates are floors, and CPU seconds are steadier than they are.
+The tables come from a virtual machine with 8 AMD EPYC cores that ran nothing else, though its host was shared. Each figure is
+one run, and times there vary by 10% or more. Bytes are exact. "What we got wrong" was measured earlier, on 32 cores at load
+averages of 50 to 180. Later work on speed is in [kernel-speed.md](kernel-speed.md).
 
 ## The problem
 
@@ -18,16 +19,17 @@ records over the CPU time of its slowest part. `experiments/colour-cells/run.sh`
 
 | Stream | Parts | Site rate, M records/s: slices / cells | CPU s: slices / cells | Bytes an edge: slices / cells | Parts sent an edge |
 |---|--:|--:|--:|--:|--:|
-| `carrier`, 10M | 4 | 1.72 / 1.34 | 22 / 18 | 16.7 / 32.0 | 4 / 2 |
-| | 10 | 2.77 / 2.01 | 32 / 24 | 20.9 / 48.5 | 10 / 3 |
-| | 20 | 3.06 / 3.19 | 56 / 31 | 27.0 / 66.1 | 20 / 4 |
-| `kronecker`, 2M | 4 | 0.64 / 0.30 | 12 / 16 | 17.8 / 34.9 | 4 / 2 |
-| | 10 | 0.95 / 0.44 | 19 / 19 | 18.3 / 54.0 | 10 / 3 |
-| | 20 | 1.07 / 0.93 | 31 / 21 | 19.7 / 71.0 | 20 / 4 |
+| `carrier`, 10M | 4 | 5.30 / 3.05 | 7.4 / 8.5 | 16.7 / 32.0 | 4 / 2 |
+| | 10 | 5.57 / 3.61 | 16 / 14 | 20.9 / 48.5 | 10 / 3 |
+| | 20 | 5.97 / 6.29 | 31 / 17 | 27.0 / 66.1 | 20 / 4 |
+| `kronecker`, 2M | 4 | 1.59 / 0.88 | 4.5 / 5.8 | 17.8 / 34.9 | 4 / 2 |
+| | 10 | 2.21 / 1.17 | 7.8 / 8.1 | 18.3 / 54.0 | 10 / 3 |
+| | 20 | 2.94 / 1.98 | 12 / 10 | 19.7 / 71.0 | 20 / 4 |
 
-**Slices stay.** At 4 parts cells need twice the memory, which alone breaks the budget. Cells do less work in all, but
-unevenly: at 10 parts the three-colour cell has 22% of the memory. Slices stop scaling at about 10 parts, since each looks
-up both ends of every edge: doubling to 20 bought 10%. Beyond that the way on is a grid of cells made of slices. The
+**Slices stay.** At 4 parts cells need twice the memory, which alone breaks the budget. With many parts cells do less work in all, but
+unevenly: at 10 parts the three-colour cell has 22% of the memory. Slices scale poorly, since each looks
+up both ends of every edge: on `carrier`, going from 4 to 20 bought 13% (78% in an earlier run on the busy machine; with more parts than
+cores they also compete for cache). Beyond that the way on is a grid of cells made of slices. The
 kernel can already be such a cell, as this experiment shows, but nothing routes to one, and a grid was not measured.
 
 ## The rows
@@ -52,19 +54,19 @@ It was not built. What was built:
 |---|---|
 | Graph memory, all sites, twins included | **59.8 bytes a distinct edge** (counted at 1.23 sites, kept at 0.86) |
 | Busiest slice | 1.00 times its site's mean work |
-| One slice on 6 threads, unpinned, each step alone | sifts 16.5M of its site's records/s, applies 2.9M edges/s, loads 11.3M edges/s |
+| One slice on 6 threads, unpinned, each step alone | sifts 83.5M of its site's records/s, applies 14.6M edges/s, loads 58.0M edges/s |
 
 Those slices are only about 30 MB. One slice with all the neighbours, grown with random edges in batches of 200,000:
 
 | Edges | `bytes()`, MB | Growth of RSS, MB | Median batch, ms | Slowest batch, ms |
 |--:|--:|--:|--:|--:|
-| 75M | 1,200 | 1,250 | 59 | 624 (includes warm-up) |
-| 150M | 2,154 | 2,204 | 55 | 158 |
-| 225M | 3,102 | 3,152 | 54 | 291 |
-| 300M | 4,049 | 4,099 | 54 | 321 |
+| 75M | 1,200 | 1,254 | 13 | 116 (includes warm-up) |
+| 150M | 2,154 | 2,209 | 11 | 41 |
+| 225M | 3,102 | 3,157 | 12 | 33 |
+| 300M | 4,049 | 4,104 | 13 | 43 |
 
-It then sifted and applied 1.35M new edges/s on 6 threads, with four times the puts that one slice of four has. The
-median does not rise with size. We cannot tell how much of the slowest batches is the busy machine. **Not shown:** a slice of 25 GB,
+It then sifted and applied 5.55M new edges/s on 6 threads, with four times the puts that one slice of four has. The
+median does not rise with size. On the busy machine all these rates were 4 to 5 times lower. **Not shown:** a slice of 25 GB,
 where a shard's copy is 100 MB, and 3M edges/s applied beside 5M records/s sifted.
 
 ## What we got wrong
@@ -78,7 +80,7 @@ where a shard's copy is 100 MB, and 3M edges/s applied beside 5M records/s sifte
 - **Prefetching the next bucket too**, which a put may have to push along, was slower: 40.9 against 36.9 CPU seconds
   for 20M `carrier` records, run side by side (the same change also built filter results as bit masks). It was removed.
 - **Visiting edges between long rows by their longer row** did not clearly pay: 151 CPU seconds before and 170 after on 16M
-  Kronecker records, but the load average went from 11 to 89 between the runs. It is kept, and needs a quiet machine to judge.
+  Kronecker records, but the load average went from 11 to 89 between the runs. It is kept, and was later built on.
   The build with bit masks took 5M `kronecker` records from 41.9 to 39.1 CPU seconds, side by side.
 - **Joining every forked task** makes each step of a batch wait for a pool thread that may be busy or descheduled. Now
   the caller waits only for items that were actually taken. This was reasoned, not measured apart.

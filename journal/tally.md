@@ -34,22 +34,23 @@ java -Xmx400m --enable-native-access=ALL-UNNAMED -cp CLASSPATH dev.tercet.tally.
 
 CLASSPATH is the module's test class path. The arguments are the population, rows a second, seconds and threads. Credits
 are spread evenly, the worst case for caches, and 42% to 55% of the rows below are first sights. **These are single runs on
-32 cores that were shared, at a load average of about 110**, so they are floors. A quiet machine has not been measured.
+a virtual machine with 8 AMD EPYC cores that ran nothing else.** On 32 shared cores at a load average of about 110, applying
+reached only 2.9M and 3.1M rows/s, at three times the CPU a row.
 
 | | 20M, 0.6M rows/s, 70 s | 45M, 3M rows/s, 20 s |
 |---|---|---|
-| Encoding credits, one thread | 15.2M rows/s | 9.0M rows/s |
+| Encoding credits, one thread | 53.6M rows/s | 49.3M rows/s |
 | Credits on the wire | 3.91 bytes a row | 3.61 |
-| Applying, four threads | 2.9M rows/s | 3.1M rows/s |
-| CPU of the whole process while applying | 691 ns a row | 651 |
-| One epoch, median and worst | 17 ms, 224 ms | 85 ms, 796 ms |
+| Applying, four threads | 13.0M rows/s | 11.7M rows/s |
+| CPU of the whole process while applying | 217 ns a row | 224 |
+| One epoch, median and worst | 3.8 ms, 104 ms | 22 ms, 235 ms |
 | Subscribers held, and memory for each | 17.6M, 39.7 bytes | 33.2M, 39.6 bytes |
 | Log | 6.46 bytes a row | 7.31 |
-| A subscriber 5 epochs back, median | 0.02 ms | 0.02 ms |
-| A subscriber at the start of the run | 0.14 ms | 0.17 ms |
-| A hub 5 epochs back | 0.19 ms | 0.49 ms |
-| A hub at the start of the run | 5.0 ms | 4.1 ms |
-| Snapshot, and restart from it | 5.1 s, 2.3 s | 9.2 s, 6.9 s |
+| A subscriber 5 epochs back, median | 0.01 ms | 0.01 ms |
+| A subscriber at the start of the run | 0.09 ms | 0.09 ms |
+| A hub 5 epochs back | 0.11 ms | 0.13 ms |
+| A hub at the start of the run | 1.9 ms | 1.2 ms |
+| Snapshot, and restart from it | 0.9 s, 0.5 s | 1.8 s, 1.1 s |
 
 Both fit a 400 MB heap. A 70 s run at 3M rows/s, of an earlier version with the same format, wrote 5.56 bytes a row.
 From that, 990 s of history at the top rate would take 16.5 GB of disk for each twin; no run was that long.
