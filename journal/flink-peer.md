@@ -52,7 +52,7 @@ slices that each look up both ends of every edge, and a separate set of edges. T
 sifts in it. That also means this is the core's best case: a real site has several slices ([layout.md](layout.md)).
 
 The core uses 2.1 to 2.9 times less CPU. The rest of the ratio is that it keeps 6.4 to 7.8 cores busy, some of that spinning,
-and the peer 5.2 to 6.1.
+and the peer 5.2 to 6.2.
 
 ## Why `carrier` still misses
 

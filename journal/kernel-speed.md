@@ -36,6 +36,10 @@ Against the first kernel in the same JVM, nearly all of this together took 17% t
 less on `kronecker`. **Whole runs gained less: 4% to 7% and 5% to 19%.** They include compiling, reading and totalling, and the old
 kernel's idle moments were not all wasted, since reading and totalling ran in them. The graph's bytes did not change.
 
+Two streams that were not used while tuning gave the same answers as the first kernel. With 30M records, in two whole runs
+each, `hubs` went from 5.7 and 6.2M records/s to 6.4 and 6.6, and `lattice` from 2.7 and 3.0 to 3.9 and 3.9. On `hubs` live memory rose
+from 400 to as much as 451 MB, which we put down to each thread's scratch arrays; those follow the epoch's size, not the graph's.
+
 `HotRow` pays only when an epoch probes a row about twice for each of its cells. That holds in dense graphs and bursts;
 a large sparse graph will seldom use it. The experiment also now keeps its totals on 8 threads, as the peer does. That
 made no measurable difference with the old kernel, but the new one needs it: with totals on one thread it took 10.8 and 11.0 s
