@@ -23,6 +23,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 - [workloads](workloads.md): reference traffic, and knowing that a run too large to store was right.
 - [flink-peer](flink-peer.md): the counting core against a hand-written Flink job.
+- [kernel-speed](kernel-speed.md): what made the kernel faster, and what did not.
 - [local-links](local-links.md): distant sites on one machine.
 - [simulation](simulation.md): whole clusters under seeded faults, and what that cannot see.
 - [independent-check](independent-check.md): clients' histories, judged by a checker that shares no code with the system.
