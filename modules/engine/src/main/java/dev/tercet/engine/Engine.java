@@ -14,10 +14,7 @@ import dev.tercet.route.Feeds;
 import dev.tercet.runtime.Platform;
 import dev.tercet.slice.Slices;
 import dev.tercet.tally.Tallies;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,9 +26,9 @@ public final class Engine {
     private final Topology configured;
     private final String name;
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
-    private volatile Lanes lanes;
-    private volatile Answerer answerer;
-    private volatile Control control;
+    private Lanes lanes;
+    private Answerer answerer;
+    private Control control;
 
     /** @param configured founds the cluster if there is none; after that the cluster's own record counts */
     public Engine(Platform platform, Topology configured, String name) {
@@ -57,17 +54,17 @@ public final class Engine {
         LOG.info("{} has joined the cluster", name);
     }
 
-    /** Like the other two, this may be fetched at once, and says NOT_READY until the node has joined. */
+    /** Like the other two, this fails with NOT_READY until the node has joined. */
     public Ingest ingest() {
-        return onceJoined(Ingest.class, () -> lanes);
+        return onceJoined(lanes);
     }
 
     public Answers answers() {
-        return onceJoined(Answers.class, () -> answerer);
+        return onceJoined(answerer);
     }
 
     public Operations operations() {
-        return onceJoined(Operations.class, () -> control);
+        return onceJoined(control);
     }
 
     /** Done when this node's site has been retired. The process should then end. */
@@ -82,17 +79,10 @@ public final class Engine {
         retired.complete(null);
     }
 
-    private <T> T onceJoined(Class<T> type, Supplier<T> service) {
-        return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
-                    if (control == null) {
-                        throw new TercetException(ErrorCode.NOT_READY, name + " has not joined the cluster yet");
-                    }
-                    try {
-                        return method.invoke(service.get(), arguments);
-                    } catch (InvocationTargetException e) {
-                        throw e.getCause();
-                    }
-                }));
+    private <T> T onceJoined(T service) {
+        if (control == null) {
+            throw new TercetException(ErrorCode.NOT_READY, name + " has not joined the cluster yet");
+        }
+        return service;
     }
 }

@@ -110,10 +110,10 @@ public final class Node {
                     memoryBytes(),
                     () -> sum(network.bytesSent(), storage.bytesSent()));
             Engine engine = new Engine(platform, topology, self.name());
-            bridge.open(platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
             platform.scope()
                     .async(() -> {
                         engine.start();
+bridge.open(platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
                         network.dialAll();
                         return scheduler.await(engine.retired());
                     })

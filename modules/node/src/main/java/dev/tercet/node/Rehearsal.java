@@ -127,9 +127,11 @@ final class Rehearsal implements AutoCloseable {
                 MEMORY_BYTES,
                 network::bytesSent);
         Engine engine = new Engine(platform, topology, name);
-        platform.scope().spawn("start", engine::start);
         Bridge bridge = new Bridge(UnaryOperator.identity());
-        bridge.open(platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
+        platform.scope().spawn("start", () -> {
+engine.start();
+bridge.open(platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
+});
         return bridge.outside();
     }
 
