@@ -17,37 +17,38 @@ final class Closing {
     private static final int SHARES_PER_THREAD = 4;
 
     private final Workers all;
-    private final List<Closer> closers;
+    private final List<Intersector> intersectors;
     private final List<Purse> purses;
     private final List<Heavy> heavies;
 
-    Closing(Workers all, Supplier<Closer> closer) {
+    Closing(Workers all, Supplier<Intersector> intersector) {
         this.all = all;
-        closers = Stream.generate(closer).limit(all.threads()).toList();
-        purses = closers.stream().map(each -> each.purse).toList();
-        heavies = closers.stream().map(each -> each.heavy).toList();
+        intersectors = Stream.generate(intersector).limit(all.threads()).toList();
+        purses = intersectors.stream().map(each -> each.purse).toList();
+        heavies = intersectors.stream().map(each -> each.heavy).toList();
     }
 
     Credits close(Edges fresh, BusyRows busy) {
-        closers.forEach(closer -> closer.open(fresh.size(), busy));
+        intersectors.forEach(intersector -> intersector.open(fresh.size(), busy));
         Workers workers = all.forEdges(fresh.size());
         closeInGroups(workers, fresh);
         List<Heavy.Share> shares = shareHeavy(workers);
-        all.forEach(shares.size(), (worker, share) -> closers.get(worker).close(heavies, shares.get(share)));
-        List<Closer.Piece> pieces =
-                closers.stream().flatMap(closer -> closer.pieces.stream()).toList();
-        all.forEach(pieces.size(), (worker, piece) -> closers.get(worker).close(pieces.get(piece)));
+        all.forEach(shares.size(), (worker, share) -> intersectors.get(worker).close(heavies, shares.get(share)));
+        List<Intersector.Piece> pieces = intersectors.stream()
+                .flatMap(intersector -> intersector.pieces.stream())
+                .toList();
+        all.forEach(pieces.size(), (worker, piece) -> intersectors.get(worker).close(pieces.get(piece)));
         return collect(pieces.isEmpty() && shares.isEmpty() ? workers : all);
     }
 
     /** Whether an edge of the last epoch was never sifted here, so that its smaller number's row still lacks it. */
     boolean metUnsifted() {
-        return closers.stream().anyMatch(closer -> closer.metUnsifted);
+        return intersectors.stream().anyMatch(intersector -> intersector.metUnsifted);
     }
 
     /** How many entries were compared in the last epoch. */
     long probes() {
-        return total(Closer::probes);
+        return total(Intersector::probes);
     }
 
     private void closeInGroups(Workers workers, Edges fresh) {
@@ -55,15 +56,17 @@ final class Closing {
         int items = Math.min(edges, ITEMS_PER_THREAD * workers.threads());
         workers.forEach(items, (worker, item) -> {
             int to = (int) ((item + 1L) * edges / items);
-            for (int from = (int) ((long) item * edges / items); from < to; from += Closer.GROUP_EDGES) {
-                closers.get(worker).close(fresh, from, Math.min(Closer.GROUP_EDGES, to - from));
+            for (int from = (int) ((long) item * edges / items); from < to; from += Intersector.GROUP_EDGES) {
+                intersectors.get(worker).close(fresh, from, Math.min(Intersector.GROUP_EDGES, to - from));
             }
         });
     }
 
-    /** A shard's edges stay together, so that each long row has one reader, unless that would keep the others waiting. */
+    /**
+     * A shard's edges stay together, so that each long row has one reader, unless that would keep the others waiting.
+     */
     private List<Heavy.Share> shareHeavy(Workers workers) {
-        long edges = total(closer -> closer.heavy.aside.unsorted());
+        long edges = total(intersector -> intersector.heavy.aside.unsorted());
         if (edges == 0) {
             return List.of();
         }
@@ -96,8 +99,8 @@ final class Closing {
         }
         int size = starts[Keys.SHARDS];
         Credits joined = new Credits(
-                total(closer -> closer.triangles),
-                total(closer -> closer.edges),
+                total(intersector -> intersector.triangles),
+                total(intersector -> intersector.edges),
                 size,
                 new long[size],
                 new long[size],
@@ -111,7 +114,7 @@ final class Closing {
         return joined;
     }
 
-    private long total(ToLongFunction<Closer> figure) {
-        return closers.stream().mapToLong(figure).sum();
+    private long total(ToLongFunction<Intersector> figure) {
+        return intersectors.stream().mapToLong(figure).sum();
     }
 }

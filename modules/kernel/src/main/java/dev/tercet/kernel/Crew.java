@@ -24,8 +24,8 @@ final class Crew {
     private volatile Step current;
 
     /**
-     * Returns once every item is over, even on failure, so the caller may then free what they used. It never waits for a
-     * pool thread that has yet to start: on a busy machine the caller just does more of the items itself.
+     * Returns once every item is over, even on failure, so the caller may then free what they used. It never waits for
+     * a pool thread that has yet to start: on a busy machine the caller just does more of the items itself.
      */
     void run(int threads, int items, Workers.Job job) {
         Step step = new Step(threads, items, job);

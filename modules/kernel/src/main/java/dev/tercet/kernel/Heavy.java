@@ -43,7 +43,9 @@ final class Heavy {
         }
     }
 
-    /** How many cells will be walked against this edge's probed row, if the edge is the first to probe it, or else 0. */
+    /**
+     * How many cells will be walked against this edge's probed row, if the edge is the first to probe it, or else 0.
+     */
     long probesFrom(Share share, int edge) {
         long key = ends.longs[2 * edge];
         if (edge > 0 && ends.longs[2 * edge - 2] == key) {

@@ -91,7 +91,9 @@ final class HotRow {
         return passed;
     }
 
-    /** The entry with the same number, or else another with its hash. Most hashes have one, so the loop is rarely run. */
+    /**
+     * The entry with the same number, or else another with its hash. Most hashes have one, so the loop is rarely run.
+     */
     private long likeliest(long entry) {
         int place = heads[hash(entry)];
         while (Math.min(Entry.number(entry ^ entries[place]), earlier[place]) != 0) {

@@ -6,8 +6,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Zeroed native memory for tables outside this package, on huge pages where there are any. What is left is freed when the
- * pool is closed or forgotten, and nothing checks that a segment is not used after that. One thread at a time.
+ * Zeroed native memory for tables outside this package, on huge pages where there are any. What is left is freed when
+ * the pool is closed or forgotten, and nothing checks that a segment is not used after that. One thread at a time.
  */
 public final class NativePool implements AutoCloseable {
     private static final Memory MEMORY = new Memory();

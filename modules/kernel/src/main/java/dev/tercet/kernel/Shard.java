@@ -69,8 +69,8 @@ final class Shard {
     }
 
     /**
-     * Adds the entry to the key's row, or lowers the state of the one with its number, and returns the state before. For a
-     * long row it only returns the block, which exceeds any state.
+     * Adds the entry to the key's row, or lowers the state of the one with its number, and returns the state before.
+     * For a long row it only returns the block, which exceeds any state.
      */
     long putShort(long key, long entry) {
         int bucket = Keys.place(key, buckets);

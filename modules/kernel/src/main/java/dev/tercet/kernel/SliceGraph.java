@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.LongAdder;
  * One slice of one site's graph, off the heap: for every subscriber, the neighbours that hash to this slice.
  *
  * <p>Results, and the order within them, do not depend on the number of threads. Calls exclude one another, so that
- * {@link #close} can never free memory under a batch; only {@link #bytes} and {@link #work} answer at any time. After an
- * exception from a batch the graph is fit only to be closed.
+ * {@link #close} can never free memory under a batch; only {@link #bytes} and {@link #work} answer at any time. After
+ * an exception from a batch the graph is fit only to be closed.
  */
 public final class SliceGraph implements AutoCloseable {
     private static final Cleaner CLEANER = Cleaner.create();
@@ -97,7 +97,7 @@ public final class SliceGraph implements AutoCloseable {
             return Sums.NONE;
         }
         if (closing == null) {
-            closing = new Closing(all, () -> new Closer(graph, bigRows, keys, duties));
+            closing = new Closing(all, () -> new Intersector(graph, bigRows, keys, duties));
         }
         Credits credits = deal(fresh, (smaller, larger, bins) -> {
                     bins.add(

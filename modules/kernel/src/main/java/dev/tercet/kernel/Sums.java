@@ -36,7 +36,9 @@ final class Sums {
         return credits;
     }
 
-    /** Returns the last slot used. Probes run on past the last place, never round, which leaves the table nearly sorted. */
+    /**
+     * Returns the last slot used. Probes run on past the last place, never round, which leaves the table nearly sorted.
+     */
     private int add(Pairs pairs) {
         int places = pairs.length;
         int longs = (places + pairs.length / 2 + 1) * STRIDE;

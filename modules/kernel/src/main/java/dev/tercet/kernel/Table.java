@@ -1,6 +1,8 @@
 package dev.tercet.kernel;
 
-/** Every subscriber's row. Different shards may be written at once, and anything may be read while nothing is written. */
+/**
+ * Every subscriber's row. Different shards may be written at once, and anything may be read while nothing is written.
+ */
 final class Table {
     /** How many look-ups have their cache misses overlapped. */
     static final int GROUP = 256;

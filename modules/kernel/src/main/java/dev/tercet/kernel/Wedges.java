@@ -119,7 +119,9 @@ final class Wedges {
         return closed;
     }
 
-    /** Credits a common neighbour if the edge in hand is the triangle's last and the triple is ours. Returns 1 if so. */
+    /**
+     * Credits a common neighbour if the edge in hand is the triangle's last and the triple is ours. Returns 1 if so.
+     */
     private int credit(long walkedEntry, long probedEntry) {
         long apex = Entry.number(walkedEntry);
         if (Entry.precedes(walkedEntry, probedEnd)

@@ -47,8 +47,8 @@ final class Writer {
     }
 
     /**
-     * Marks the entries for busy rows as fresh. Drops the read-only pairs, and those still marked as sifted, which {@link
-     * Closer} settles while it has their row in cache.
+     * Marks the entries for busy rows as fresh. Drops the read-only pairs, and those still marked as sifted, which
+     * {@link Intersector} settles while it has their row in cache.
      */
     void markFresh(int shard, BusyRows busy) {
         busy.find(shard, pairs);
@@ -67,7 +67,10 @@ final class Writer {
         pairs.length = length;
     }
 
-    /** Puts the pairs in hand. Returns those whose state was at least {@code notedFrom} before, valid until the next call. */
+    /**
+     * Puts the pairs in hand. Returns those whose state was at least {@code notedFrom} before, valid until the next
+     * call.
+     */
     Pairs put(Shard shard, int notedFrom) {
         noted.clear();
         fresh.clear();

@@ -11,7 +11,7 @@ import java.util.List;
  * <p>An edge with a short row at either end is closed at once. One between long rows is set aside, to be closed along
  * with others that probe the same row while it is in cache; or, if both rows are huge, in pieces by all threads.
  */
-final class Closer {
+final class Intersector {
     static final int GROUP_EDGES = Table.GROUP / 2;
 
     private static final int PIECE_CELLS = 1 << 15;
@@ -38,7 +38,7 @@ final class Closer {
 
     record Piece(long uKey, long vKey, int fromCell) {}
 
-    Closer(Table graph, BigRows bigRows, Keys keys, Duties duties) {
+    Intersector(Table graph, BigRows bigRows, Keys keys, Duties duties) {
         this.graph = graph;
         this.bigRows = bigRows;
         this.keys = keys;
