@@ -77,7 +77,9 @@ record WatermarkChecks(History history, List<Fault> faults, long clockErrorMs, V
         }
     }
 
-    /** Every question is valid, and about a moment that must still be kept, so only a 503 may stand in for an answer. */
+    /**
+     * Every question is valid, and about a moment that must still be kept, so only a 503 may stand in for an answer.
+     */
     private void checkError(Answer answer) {
         Reply reply = answer.reply();
         if (reply.status() <= 0) {

@@ -18,7 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Runs the real recorder and judge against a small server with one bug at a time. The runs mostly sleep, so overlap. */
+/**
+ * Runs the real recorder and judge against a small server with one bug at a time. The runs mostly sleep, so overlap.
+ */
 class PlantedBugTest {
     private static final Map<Bug, Future<Verdict>> VERDICTS = new HashMap<>();
 

@@ -30,8 +30,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Measures precision and recall of /v1/rings on a running cluster; journal/rings.md has the command. Beside the workload's
- * own rings, it plants small ones among subscribers whom it draws from the records already sent, so mostly busy ones.
+ * Measures precision and recall of /v1/rings on a running cluster; journal/rings.md has the command. Beside the
+ * workload's own rings, it plants small ones among subscribers whom it draws from the records already sent, so mostly
+ * busy ones.
  */
 final class RingTrial {
     private static final int WINDOW_S = 60;
@@ -179,7 +180,9 @@ final class RingTrial {
         }
     }
 
-    /** Only exactly the planted members match. Pieces of a ring that lies partly outside the window count for nothing. */
+    /**
+     * Only exactly the planted members match. Pieces of a ring that lies partly outside the window count for nothing.
+     */
     private void score(Round round, int rows, BiConsumer<String, Boolean> note) {
         List<Set<Long>> groups = round.returned.stream()
                 .limit(rows)

@@ -17,7 +17,9 @@ final class Direction {
     private static final int SMALLEST_TURN_BYTES = 1_500;
     private static final int LARGEST_TURN_BYTES = 128 << 10;
     private static final long TURN_NANOS = 1_000_000;
-    /** Timers fire late on a busy machine. The transmitter makes up for this much, so that it still reaches its rate. */
+    /**
+     * Timers fire late on a busy machine. The transmitter makes up for this much, so that it still reaches its rate.
+     */
     private static final long CATCH_UP_NANOS = 10_000_000;
 
     private record Travelling(long dueNanos, Flow flow, Flow.Packet packet) {}

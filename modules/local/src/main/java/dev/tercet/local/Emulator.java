@@ -8,8 +8,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 
 /**
- * The process that runs a cluster's {@link Wan}. It follows the {@link Orders} file, and publishes byte counts. When the
- * cluster's owner ends or its folder is deleted, it takes the nodes with it.
+ * The process that runs a cluster's {@link Wan}. It follows the {@link Orders} file, and publishes byte counts. When
+ * the cluster's owner ends or its folder is deleted, it takes the nodes with it.
  */
 public final class Emulator {
     static final String NAME = "links";

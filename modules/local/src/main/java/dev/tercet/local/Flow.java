@@ -7,7 +7,9 @@ import io.netty.channel.ChannelFutureListener;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** What one end of a connection sends to the other. When its buffers are full it stops reading, so the sender blocks. */
+/**
+ * What one end of a connection sends to the other. When its buffers are full it stops reading, so the sender blocks.
+ */
 final class Flow {
     /** Read, but not yet transmitted. */
     private static final int QUEUE_BYTES = 256 << 10;

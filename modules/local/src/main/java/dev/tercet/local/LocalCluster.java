@@ -83,7 +83,9 @@ public final class LocalCluster implements AutoCloseable {
         act(launcher -> Daemon.kill(Stream.of(nodes).map(launcher::node).toList()));
     }
 
-    /** Starts nodes on whatever their data folders hold. Returns once they listen, which may be before they are ready. */
+    /**
+     * Starts nodes on whatever their data folders hold. Returns once they listen, which may be before they are ready.
+     */
     public void start(String... nodes) {
         act(launcher -> {
             List<Daemon> daemons = Stream.of(nodes).map(launcher::node).toList();

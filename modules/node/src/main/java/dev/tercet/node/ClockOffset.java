@@ -10,7 +10,10 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Follows a file that says how wrong this node's clock is to be, without making whoever reads the clock wait for a disk. */
+/**
+ * Follows a file that says how wrong this node's clock is to be, without making whoever reads the clock wait for a
+ * disk.
+ */
 final class ClockOffset implements LongSupplier, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClockOffset.class);
     private static final long POLL_MS = 200;

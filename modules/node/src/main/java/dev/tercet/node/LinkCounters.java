@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.UnaryOperator;
 
-/** Puts a link emulator's byte counts into status. It sees all that crosses a link, which the nodes themselves do not. */
+/**
+ * Puts a link emulator's byte counts into status. It sees all that crosses a link, which the nodes themselves do not.
+ */
 record LinkCounters(Path file) implements UnaryOperator<Status> {
     private record Counter(String from, String to, long bytes) {}
 

@@ -61,7 +61,9 @@ public final class Node {
         }
     }
 
-    /** Returns when the process is told to end. Fails with CONFLICT if the node has no place in the cluster any more. */
+    /**
+     * Returns when the process is told to end. Fails with CONFLICT if the node has no place in the cluster any more.
+     */
     public static void run(NodeOptions options) throws IOException {
         GRPC_LOG.setLevel(java.util.logging.Level.SEVERE);
         Node node = new Node(options);
@@ -113,7 +115,8 @@ public final class Node {
             platform.scope()
                     .async(() -> {
                         engine.start();
-bridge.open(platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
+                        bridge.open(
+                                platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
                         network.dialAll();
                         return scheduler.await(engine.retired());
                     })

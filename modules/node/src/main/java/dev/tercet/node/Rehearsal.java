@@ -32,8 +32,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a miniature cluster inside this process for a few seconds, on made-up records, and throws it away. The JVM then has
- * the classes loaded and the hot loops compiled before the first real record comes. It shares no state with the node.
+ * Runs a miniature cluster inside this process for a few seconds, on made-up records, and throws it away. The JVM then
+ * has the classes loaded and the hot loops compiled before the first real record comes. It shares no state with the
+ * node.
  */
 final class Rehearsal implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
@@ -129,9 +130,9 @@ final class Rehearsal implements AutoCloseable {
         Engine engine = new Engine(platform, topology, name);
         Bridge bridge = new Bridge(UnaryOperator.identity());
         platform.scope().spawn("start", () -> {
-engine.start();
-bridge.open(platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
-});
+            engine.start();
+            bridge.open(platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
+        });
         return bridge.outside();
     }
 

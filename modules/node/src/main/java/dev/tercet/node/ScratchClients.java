@@ -18,8 +18,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * The {@link Rehearsal}'s producers and analysts. The records are varied rather than many, since the compiler leaves out
- * the branches that it has not seen taken, and needs the cores more than the scratch cluster does.
+ * The {@link Rehearsal}'s producers and analysts. The records are varied rather than many, since the compiler leaves
+ * out the branches that it has not seen taken, and needs the cores more than the scratch cluster does.
  */
 final class ScratchClients {
     private static final Duration BATCH_PAUSE = Duration.ofMillis(40);

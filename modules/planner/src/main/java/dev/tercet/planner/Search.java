@@ -100,7 +100,9 @@ final class Search {
         return next;
     }
 
-    /** Frees a triple's owner of one of its classes. The triples go to sites that hold their classes anyway, if any do. */
+    /**
+     * Frees a triple's owner of one of its classes. The triples go to sites that hold their classes anyway, if any do.
+     */
     private void dropClass(Placement placement, int triple, int fallback) {
         int[] owners = placement.owners();
         int from = owners[triple];

@@ -28,7 +28,10 @@ public final class Traffic {
         return expected(topology, topology.settings().locality());
     }
 
-    /** @param locality from 1, where 15% of records cross homes and most arrive at the caller's, to 0, where homes and site are unrelated */
+    /**
+     * @param locality from 1, where 15% of records cross homes and most arrive at the caller's, to 0, where homes and
+     *     site are unrelated
+     */
     public static Traffic expected(Topology topology, double locality) {
         int sites = topology.sites().size();
         double[] size = topology.sites().stream()

@@ -24,10 +24,10 @@ import java.util.stream.IntStream;
 /**
  * {@code SlicesOrCells FILE}: splits one site into 4, 10 and 20 parts in both ways, and counts the same stream.
  *
- * <p>With colour cells, every subscriber has one of c colours, and there is a cell for each triple of colours. A cell gets
- * only the edges whose two colours are in its triple, and counts the triangles with exactly its colours. That is the rule
- * that Tercet uses between sites, so a cell is the product's own kernel under a plan that gives it a single triple, and
- * the two sides differ in nothing but the split.
+ * <p>With colour cells, every subscriber has one of c colours, and there is a cell for each triple of colours. A cell
+ * gets only the edges whose two colours are in its triple, and counts the triangles with exactly its colours. That is
+ * the rule that Tercet uses between sites, so a cell is the product's own kernel under a plan that gives it a single
+ * triple, and the two sides differ in nothing but the split.
  *
  * <p>Each part runs on one thread and is timed by its CPU time. The site's rate is that of its slowest part.
  */

@@ -15,8 +15,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * {@code Footprint FILE SLICES THREADS}: builds every slice of the five Halvard sites under the planner's plan, one site
- * at a time, and prints the memory and the rates of a slice. Twins are equal, so the cluster's memory is twice the sum.
+ * {@code Footprint FILE SLICES THREADS}: builds every slice of the five Halvard sites under the planner's plan, one
+ * site at a time, and prints the memory and the rates of a slice. Twins are equal, so the cluster's memory is twice the
+ * sum.
  */
 public final class Footprint {
     private static final long SEED = 1;

@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
- * {@code Growth EDGES THREADS}: loads one slice with random edges, to a mean degree of 22, and prints how memory and the
- * slowest batch follow its size. Then it times sifting and applying, with the graph far beyond any cache.
+ * {@code Growth EDGES THREADS}: loads one slice with random edges, to a mean degree of 22, and prints how memory and
+ * the slowest batch follow its size. Then it times sifting and applying, with the graph far beyond any cache.
  */
 public final class Growth {
     private static final int REPORTS = 4;
