@@ -26,6 +26,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [kernel-speed](kernel-speed.md): what made the kernel faster, and what did not.
 - [local-links](local-links.md): distant sites on one machine.
 - [simulation](simulation.md): whole clusters under seeded faults, and what that cannot see.
+- [real-process-faults](real-process-faults.md): a sweep of every kind of fault against real processes.
 - [independent-check](independent-check.md): clients' histories, judged by a checker that shares no code with the system.
 - [test-changes](test-changes.md): tests that were changed after they failed, and whether they are still as strict.
 
@@ -43,3 +44,4 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [T fell 35 s behind when no link was wide enough](bugs/starved-links.md)
 - [T stood still when one twin was down and the other had lost its totals](bugs/stuck-beside-a-dead-twin.md)
 - [After a cold start, two sites believed the wrong one of their two clocks](bugs/two-clocks-after-a-cold-start.md)
+- [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)

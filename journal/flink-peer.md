@@ -7,7 +7,7 @@ on `carrier`, at 2.7 to 2.8 times. On `kronecker` it is on the line:** five of s
 
 Flink 2.3.0 and JDK 25, on a virtual machine with 8 AMD EPYC cores that ran nothing else. The script's Java commands were
 run there from jars built elsewhere. Contenders took turns, and these are all the rounds of the final build. The host was
-shared, and over the session one build's time varied by more than a third, so compare only within a row.
+shared, and from run to run one build's time varied by more than a third, so compare only within a row.
 
 | Stream | Round | M records/s: Tercet / Flink | **Ratio** | CPU s | Live MB | Share | The first kernel: rate, ratio |
 |---|--:|--:|--:|--:|--:|--:|--:|

@@ -21,7 +21,7 @@ Changes in time, each against the build before it, one figure for each compariso
 
 | Change | `carrier` | `kronecker` |
 |---|--:|--:|
-| Helpers stay awake between steps; nearly full shards go first; finer shares when sorting (`Crew`) | -8% | +1% |
+| Worker threads stay awake between steps; nearly full shards go first; finer shares when sorting (`Crew`) | -8% | +1% |
 | Long rows in groups of four slots, compared without a branch; no second look-up of the row for a put | - | -5% |
 | Apex credits go through their cache 512 at a time | -2%, with the row above | +6%, until the loops were split |
 | Half of a shard's spare room is shared by bucket size | -2% | - |
