@@ -16,6 +16,7 @@ import dev.tercet.runtime.Signal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -128,8 +129,7 @@ final class Lane {
         }
         if (!isKnown(batch)) {
             admit();
-            keepPace();
-            door.pass(batch.bytes().length);
+            awaitTurn(batch);
         }
         return settings.stampOf(isKnown(batch) ? originalEpoch(batch) : awaitSaved(append(batch)));
     }
@@ -173,9 +173,22 @@ final class Lane {
         }
     }
 
-    /** A batch that is held has no stamp yet, so it can still be refused if counting does not pick up. */
-    private void keepPace() {
-        observed.await(() -> log.isClosed() || !pace.isUndecided(), HOLD_MILLIS);
+    /**
+     * A batch that is held has no stamp yet, so it can still be refused if counting does not pick up. Those who queue at
+     * the door are not yet work in hand, so the pace is looked at again behind it.
+     */
+    private void awaitTurn(StoredBatch batch) {
+        long deadlineMillis = scheduler.monotonicMillis() + HOLD_MILLIS;
+        BooleanSupplier isDecided = () -> log.isClosed() || !pace.isUndecided();
+        do {
+            observed.await(isDecided, deadlineMillis - scheduler.monotonicMillis());
+            requirePace();
+            door.pass(batch.bytes().length);
+        } while (!isDecided.getAsBoolean() && scheduler.monotonicMillis() < deadlineMillis);
+        requirePace();
+    }
+
+    private void requirePace() {
         if (!log.isClosed() && !pace.allowsMore()) {
             throw new TercetException(ErrorCode.FALLING_BEHIND, "counting is " + outlook.lagMillis() + " ms behind");
         }

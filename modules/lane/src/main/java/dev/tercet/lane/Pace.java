@@ -35,18 +35,25 @@ final class Pace {
     private static final long FRESH_RECORDS_PER_THREAD = 500_000;
     private static final long MAX_FRESH_RECORDS = 4_000_000;
     private static final long TRICKLE_RECORDS = 20_000;
+    private static final long TRUST_MILLIS = 3_000;
+    private static final long RAMP_RECORDS = 50_000;
     private static final int MAX_STAMPS = 20_000;
 
     private record Sample(long atMillis, long lagMillis, long passedRecords) {}
 
+    /** How things stood when the last batch with some stamp came in. */
+    private record Admitted(long atMillis, long throughRecords, long passedRecords) {}
+
     private final long freshRecords;
-    private final TreeMap<Long, Long> admittedThroughStamp = new TreeMap<>();
+    private final TreeMap<Long, Admitted> admittedThroughStamp = new TreeMap<>();
     private final Deque<Sample> window = new ArrayDeque<>();
     private long admittedRecords;
     private long passedRecords;
+    private long deliveredPerS;
     private long watermark;
     private long movedMillis;
     private long refusedMillis;
+    private long trustedUntilMillis = Long.MIN_VALUE;
     private Sample excused;
 
     /** Starts out excused, since a lane's new owner has no history to go by. */
@@ -65,7 +72,11 @@ final class Pace {
             movedMillis = atMillis;
         }
         while (!admittedThroughStamp.isEmpty() && admittedThroughStamp.firstKey() <= watermark) {
-            passedRecords = admittedThroughStamp.pollFirstEntry().getValue();
+            Admitted passed = admittedThroughStamp.pollFirstEntry().getValue();
+            passedRecords = passed.throughRecords;
+            deliveredPerS = (passedRecords - passed.passedRecords)
+                    * 1_000
+                    / Math.max(RECENT_MILLIS, atMillis - passed.atMillis);
         }
         Sample sample = new Sample(atMillis, lagMillis, passedRecords);
         window.add(sample);
@@ -73,6 +84,9 @@ final class Pace {
             window.removeFirst();
         }
 
+        if (isSlow(sample)) {
+            trustedUntilMillis = Long.MIN_VALUE;
+        }
         if (atMillis - movedMillis >= STILL_MILLIS
                 && (trouble == Trouble.OUTAGE || (trouble == Trouble.HICCUP && wasKeepingUp()))) {
             excused = sample;
@@ -97,11 +111,15 @@ final class Pace {
     }
 
     void admitted(long stamp, int records) {
+        if (admittedRecords == window.getFirst().passedRecords && !isOverloaded()) {
+            // An idle lane has shown no speed at all, so a load that begins is trusted until T slows down.
+            trustedUntilMillis = window.getLast().atMillis + TRUST_MILLIS;
+        }
         admittedRecords += records;
         if (admittedThroughStamp.size() >= MAX_STAMPS) {
             admittedThroughStamp.pollLastEntry();
         }
-        admittedThroughStamp.put(stamp, admittedRecords);
+        admittedThroughStamp.put(stamp, new Admitted(window.getLast().atMillis, admittedRecords, passedRecords));
     }
 
     private boolean hasRoom() {
@@ -111,11 +129,20 @@ final class Pace {
         return admittedRecords - passedRecords < Math.max(floor, passed) || isRecovering(now);
     }
 
-    /** The work in hand would take too long at the speed of the last second alone. */
+    /**
+     * The work in hand would take too long at the speed that T has shown. T moves in leaps, which overstate that speed,
+     * so it is measured over the whole time that the latest batch waited. A fresh T proves nothing about a higher rate:
+     * it is fresh, too, just after a spell in which everything was held back.
+     */
     private boolean isFaltering() {
         Sample now = window.getLast();
-        long allowed = Math.max(TRICKLE_RECORDS, MAX_WORK_SECONDS * passedWithin(RECENT_MILLIS));
-        return isSlow(now) && admittedRecords - passedRecords > allowed && !isRecovering(now);
+        if (isRecovering(now) || now.atMillis < trustedUntilMillis) {
+            return false;
+        }
+        long allowed = isSlow(now)
+                ? Math.max(TRICKLE_RECORDS, MAX_WORK_SECONDS * Math.min(passedWithin(RECENT_MILLIS), deliveredPerS))
+                : Math.max(RAMP_RECORDS, MAX_WORK_SECONDS * deliveredPerS);
+        return admittedRecords - passedRecords > allowed;
     }
 
     /** When load has only just begun, T has passed few records lately without being slow. */
