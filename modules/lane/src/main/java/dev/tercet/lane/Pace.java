@@ -9,8 +9,9 @@ import java.util.TreeMap;
  * configured: a record that closes a million triangles, or crosses a starved link, slows T, and only that is looked at.
  *
  * <p>Normally the records above T must be fewer than T passed in the last six seconds, so they are about six seconds
- * of work, or four once it has had to refuse. A floor lets a cold lane, which has no such history, start at full speed. When T stands still for a reason that refusing would not cure, the lane is <i>excused</i>, and it stays so
- * while T gains ground afterwards.
+ * of work, or four once it has had to refuse. A floor lets a cold lane, which has no such history, start at full speed.
+ * When T stands still for a reason that refusing would not cure, the lane is <i>excused</i>, and it stays so while T
+ * gains ground afterwards.
  */
 final class Pace {
     /** Why T may be standing still, as far as gossip tells. */
@@ -35,7 +36,8 @@ final class Pace {
     private static final long FRESH_RECORDS_PER_THREAD = 500_000;
     private static final long MAX_FRESH_RECORDS = 4_000_000;
     private static final long TRICKLE_RECORDS = 20_000;
-    private static final long TRUST_MILLIS = 3_000;
+    private static final long TRUST_MILLIS = 6_000;
+    private static final long TRUST_LAG_MILLIS = 3_500;
     private static final long RAMP_RECORDS = 50_000;
     private static final int MAX_STAMPS = 20_000;
 
@@ -84,7 +86,7 @@ final class Pace {
             window.removeFirst();
         }
 
-        if (isSlow(sample)) {
+        if (lagMillis > TRUST_LAG_MILLIS) {
             trustedUntilMillis = Long.MIN_VALUE;
         }
         if (atMillis - movedMillis >= STILL_MILLIS
@@ -112,7 +114,8 @@ final class Pace {
 
     void admitted(long stamp, int records) {
         if (admittedRecords == window.getFirst().passedRecords && !isOverloaded()) {
-            // An idle lane has shown no speed at all, so a load that begins is trusted until T slows down.
+            // An idle lane has shown no speed at all, and cold code is slow at first, so a new load is trusted for a
+            // while.
             trustedUntilMillis = window.getLast().atMillis + TRUST_MILLIS;
         }
         admittedRecords += records;
