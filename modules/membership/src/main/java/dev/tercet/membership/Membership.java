@@ -170,11 +170,16 @@ public final class Membership {
         return roundTripMillis(from, to) >= 0;
     }
 
+    /** The two ends differ when only one site's spokesman has lost the link, for the other end finds a stand-in. */
+    public boolean isLinkUpAtBothEnds(int one, int other) {
+        return isLinkUp(one, other) && isLinkUp(other, one);
+    }
+
     /** The third sites through which this one can reach another, shortest detour first. */
     public List<Integer> detours(int to) {
         Topology topology = record.topology();
         return IntStream.range(0, record.sites())
-                .filter(via -> via != site && via != to && isLinkUp(site, via) && isLinkUp(via, to))
+                .filter(via -> via != site && via != to && isLinkUpAtBothEnds(site, via) && isLinkUpAtBothEnds(via, to))
                 .boxed()
                 .sorted(Comparator.comparingDouble(
                         via -> topology.roundTripMs(site, via) + topology.roundTripMs(via, to)))

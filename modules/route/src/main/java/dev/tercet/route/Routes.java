@@ -97,7 +97,7 @@ final class Routes {
         List<Route> detours = membership.detours(home).stream()
                 .flatMap(via -> spread(via, Pull.Role.RELAY).stream())
                 .toList();
-        return membership.isLinkUp(membership.site(), home) || detours.isEmpty()
+        return membership.isLinkUpAtBothEnds(membership.site(), home) || detours.isEmpty()
                 ? Stream.concat(direct.stream(), detours.stream()).toList()
                 : detours;
     }
