@@ -27,6 +27,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [local-links](local-links.md): distant sites on one machine.
 - [simulation](simulation.md): whole clusters under seeded faults, and what that cannot see.
 - [real-process-faults](real-process-faults.md): a sweep of every kind of fault against real processes.
+- [separate-machines](separate-machines.md): real power loss, a site destroyed, and half an hour of random faults.
 - [independent-check](independent-check.md): clients' histories, judged by a checker that shares no code with the system.
 - [test-changes](test-changes.md): tests that were changed after they failed, and whether they are still as strict.
 
@@ -38,6 +39,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A listing could show a triangle that closed after its watermark](bugs/listing-across-twins.md)
 - [One full disk kept T frozen after a retirement](bugs/one-twin-holds-up-a-recount.md)
 - [Readers went on waiting for a node that everybody knew was gone](bugs/patience-with-the-dead.md)
+- [A node that loses only some of its peers](bugs/partial-partitions.md) (partly open)
 - [A killed node could not start again: its port was taken](bugs/port-taken-while-down.md)
 - [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md)
 - [Readers stayed with a stalled twin that was less than a second behind](bugs/stalled-twin-just-behind.md)
