@@ -11,6 +11,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [log](log.md): a lane's log as a list of ledgers, and how a new writer ends the last one.
 - [old-disks](old-disks.md): voters and bookies that come back with an old disk and cannot tell.
 - [placement](placement.md): which site counts which triangles.
+- [routing](routing.md): what the plan buys on the links, and its hedge against traffic without locality.
 - [order](order.md): the order of edges that lets each triangle count once.
 - [layout](layout.md): how a site's graph is split and stored.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
@@ -24,6 +25,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [workloads](workloads.md): reference traffic, and knowing that a run too large to store was right.
 - [flink-peer](flink-peer.md): the counting core against a hand-written Flink job.
 - [kernel-speed](kernel-speed.md): what made the kernel faster, and what did not.
+- [cold-start](cold-start.md): full load on JVMs that have only just started.
+- [baseline](baseline.md): the first whole version against a later one.
 - [local-links](local-links.md): distant sites on one machine.
 - [simulation](simulation.md): whole clusters under seeded faults, and what that cannot see.
 - [real-process-faults](real-process-faults.md): a sweep of every kind of fault against real processes.

@@ -64,3 +64,5 @@ holds 84% of the graph. Planning for a blend did not give one plan that is good 
 
 Memory is the wall on the main job, so the default stays at 1. Other traffic should set `locality`, or run `tercet replan`,
 which plans from the measured mix.
+
+The figures above are from before the planner was given a hedge, which brings 2.57 down to 2.47: see [routing](routing.md).

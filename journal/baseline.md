@@ -1,0 +1,26 @@
+# The baseline, and how far we have come from it
+
+The first commit that did the whole job is `9a0060a`, tagged `baseline`. It is compared here with `46e61a5`.
+
+Each ran `bin/benchmark --rate 2M --seconds 12` with its own defaults, in turn, three times, on one 32-core virtual machine.
+Every answer was verified in all six runs, and all ended on 13,190,153 triangles.
+
+| In the order run | Nodes | Record-to-answer p99 | Ack p99 | Answer p99 | Refusals | Busy cores | Records/s per core | WAN bytes a record |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Baseline | 20 | 14,706 ms | 2,797 ms | 1,832 ms | 0 | 27.4 | 34,204 | 9.2 |
+| Later | 10 | 1,230 ms | 231 ms | 303 ms | 0 | 17.6 | 101,976 | 8.6 |
+| Baseline | 20 | 15,500 ms | 12,011 ms | 1,086 ms | 7,440 | 29.8 | 37,542 | 8.4 |
+| Later | 10 | 1,082 ms | 212 ms | 306 ms | 0 | 15.9 | 114,460 | 9.2 |
+| Baseline | 20 | 14,828 ms | 9,145 ms | 1,650 ms | 5,056 | 30.5 | 39,333 | 8.4 |
+| Later | 10 | 1,379 ms | 228 ms | 304 ms | 0 | 18.1 | 101,368 | 8.1 |
+
+| Median (range) | Baseline | Later | Ratio |
+|---|--:|--:|--:|
+| Record-to-answer p99, ms | 14,828 (14,706 to 15,500) | 1,230 (1,082 to 1,379) | 0.083 |
+| Records/s per core | 37,542 (34,204 to 39,333) | 101,976 (101,368 to 114,460) | 2.7 |
+| Bytes of graph and tallies a distinct edge | 64.6 | 64.4 | 1.0 |
+
+**This is mostly the [cold start](cold-start.md), not the steady state.** The runs are short and begin as soon as the cluster
+is up. The later commit starts half as many JVMs, and does much of its compiling in a rehearsal, whose CPU is not counted here:
+whole runs, start and verification included, took a median of 1,131 CPU-seconds for the baseline and 1,199 for the later commit.
+The two were not compared warm, or with the same number of nodes.
