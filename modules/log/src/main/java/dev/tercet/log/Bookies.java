@@ -47,11 +47,10 @@ final class Bookies {
 
     /** One bookie here and one at another site; none if no other site is within reach. */
     Optional<List<Copy>> best() {
-        long now = scheduler.monotonicMillis();
         return partnerSites().stream()
                 .filter(site -> membership.isLinkUp(membership.site(), site)
                         && !usable(site).isEmpty())
-                .min(Comparator.comparingLong(site -> Math.max(now, shunnedUntil(site))))
+                .min(Comparator.comparingLong(this::shunnedSince))
                 .map(site -> List.of(copyAt(localNode()), copyAt(partnerNode(site))));
     }
 
@@ -150,10 +149,17 @@ final class Bookies {
                 .toList();
     }
 
-    /** A site is forgiven at once when the death of the node explains the failure. */
-    private long shunnedUntil(int site) {
+    /**
+     * When all sites are shunned, the one that failed longest ago is tried. A site is forgiven at once when the death
+     * of the node explains the failure.
+     */
+    private long shunnedSince(int site) {
         Penalty penalty = penaltiesBySite.get(site);
-        return penalty == null || !membership.isAlive(penalty.node) ? Long.MIN_VALUE : penalty.untilMillis;
+        return penalty == null
+                        || penalty.untilMillis <= scheduler.monotonicMillis()
+                        || !membership.isAlive(penalty.node)
+                ? Long.MIN_VALUE
+                : penalty.untilMillis - penalty.lengthMillis;
     }
 
     /** This node, unless changing partners has not helped. */
