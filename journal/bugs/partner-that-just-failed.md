@@ -8,3 +8,5 @@ carried a doubled penalty from its outage; the starved one got a fresh, shorter 
 starved site four times running.
 
 **Fix.** Among shunned sites, try the one that failed longest ago.
+
+Seed 489 showed the same mistake in a feed's choice of path, and it has the same fix.

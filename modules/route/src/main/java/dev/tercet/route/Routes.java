@@ -42,13 +42,16 @@ final class Routes {
         Arrays.fill(pathsShunnedUntil, Long.MIN_VALUE);
     }
 
-    /** The first route that is not shunned, or else the one that is forgiven soonest. */
+    /** The first route that is not shunned, or else one over the path that failed longest ago. */
     Optional<Route> best() {
         long now = scheduler.monotonicMillis();
         return candidates().stream()
-                .min(Comparator.comparingLong(route -> Math.max(
-                        now,
-                        Math.max(nodesShunnedUntil.getOrDefault(route.node, now), pathsShunnedUntil[route.site]))));
+                .min(Comparator.comparingLong((Route route) -> pathShunnedSince(route.site, now))
+                        .thenComparingLong(route -> Math.max(now, nodesShunnedUntil.getOrDefault(route.node, now))));
+    }
+
+    private long pathShunnedSince(int site, long now) {
+        return pathsShunnedUntil[site] > now ? pathsShunnedUntil[site] - pathPenaltiesMillis[site] : Long.MIN_VALUE;
     }
 
     /** The newest epoch that any host is known to have. */
