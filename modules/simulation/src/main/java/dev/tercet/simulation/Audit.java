@@ -2,6 +2,7 @@ package dev.tercet.simulation;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.fakes.Machine;
 import dev.tercet.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,9 +94,7 @@ final class Audit {
     private void settle(Batch batch, boolean counts, long watermark, Producers producers) {
         Optional<Batch.Attempt> acknowledgement = batch.acknowledgement();
         if (batch.producer != null && !batch.isImpostor && (acknowledgement.isEmpty() || cluster.oneIn(4))) {
-            persist(
-                    "the look-up of " + batch,
-                    () -> producers.lookUp(batch) ? Optional.empty() : Optional.of("it cannot tell"));
+            demandLookUp(batch, producers);
         }
         if (counts) {
             batch.countedFrom = acknowledgement
@@ -106,6 +105,18 @@ final class Audit {
                             .findFirst())
                     .orElseGet(() -> firstStampWith(batch.marker, watermark));
         }
+    }
+
+    /** A retired site's node must not lie, but owes no reply: it may have been left paused. */
+    private void demandLookUp(Batch batch, Producers producers) {
+        Machine any = cluster.pick(cluster.world.machines());
+        if (!cluster.liveMachines().contains(any)) {
+            producers.lookUp(batch, any);
+        }
+        persist("the look-up of " + batch, () -> {
+            boolean isAnswered = producers.lookUp(batch, cluster.pick(cluster.liveMachines()));
+            return isAnswered ? Optional.empty() : Optional.of("it cannot tell");
+        });
     }
 
     /** By bisection, since a batch without a producer cannot be looked up. */

@@ -1,6 +1,7 @@
 package dev.tercet.simulation;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.fakes.Machine;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.runtime.Scope;
@@ -110,11 +111,14 @@ final class Producers {
 
     /** Returns whether a node could tell. */
     boolean lookUp(Batch batch) {
+        return lookUp(batch, cluster.pick(cluster.world.machines()));
+    }
+
+    boolean lookUp(Batch batch, Machine machine) {
         long askedMillis = cluster.now();
         String site = cluster.topology().siteName(batch.site);
-        Cluster.Reply<Long> reply = cluster.ask(
-                cluster.pick(cluster.world.machines()),
-                engine -> engine.ingest().stampOf(site, batch.producer, batch.sequence));
+        Cluster.Reply<Long> reply =
+                cluster.ask(machine, engine -> engine.ingest().stampOf(site, batch.producer, batch.sequence));
         return (reply.isOk() || reply.error() == ErrorCode.NOT_FOUND)
                 && batch.lookups.add(new Batch.Lookup(askedMillis, cluster.now(), reply.value()));
     }
