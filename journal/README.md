@@ -25,6 +25,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [workloads](workloads.md): reference traffic, and knowing that a run too large to store was right.
 - [flink-peer](flink-peer.md): the counting core against a hand-written Flink job.
 - [kernel-speed](kernel-speed.md): what made the kernel faster, and what did not.
+- [bottlenecks](bottlenecks.md): where the limit was, as it moved.
 - [cold-start](cold-start.md): full load on JVMs that have only just started.
 - [baseline](baseline.md): the first whole version against a later one.
 - [local-links](local-links.md): distant sites on one machine.
@@ -50,3 +51,4 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [T stood still when one twin was down and the other had lost its totals](bugs/stuck-beside-a-dead-twin.md)
 - [After a cold start, two sites believed the wrong one of their two clocks](bugs/two-clocks-after-a-cold-start.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
+- [A log kept going back to the partner that had just failed](bugs/partner-that-just-failed.md)

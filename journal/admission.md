@@ -60,3 +60,10 @@ About a second of traffic is in before anything shows, so a sudden drop to much 
 So can a single batch that takes that long to count.
 
 The floor and the time constants have been tried only against stand-in counters.
+
+## Three later changes
+
+- A returning site's backlog is rationed while T is far behind ([bottlenecks.md](bottlenecks.md)).
+- A lane with traffic may speed up only as fast as T proves that it can ([the bug](bugs/narrow-everywhere.md)).
+- That made cold nodes refuse at 2M records/s: 169 batches at one site in the first ten seconds. A new load is now trusted for six
+  seconds, or until T is 3.5 s old. Cold 3-core nodes still refused 71 at one site; after `--rehearse 25`, none.
