@@ -33,6 +33,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [real-process-faults](real-process-faults.md): a sweep of every kind of fault against real processes.
 - [separate-machines](separate-machines.md): real power loss, a site destroyed, and half an hour of random faults.
 - [independent-check](independent-check.md): clients' histories, judged by a checker that shares no code with the system.
+- [final-check](final-check.md): the last independent check: every default seed, new histories, and the demo.
 - [test-changes](test-changes.md): tests that were changed after they failed, and whether they are still as strict.
 
 ## Bugs

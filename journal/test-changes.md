@@ -47,3 +47,24 @@ The second, the seeds and the checker are unchanged, and seed 0 catches it again
 | `SimulationTest`, seeds 0 to 7, and the same-trace test | Passed. |
 | Cramped, with pages of 3, seeds 0 to 119 | None failed: 44,889 batches, 50,613 answers. Of the audit's 31 walks under a short history, 29 finished and 2 got a 410 that was due. |
 | `PlantedBugsTest`, `CheckerTest`, `GossipTest` | Passed. |
+
+## A second reader
+
+The repairs above were made by the person who had found them necessary, so [the final check](final-check.md) read them
+again (`62097ca`, `c2a8611`, `d980411`). **All five are as strict as their purpose.**
+
+| | Verdict |
+|---|---|
+| a | The 15 s are those of the promise, and are shared by all sites rather than granted to each. The limit draws no random number, so it changes no run. |
+| b | The drawn page size is back, and large pages are demanded too. Two small margins remain. T is read just outside the walk, so a 410 that is early by the time of those two reads passes. And, as for every question of the audit, one good walk in 15 s is enough. |
+| c | The workload is the original one. Only the demand that b added is dropped, and the rule for the 410 stays. Read, but not run again; `bin/test` does not run it either. |
+| e | Stricter than the version that it replaced: every other node is checked throughout, the 6 s are the same, and the newcomer must call itself unsettled. |
+| Planted bug | It fires on the same second of silence, and any chunk resets the sum. The seeds, the checker and the clean run without the bug are untouched. |
+
+## f. The audit asked a paused node for a look-up
+
+Seed 488 failed at `7cb9021` with "no node answers the look-up". A storm had paused a node, its site was retired, and nothing
+woke it. The audit chose among *all* machines, and that node's one silence of 20 s used up the 15 s of patience. The test was
+wrong: a paused node owes no reply. Since `008cdf0` a retired site's node is still asked, and whatever it says is judged, but the
+demand goes to live nodes, and only their reply meets it. No limit, seed or fault changed. The final check wrote this change, and
+handed it to someone else to check and commit.
