@@ -4,7 +4,7 @@ Made by someone who wrote none of the system, first at `6da5669` and again, afte
 Everything ran on four virtual machines of 8 cores and 32 GB, each with a whole local cluster and its clients.
 
 **No history lost an acknowledged edge, gave a wrong answer or moved T backward. Freshness and ingest failed when a node at
-every site died at once, and answers stalled once on a cold TLS cluster.**
+every site died at once. T fell 103 s behind when a node died under heavy overload, and answers stalled on two cold clusters.**
 
 ## All 2,048 default seeds
 
@@ -49,10 +49,15 @@ At `7cb9021` only:
 |---|--:|---|
 | Halvard's `audit.py --surges` at 100,000/s for 200 s: a wiped voter, a pause, a site cut off for 30 s, a dead and a starved link, a site destroyed and retired | 18.5M | Nothing broken in 8,418 answers. Staleness: median 1.0 s, and 32.5 s at most, freezes included |
 | 600,000/s for 100 s, with Singapore's four links at 2 Mbit/s for 50 s | 41.3M | 7,885 refusals. Staleness 6.4 s while narrow, 12.6 s in the whole run. **1 broken**, by the script |
-| 3M/s for 70 s, and a node killed | | No verdict: the recorder grew to 20 GB, and the kernel killed it |
+| 3M/s for 70 s from a cold start, and a node killed for 18 s | | No verdict: the recorder grew to 20 GB, and the kernel killed it |
+| The same, with the recorder's heap held to 8 GB | 68.1M | 3,239 refusals for lack of room. **Staleness 102.9 s; 3 broken** |
 
 ### The failures
 
+- **Overload** broke `WATERMARK_IS_FRESH` (3,485 of 3,705 answers). T passed 15 s of age about 16 s after the kill, and was
+  fresh again only 100 s after the load ended, so far too much had been admitted. The batches were large, 75,000 records on
+  average, and ten nodes and the recorder shared 8 cores. Before the kill, no site gave a default answer for 27 to 28 s
+  (`ANSWERS_GO_ON`), and one look-up got a 429 that the checker does not allow (`ERRORS_ARE_EXPLICIT`). **None of this is diagnosed or fixed.**
 - **A node at every site** broke `WATERMARK_IS_FRESH` (319 and 354 answers) and `INGEST_GOES_ON` (24 to 25 s at four sites). In the
   first run's logs, six takeovers waited 22.5 s, until the dead nodes were back. A takeover must learn where the log ends, and only the two
   nodes with its open ledger know, so *two* dead nodes at different sites should be enough. That is the safe choice, but the
