@@ -24,3 +24,17 @@ Every answer was verified in all six runs, and all ended on 13,190,153 triangles
 is up. The later commit starts half as many JVMs, and does much of its compiling in a rehearsal, whose CPU is not counted here:
 whole runs, start and verification included, took a median of 1,131 CPU-seconds for the baseline and 1,199 for the later commit.
 The two were not compared warm, or with the same number of nodes.
+
+## Again, at the end
+
+`9a0060a` against `4fe954b`, in turn, on the same kind of machine: `cluster up`, and at once Halvard's own audit client with
+`carrier` at 2M records/s for 12 s, surges included. Every answer was exact in all six runs.
+
+| | Baseline | Later |
+|---|--:|--:|
+| Record-to-answer p99, ms | 13,333; 8,740; 9,126 | 1,073; 1,122; 1,165 |
+| Records accepted a second | 0.70M; 1.03M; 1.01M | 1.98M each time |
+| Refusals | 3,428; 2,805; 2,786 | none |
+| Acknowledgement p99, ms | 3,976; 3,580; 3,912 | 208; 212; 206 |
+
+The ratio of the median p99s is 0.12. The caveat above holds here too.

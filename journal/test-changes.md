@@ -68,3 +68,11 @@ woke it. The audit chose among *all* machines, and that node's one silence of 20
 wrong: a paused node owes no reply. Since `008cdf0` a retired site's node is still asked, and whatever it says is judged, but the
 demand goes to live nodes, and only their reply meets it. No limit, seed or fault changed. The final check wrote this change, and
 handed it to someone else to check and commit.
+
+## Checked by a third reader
+
+| Change | Verdict |
+|---|---|
+| f | As strict. Live nodes keep the 15 s, a retired node's reply is still judged, and it can no longer satisfy the demand. |
+| `AccessTest`: a question that cannot be audited gets 503, not 429 | As strict. It follows a fix to the system, and still names one status and one code. |
+| `PlannerTest`: the fullest site holds under 38%, where it was under 1.3 times the emptiest | **Looser**, on purpose, and with almost no margin: it pins the price of [the hedge](routing.md). It is not a fault test. |
