@@ -53,3 +53,4 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [After a cold start, two sites believed the wrong one of their two clocks](bugs/two-clocks-after-a-cold-start.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
 - [A log kept going back to the partner that had just failed](bugs/partner-that-just-failed.md)
+- [`cluster up` sometimes took its own new process for a stranger](bugs/one-byte-command-line.md)

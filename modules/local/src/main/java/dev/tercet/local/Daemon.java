@@ -81,11 +81,13 @@ record Daemon(Folder folder, String name) {
 
     boolean isRunning() throws IOException {
         String marker = marker() + "\0";
-        // A process has no command line for a moment at each exec, and while it dies, so one reading must decide.
+        // A reading that meets an exec, or the process's death, is empty or cut short. Only a whole command line, read
+        // twice, shows a stranger.
         AtomicReference<String> command = new AtomicReference<>("");
         Waiting.atMost(DEATH_TIMEOUT, () -> {
-            command.set(proc("cmdline"));
-            return !command.get().isEmpty() || hasEnded();
+            String now = proc("cmdline");
+            String before = command.getAndSet(now);
+            return now.contains(marker) || now.endsWith("\0") && now.equals(before) || hasEnded();
         });
         return command.get().contains(marker);
     }
