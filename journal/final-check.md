@@ -85,3 +85,13 @@ At `7cb9021` only:
 served the page. `/v1/rings` showed a planted ring, still forming, after 23.5 s, and the demo announced it after 25.6 s. Half a second
 after Ctrl-C it had exited, with none of its 7 processes and no folder left. An earlier try (17.4, 23.8 and 25.9 s) did not stop at
 Ctrl-C, because our script had started it with SIGINT ignored; SIGTERM stopped it cleanly.
+
+## The README's two commands, from a clean clone
+
+Run on a 32-core machine whose Maven cache was already filled.
+
+- **`bin/test`**, through `.ci/run`, at `008cdf0`: 34 minutes. All 2,048 seeds and all 15 fault tests passed, and every other test
+  but one: a cluster failed to start, through [a race in the local launcher](bugs/one-byte-command-line.md). After the fix that
+  test passed; the whole suite was not run again. The thinnest margin was on narrow links, at 13.1 s of 15.
+- **`bin/tercet demo`**, at `cf7a912`, in a terminal, while fault tests ran beside it: the address after 51 s, the build
+  included, and a planted ring 11 s later. Ctrl-C left nothing running.
