@@ -28,6 +28,7 @@ public final class ApiServer implements AutoCloseable {
 
     private static final int ACCEPT_QUEUE = 1_024;
     private static final long CROWDED_KEEP_ALIVE_MS = 2_000;
+    private static final long CROWD_CHECK_MS = 250;
     private static final long HSTS_S = 31_536_000;
 
     /**
@@ -62,13 +63,13 @@ public final class ApiServer implements AutoCloseable {
         server = new Server(threads());
         connector = connector(options, connections);
         server.addConnector(connector);
-        NetworkConnectionLimit crowd = new NetworkConnectionLimit(limits.connections(), connector);
-        crowd.setEndPointIdleTimeout(CROWDED_KEEP_ALIVE_MS);
-        server.addBean(crowd);
+        server.addBean(new NetworkConnectionLimit(limits.connections(), connector));
         server.setHandler(new Router(routes, gate, metrics, connections, limits));
         server.setErrorHandler(Router::reject);
         sweeper.scheduleWithFixedDelay(
                 connections::sweep, limits.patienceMs(), limits.patienceMs(), TimeUnit.MILLISECONDS);
+        sweeper.scheduleWithFixedDelay(
+                () -> makeWay(connections), CROWD_CHECK_MS, CROWD_CHECK_MS, TimeUnit.MILLISECONDS);
     }
 
     public static ApiServer start(Options options, Backend backend) throws IOException {
@@ -104,6 +105,13 @@ public final class ApiServer implements AutoCloseable {
         } finally {
             sweeper.shutdownNow();
             requests.shutdownNow();
+        }
+    }
+
+    /** Jetty would shorten the idle timeouts only once, on reaching the limit, and each request restores its own. */
+    private void makeWay(Connections connections) {
+        if (!connector.isAccepting()) {
+            connections.closeIdle(CROWDED_KEEP_ALIVE_MS);
         }
     }
 

@@ -3,12 +3,14 @@ package dev.tercet.http;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.server.Request;
 
 /**
  * Closes connections that take too long over the head of a request. An idle timeout cannot: a client that sends one
- * byte now and then is never idle. A connection that is merely kept alive between requests is left alone.
+ * byte now and then is never idle. A connection that is merely kept alive between requests is left alone, unless
+ * others wait for its place.
  */
 final class Connections implements Connection.Listener {
     static final long KEEP_ALIVE_MS = 600_000;
@@ -23,6 +25,7 @@ final class Connections implements Connection.Listener {
         private final Connection connection;
         private boolean serving;
         private long servedBytes = NEVER_SERVED;
+        private long idleSinceNanos = System.nanoTime();
         private boolean suspect;
 
         private Turn(Connection connection) {
@@ -39,7 +42,12 @@ final class Connections implements Connection.Listener {
         public synchronized void close() {
             serving = false;
             servedBytes = connection.getBytesIn();
+            idleSinceNanos = System.nanoTime();
             connection.getEndPoint().setIdleTimeout(KEEP_ALIVE_MS);
+        }
+
+        private synchronized boolean isIdleFor(long millis) {
+            return !serving && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - idleSinceNanos) >= millis;
         }
 
         private synchronized boolean isStuckSinceLastSweep() {
@@ -72,6 +80,14 @@ final class Connections implements Connection.Listener {
         Turn turn = Objects.requireNonNullElseGet(open.get(connection), () -> new Turn(connection));
         turn.begin(patienceMs);
         return turn;
+    }
+
+    void closeIdle(long idleMs) {
+        open.forEach((connection, turn) -> {
+            if (turn.isIdleFor(idleMs)) {
+                connection.getEndPoint().close();
+            }
+        });
     }
 
     /** To be called once in each span of patience. */

@@ -51,14 +51,11 @@ class HostileClientTest extends Served {
 
     @Test
     void drippingClientsAreCutOffAndIdleOnesAreNot() throws Exception {
-        try (Wiretap idle = connect();
+        try (Wiretap idle = connectAndAsk();
                 Wiretap silent = connect();
-                Wiretap head = connect();
-                Wiretap body = connect()) {
+                Wiretap head = connectAndAsk();
+                Wiretap body = connectAndAsk()) {
             String count = Wiretap.head("GET /v1/count", operator);
-            idle.send(count).reply();
-            head.send(count).reply();
-            body.send(count).reply();
             assertThatThrownBy(() -> drip(head.send("GET /v1/count HTTP/1.1\r\nX: "), "x"))
                     .isInstanceOf(SocketException.class);
             assertThatThrownBy(() -> drip(body.send(csvHead("Content-Length: 5000")), "\n"))
@@ -76,6 +73,27 @@ class HostileClientTest extends Served {
         }
         assertThat(get("/v1/count").status()).isEqualTo(200);
         assertThat(metric("tercet_http_connections")).isLessThanOrEqualTo(LIMITS.connections());
+        for (Wiretap wire : crowd) {
+            wire.close();
+        }
+    }
+
+    @Test
+    void aCrowdThatAsksAgainAtTheLimitMakesWayToo() throws Exception {
+        String probe = Wiretap.head("GET /livez", null);
+        List<Wiretap> crowd = new ArrayList<>();
+        for (int i = 0; i < LIMITS.connections(); i++) {
+            crowd.add(connect().send(probe));
+            crowd.getLast().reply();
+        }
+        for (Wiretap wire : crowd) {
+            wire.send(probe);
+        }
+        // The server may let one or two in while it is closing the door.
+        for (int i = 0; i < 20; i++) {
+            crowd.add(connect().send(probe));
+        }
+        assertThat(get("/v1/count").status()).isEqualTo(200);
         for (Wiretap wire : crowd) {
             wire.close();
         }

@@ -121,11 +121,9 @@ class IngestTest extends Served {
             release.join();
         };
         String head = Wiretap.head("POST /v1/edges", operator, "Content-Type: " + BINARY, "Content-Length: 16000000");
-        try (Wiretap first = connect();
-                Wiretap second = connect();
-                Wiretap third = connect()) {
-            first.send(head).send(binary(1_000_000));
-            second.send(head).send(binary(1_000_000));
+        try (Wiretap third = connectAndAsk();
+                Wiretap first = connect().send(head).send(binary(1_000_000));
+                Wiretap second = connect().send(head).send(binary(1_000_000))) {
             saving.acquire(2);
             cluster.onSave = () -> {};
             assertThat(third.post("/v1/edges", operator, BINARY, binary(1_000_000))

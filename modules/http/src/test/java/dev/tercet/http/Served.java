@@ -47,6 +47,13 @@ abstract class Served {
         return new Wiretap(server.port());
     }
 
+    /** The server soon closes a connection that has said nothing, but keeps this one. */
+    Wiretap connectAndAsk() throws IOException {
+        Wiretap wire = connect();
+        wire.send(Wiretap.head("GET /v1/count", operator)).reply();
+        return wire;
+    }
+
     Wiretap.Reply call(String methodAndPath, String token) throws IOException {
         try (Wiretap wire = connect()) {
             return wire.send(Wiretap.head(methodAndPath, token)).reply();
