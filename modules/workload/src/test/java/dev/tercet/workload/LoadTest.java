@@ -35,7 +35,7 @@ class LoadTest {
 
             for (Depth depth : Depth.values()) {
                 assertThat(new HistoryCheck(histories, depth)
-                                .run(0, cluster.nodes(CARRIER).getFirst())
+                                .run(0, cluster.client(CARRIER))
                                 .problems())
                         .isEmpty();
             }
@@ -52,11 +52,9 @@ class LoadTest {
             List<long[]> files = Records.of(CARRIER, 0, 40_000).pieces().stream()
                     .map(piece -> piece.ends().get())
                     .toList();
-            assertThat(Census.check(files, cluster.nodes(CARRIER).getFirst()).checked())
-                    .isEqualTo(1 + shape.subscribers());
-            assertThat(Census.check(files, cluster.nodes(CARRIER).getFirst()).ok())
-                    .isTrue();
-            assertThat(Census.check(files.subList(1, 5), cluster.nodes(CARRIER).getFirst())
+            assertThat(Census.check(files, cluster.client(CARRIER)).checked()).isEqualTo(1 + shape.subscribers());
+            assertThat(Census.check(files, cluster.client(CARRIER)).ok()).isTrue();
+            assertThat(Census.check(files.subList(1, 5), cluster.client(CARRIER))
                             .ok())
                     .isFalse();
         }
@@ -75,8 +73,8 @@ class LoadTest {
         Spec spec = Spec.of(kind, Topology.halvard(), 40_000, 1);
         try (ToyCluster cluster = new ToyCluster(bug)) {
             History history = drive(cluster, spec, ALL_SITES, 0, 40_000, 50_000, PATIENCE);
-            Verdict verdict = new HistoryCheck(List.of(history), depth)
-                    .run(0, askEveryone ? cluster.nodes(spec).getFirst() : null);
+            Verdict verdict =
+                    new HistoryCheck(List.of(history), depth).run(0, askEveryone ? cluster.client(spec) : null);
             assertThat(verdict.problems()).isNotEmpty().allMatch(problem -> problem.startsWith("exact: "));
         }
     }

@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tercet.api.Answers;
 import dev.tercet.client.NodeClient;
+import dev.tercet.client.TercetClient;
 import dev.tercet.client.Transport;
 import dev.tercet.model.Json;
 import java.io.IOException;
@@ -17,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The contract over a {@link NaiveGraph}. It refuses some batches, hangs up on others, and can be given a bug. */
+/** The contract over a {@link NaiveGraph}. It refuses some batches, hangs up on some requests, and can be given a bug. */
 final class ToyCluster implements AutoCloseable {
     enum Bug {
         NONE,
@@ -27,10 +28,14 @@ final class ToyCluster implements AutoCloseable {
         REFUSES_EVERYTHING
     }
 
+    /** On each question of a census. The JDK's client hides the first by asking again. */
+    private static final int HANG_UPS = 2;
+
     private final HttpServer server;
     private final Bug bug;
     private final NaiveGraph graph = new NaiveGraph();
     private final Map<String, Long> stamps = new HashMap<>();
+    private final Map<String, Integer> askings = new HashMap<>();
     private long clock = System.currentTimeMillis();
     private int posts;
 
@@ -53,6 +58,11 @@ final class ToyCluster implements AutoCloseable {
                 .toList();
     }
 
+    /** What {@code tercet verify} asks through. */
+    TercetClient client(Spec spec) {
+        return new TercetClient(nodes(spec));
+    }
+
     @Override
     public void close() {
         server.stop(0);
@@ -62,6 +72,9 @@ final class ToyCluster implements AutoCloseable {
         String path = exchange.getRequestURI().getPath();
         String query = exchange.getRequestURI().getQuery();
         clock = Math.max(clock, System.currentTimeMillis());
+        if (query != null && query.contains("&at=") && askings.merge(query, 1, Integer::sum) <= HANG_UPS) {
+            return;
+        }
         switch (path) {
             case "/v1/edges" -> ingest(exchange, query);
             case "/v1/count" -> {
