@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.Random;
-import java.util.stream.IntStream;
 
 /**
  * One cluster's share of loopback: the addresses 127.B.*.* and a run of ports on 127.0.0.1.
@@ -47,9 +46,11 @@ record Block(int number) {
 
     /** While a node is down, any outgoing connection may take its port if that lies in the kernel's ephemeral range. */
     static Block anyFree(int firstEphemeral, int lastEphemeral) {
-        int start = new Random().nextInt(BLOCKS);
-        return IntStream.range(0, BLOCKS)
-                .mapToObj(step -> new Block(1 + (start + step) % BLOCKS))
+        return new Random()
+                .ints(1, BLOCKS + 1)
+                .distinct()
+                .limit(BLOCKS)
+                .mapToObj(Block::new)
                 .sorted(Comparator.comparing(
                         block -> block.port(MAX_NODES) >= firstEphemeral && block.port(0) <= lastEphemeral))
                 .filter(Block::isFree)

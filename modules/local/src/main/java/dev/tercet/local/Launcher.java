@@ -21,6 +21,7 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
     private static final String NODE_MAIN = "dev.tercet.cli.Main";
 
     private static final String HTTP_HOST = "127.0.0.1";
+    private static final int BLOCKS_TO_TRY = 4;
     private static final Duration EMULATOR_TIMEOUT = Duration.ofSeconds(60);
 
     static Launcher read(Folder folder) throws IOException {
@@ -42,14 +43,33 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
                 launcher = launcher.with(launcher.layout.movedTo(Block.anyFree()));
             }
         }
-        launcher.writeConfiguration();
         launcher.resetClocks();
-        launcher.order(Faults.NONE, options.owned() ? ProcessHandle.current().pid() : null);
+        launcher = launcher.claim(options.owned() ? ProcessHandle.current().pid() : null);
         for (Daemon node : launcher.nodes()) {
             node.signal("CONT");
         }
         // A cluster with data has something better to do than rehearse: catch up.
         launcher.start(launcher.nodes(), exists ? 0 : options.rehearseS());
+    }
+
+    /**
+     * Has the emulator run without faults. A block is held only once the emulator's JVM is up, so another cluster may
+     * get there first, and then this one moves.
+     */
+    Launcher claim(Long ownerPid) throws IOException {
+        Launcher launcher = this;
+        for (int attempt = 1; ; attempt++) {
+            launcher.writeConfiguration();
+            try {
+                launcher.order(Faults.NONE, ownerPid);
+                return launcher;
+            } catch (TercetException e) {
+                if (attempt == BLOCKS_TO_TRY || emulator().isRunning()) {
+                    throw e;
+                }
+                launcher = with(layout.movedTo(Block.anyFree()));
+            }
+        }
     }
 
     private Launcher withMemoryMb(long memoryMb) {
