@@ -10,6 +10,9 @@ import org.apache.kafka.common.Uuid;
 
 /** A real Kafka broker, which is its own controller, on loopback. */
 final class Broker implements AutoCloseable {
+    /** An address of its own: on 127.0.0.1, a cluster that starts meanwhile could be given the ports picked here. */
+    private static final String HOST = "127.255.0.1";
+
     private final Program server;
     private final String address;
 
@@ -17,8 +20,8 @@ final class Broker implements AutoCloseable {
         String controller;
         try (ServerSocket first = anyPort();
                 ServerSocket second = anyPort()) {
-            address = "127.0.0.1:" + first.getLocalPort();
-            controller = "127.0.0.1:" + second.getLocalPort();
+            address = HOST + ":" + first.getLocalPort();
+            controller = HOST + ":" + second.getLocalPort();
         }
         Path config = Files.writeString(
                 folder.resolve("broker.properties"), """
@@ -45,7 +48,7 @@ final class Broker implements AutoCloseable {
     }
 
     private static ServerSocket anyPort() throws IOException {
-        return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        return new ServerSocket(0, 1, InetAddress.ofLiteral(HOST));
     }
 
     String address() {

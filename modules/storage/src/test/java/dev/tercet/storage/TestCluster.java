@@ -29,7 +29,8 @@ import org.apache.commons.io.FileUtils;
 
 /** Real bookies and voters in this process, one node per site, on loopback. */
 final class TestCluster implements AutoCloseable {
-    private static final AtomicInteger NEXT_PORT = new AtomicInteger(10_000 + 10 * new Random().nextInt(1500));
+    /** Below the ports of local clusters and of outgoing connections, which could take a stopped node's. */
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(4_000 + 10 * new Random().nextInt(500));
 
     final Topology topology;
     private final Path root;
