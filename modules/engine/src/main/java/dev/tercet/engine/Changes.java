@@ -51,8 +51,7 @@ final class Changes {
             int left = record.sites() - retired.size();
             refuseIf(left < 2 || 2 * left <= record.sites(), "too few sites would be left for two copies and a quorum");
             refuseIf(
-                    record.retired().stream()
-                            .anyMatch(other -> record.generations().getFirst().parts(other) > 0),
+                    record.hasLostParts(record.generations().getFirst()),
                     "the edges of the last retired site do not have two copies again yet");
             return withGeneration(record, record.topology(), retired, Traffic.expected(record.topology()));
         });
@@ -80,7 +79,12 @@ final class Changes {
                     refuseIf(
                             record.generations().size() >= MAX_GENERATIONS,
                             "earlier changes of plan are still under way");
-                    checkRoom(record.topology(), topology);
+                    // While T waits for memory anyway, the graphs that give way to this change are no loss.
+                    if (new Frontier(membership, record.newest())
+                            .nodesOutOfMemory()
+                            .isEmpty()) {
+                        checkRoom(record.topology(), topology);
+                    }
                     return withGeneration(
                             record,
                             topology,
@@ -147,7 +151,7 @@ final class Changes {
         }
     }
 
-    /** A recount runs beside the old generation, and cannot be called off, so it must fit. */
+    /** A recount cannot be called off, and one that does not fit beside the old generation freezes T. */
     private void checkRoom(Topology present, Topology wanted) {
         for (int site = 0; site < present.sites().size(); site++) {
             List<Report> reports = membership.liveNodes(site).stream()

@@ -40,7 +40,13 @@ final class Diagnosis {
     /** The earliest stage on the data's path that is behind; the later ones only wait for it. */
     List<Status.Cause> causes() {
         return Stream.<Supplier<List<Status.Cause>>>of(
-                        this::alarms, this::sites, this::recount, this::lanes, this::linksAndParts, this::quorum)
+                        this::alarms,
+                        this::sites,
+                        this::memory,
+                        this::recount,
+                        this::lanes,
+                        this::linksAndParts,
+                        this::quorum)
                 .map(Supplier::get)
                 .filter(found -> !found.isEmpty())
                 .findFirst()
@@ -140,6 +146,14 @@ final class Diagnosis {
         return missing.stream()
                 .map(site -> new Status.Cause("site", topology.siteName(site), "out of reach"))
                 .toList();
+    }
+
+    private List<Status.Cause> memory() {
+        return new Frontier(membership, record.newest())
+                .nodesOutOfMemory().stream()
+                        .map(node ->
+                                new Status.Cause("node", node, "has filled its memory budget; raise it, or add nodes"))
+                        .toList();
     }
 
     private List<Status.Cause> recount() {

@@ -73,6 +73,11 @@ public record ClusterRecord(
         return retired.contains(site);
     }
 
+    /** Then it cannot move T, and only answers until a newer one has recounted. */
+    public boolean hasLostParts(Generation generation) {
+        return retired.stream().anyMatch(site -> generation.parts(site) > 0);
+    }
+
     public Optional<Generation> generation(int id) {
         return generations.stream().filter(generation -> generation.id() == id).findFirst();
     }

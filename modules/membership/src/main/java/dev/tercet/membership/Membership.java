@@ -39,6 +39,7 @@ public final class Membership {
     private final Homes homes;
     private final AgreedClock clock;
     private final Reporter reporter;
+    private final MemoryBudget memory;
     private final Signal changed;
     private final Map<String, Heard> heard = new TreeMap<>();
     private final Map<Integer, Heard> lookouts = new TreeMap<>();
@@ -56,6 +57,7 @@ public final class Membership {
         this.homes = new Homes(record.topology(), record.seed());
         this.clock = new AgreedClock(scheduler);
         this.reporter = new Reporter(platform, self, boot);
+        this.memory = new MemoryBudget(this, platform.memoryBytes());
         this.changed = new Signal(scheduler);
         this.record = record;
         this.progress = progress;
@@ -88,6 +90,10 @@ public final class Membership {
     public Reporter reporter() {
         return reporter;
     }
+
+    public MemoryBudget memory() {
+ return memory;
+}
 
     /** Fires when anything here has changed, and at least a few times a second. */
     public Signal changed() {

@@ -28,6 +28,15 @@ public record Report(
     public record Lookout(List<String> downNodes, List<Integer> roundTripsMillis) {}
 
     public long memoryBytes() {
+        return memoryBytes(slices, tallies);
+    }
+
+    /** Whatever is catching up on the node has stopped, for lack of room. */
+    public boolean hasFilledItsBudget() {
+        return memoryBytes() >= memoryBudgetBytes;
+    }
+
+    static long memoryBytes(List<SliceReport> slices, List<TallyReport> tallies) {
         return slices.stream().mapToLong(SliceReport::memoryBytes).sum()
                 + tallies.stream().mapToLong(TallyReport::memoryBytes).sum();
     }

@@ -38,6 +38,10 @@ public final class Reporter {
         tallies = supplier;
     }
 
+    long memoryBytes() {
+ return Report.memoryBytes(slices.get(), tallies.get());
+}
+
     void watchDisk() {
         while (true) {
             diskFreeBytes = platform.scheduler().offload(() -> platform.disk().freeBytes());

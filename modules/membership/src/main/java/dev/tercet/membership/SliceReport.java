@@ -9,7 +9,7 @@ import dev.tercet.model.Part;
  * @param sifted its first-seen log reaches this epoch
  * @param durable and is on disk through this one
  * @param applied its graph, and its credits, reach this epoch
- * @param loading it is reading its graph back, rather than counting
+ * @param loading it is not counting: it is reading its graph back, or has let it go
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record SliceReport(

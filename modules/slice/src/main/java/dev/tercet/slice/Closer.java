@@ -64,7 +64,7 @@ final class Closer {
             }
         }
         while (true) {
-            close(merge.next(STEP_BYTES, Scheduler.FOREVER));
+            close(slice.next(merge, credits.through(), STEP_BYTES, Scheduler.FOREVER));
             slice.advanced().fire();
             membership.changed().await(this::makeRoom);
         }

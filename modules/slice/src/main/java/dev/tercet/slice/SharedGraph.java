@@ -78,6 +78,12 @@ final class SharedGraph {
         return work;
     }
 
+    /** Frees the memory, which takes a while. Nothing may use the graph afterwards. */
+    void empty() {
+        scheduler.offload(graph::close);
+        bytes = 0;
+    }
+
     void close() {
         graph.close();
     }

@@ -62,7 +62,7 @@ final class Sieve {
             }
         }
         while (!lanesAreGone()) {
-            sift(merge.next(STEP_BYTES, 1_000));
+            sift(slice.next(merge, slice.log().through(), STEP_BYTES, 1_000));
         }
     }
 
@@ -81,7 +81,7 @@ final class Sieve {
         sources.forEach(merge::add);
         boolean moving = true;
         while (moving && lanesAreGone()) {
-            moving = sift(merge.next(STEP_BYTES, ARCHIVE_SILENCE_MILLIS));
+            moving = sift(slice.next(merge, slice.log().through(), STEP_BYTES, ARCHIVE_SILENCE_MILLIS));
         }
     }
 

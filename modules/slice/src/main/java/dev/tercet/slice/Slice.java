@@ -1,5 +1,7 @@
 package dev.tercet.slice;
 
+import dev.tercet.membership.MemoryBudget;
+import java.util.concurrent.CompletableFuture;
 import dev.tercet.kernel.SliceGraph;
 import dev.tercet.membership.HostedParts;
 import dev.tercet.membership.Membership;
@@ -30,6 +32,9 @@ import org.slf4j.LoggerFactory;
 /**
  * One replica of a slice: a {@link Sieve} that fills the first-seen log, and a {@link Closer} that turns the site's
  * logs into credits. Always applied &le; sifted. The log is all that it keeps on disk.
+ *
+ * <p>When a newer generation needs the room, the slice lets its graph go and stops counting. It goes on serving its
+ * log, which is what the newer one reads.
  */
 final class Slice implements HostedParts.Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Slice.class);
@@ -40,6 +45,9 @@ final class Slice implements HostedParts.Replica {
     private final Part part;
     private final Generation generation;
     private final Scope scope;
+    /** Whatever uses the graph. */
+    private final Scope counting;
+
     private final String folder;
     private final Set<Part> damaged;
     private final Signal advanced;
@@ -64,6 +72,7 @@ final class Slice implements HostedParts.Replica {
         this.part = part;
         this.generation = membership.record().generation(part.generation()).orElseThrow();
         this.scope = scope;
+        this.counting = scope.child();
         this.folder = folder;
         this.damaged = damaged;
         this.advanced = new Signal(platform.scheduler());
@@ -88,9 +97,18 @@ final class Slice implements HostedParts.Replica {
         feeds.offer(scope, FeedId.firstSeen(part), log);
         feeds.offer(scope, FeedId.credits(part), credits);
         scope.spawn("sync", log::keepSyncing);
-        scope.spawn("dating", dating::keepScanning);
-        scope.spawn("sieve", new Sieve(this)::run);
-        closer.run();
+        counting.spawn("dating", dating::keepScanning);
+        counting.spawn("sieve", new Sieve(this)::run);
+        scope.spawn("eviction", this::giveWay);
+        CompletableFuture<Void> failure = new CompletableFuture<>();
+        counting.spawn("closer", () -> {
+            try {
+                closer.run();
+            } catch (TercetException e) {
+                failure.completeExceptionally(e);
+            }
+        });
+        scheduler().await(failure);
     }
 
     @Override
@@ -98,6 +116,14 @@ final class Slice implements HostedParts.Replica {
         if (graph != null) {
             graph.close();
         }
+    }
+
+    private void giveWay() {
+        membership.memory().awaitEviction(generation);
+        LOG.warn("Letting go of the graph of {}, to make room for the recount", folder);
+        counting.close();
+        scheduler().await(counting.ended());
+        graph.empty();
     }
 
     private EpochLog openLog() {
@@ -127,16 +153,20 @@ final class Slice implements HostedParts.Replica {
                         log.through(),
                         log.durable(),
                         applied(),
-                        closer.isLoading(),
+                        closer.isLoading() || counting.isClosed(),
                         graph.bytes(),
                         graph.work()));
     }
 
     /**
-     * Runs a question once the graph has reached the epoch. It runs in the replica's scope, so the graph outlives it.
+     * Runs a question once the graph has reached the epoch. The graph outlives it.
      */
     <T> T ask(long epoch, long patienceMillis, Supplier<T> question) {
-        return scheduler().await(scope.async(() -> {
+        if (counting.isClosed()) {
+            throw new TercetException(
+                    ErrorCode.NOT_READY, membership.self() + " has let go of its graph to make room for a recount");
+        }
+        return scheduler().await(counting.async(() -> {
             if (!advanced.await(() -> closer != null && applied() >= epoch, patienceMillis)) {
                 throw new TercetException(ErrorCode.NOT_READY, membership.self() + " is catching up");
             }
@@ -157,7 +187,17 @@ final class Slice implements HostedParts.Replica {
     }
 
     Merge merge(long after) {
-        return feeds.merge(scope, after);
+        return feeds.merge(counting, after);
+    }
+
+    /** As {@link Merge#next}, but returns edges only when the graph has room for them. */
+    Merge.Step next(Merge merge, long cursor, long maxBytes, long timeoutMillis) {
+        MemoryBudget memory = membership.memory();
+        Merge.Step step = merge.next(memory.stepBytes(cursor, maxBytes), timeoutMillis);
+        if (!step.epochs().isEmpty()) {
+            memory.awaitRoom(cursor);
+        }
+        return step;
     }
 
     long applied() {

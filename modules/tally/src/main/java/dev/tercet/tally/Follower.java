@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import dev.tercet.membership.MemoryBudget;
 import dev.tercet.membership.Membership;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Generation;
@@ -42,6 +43,7 @@ final class Follower {
     private final Scheduler scheduler;
     private final Network network;
     private final Membership membership;
+    private final MemoryBudget memory;
     private final Feeds feeds;
     private final Identity identity;
     private final Store store;
@@ -55,6 +57,7 @@ final class Follower {
         this.scheduler = platform.scheduler();
         this.network = platform.network();
         this.membership = membership;
+        this.memory = membership.memory();
         this.feeds = feeds;
         this.identity = identity;
         this.store = store;
@@ -113,8 +116,9 @@ final class Follower {
         try (Merge merge = feeds.merge(scope, store.applied())) {
             generation.allParts().forEach(slice -> merge.add(FeedId.credits(slice), 1L << part.site()));
             while (true) {
-                Merge.Step step = merge.next(STEP_BYTES, Scheduler.FOREVER);
+                Merge.Step step = merge.next(memory.stepBytes(store.applied(), STEP_BYTES), Scheduler.FOREVER);
                 for (Merge.Epoch epoch : step.epochs()) {
+                    memory.awaitRoom(store.applied());
                     FullDisk.outlast(scheduler, () -> store.apply(epoch.epoch(), epoch.payloads()));
                 }
                 reach(step.through());
@@ -139,7 +143,10 @@ final class Follower {
                 }
                 return membership.isAlive(twin) || !membership.isSettled() ? Help.NOT_YET : Help.DOWN;
             }
-            tail.entries().forEach(entry -> FullDisk.outlast(scheduler, () -> store.append(entry)));
+            for (byte[] entry : tail.entries()) {
+ memory.awaitRoom(store.applied());
+ FullDisk.outlast(scheduler, () -> store.append(entry));
+}
             if (tail.through() > before) {
                 reach(tail.through());
             }

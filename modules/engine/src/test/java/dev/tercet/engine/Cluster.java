@@ -1,0 +1,159 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Ingest;
+import dev.tercet.api.Moment;
+import dev.tercet.api.Operations;
+import dev.tercet.api.Status;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Edges;
+import dev.tercet.model.Topology;
+import dev.tercet.runtime.Platform;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Whole engines on the simulated runtime: four sites of two nodes, and a random graph whose counts are known. */
+final class Cluster implements AutoCloseable {
+    private static final int SUBSCRIBERS = 1_500;
+    private static final int BATCH_RECORDS = 1_000;
+
+    final Topology topology = Topologies.of(4, 2);
+    final World world = new World(5, topology);
+    private final Map<String, Engine> engines = new TreeMap<>();
+    private final List<BitSet> neighbours =
+            Stream.generate(BitSet::new).limit(SUBSCRIBERS).toList();
+    private final Random random = new Random(3);
+    private long triangles;
+    private long edges;
+    private long lastStamp;
+
+    Cluster startAll() {
+        world.machines().forEach(this::start);
+        world.runFor(8_000);
+        return this;
+    }
+
+    /** Kills what ran there before. */
+    void start(Machine machine) {
+        start(machine, topology);
+    }
+
+    void start(Machine machine, Topology configured) {
+        start(machine.name(), machine.boot(), configured);
+    }
+
+    void start(String name, Platform platform, Topology configured) {
+        Engine engine = new Engine(platform, configured, name);
+        engines.put(name, engine);
+        platform.scope().spawn("start", engine::start);
+    }
+
+    /** Saves one batch in each epoch, at site a. */
+    void grow(int batches) {
+        for (int batch = 0; batch < batches; batch++) {
+            int[] ends = random.ints(2 * BATCH_RECORDS, 0, SUBSCRIBERS).toArray();
+            Edges records =
+                    Edges.wrap(Arrays.stream(ends).mapToLong(Cluster::number).toArray());
+            lastStamp = call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records)))
+                    .stamp();
+            for (int i = 0; i < ends.length; i += 2) {
+                count(ends[i], ends[i + 1]);
+            }
+            world.runFor(100);
+        }
+    }
+
+    <T> T call(String node, Function<Engine, T> request) {
+        return world.machine(node).call(() -> request.apply(engines.get(node)));
+    }
+
+    void operate(Consumer<Operations> order) {
+        world.machine("a-1").run(() -> order.accept(engines.get("a-1").operations()));
+    }
+
+    Status status() {
+        return call("a-1", engine -> engine.operations().status());
+    }
+
+    Status.Node node(String name) {
+        return status().nodes().stream()
+                .filter(node -> node.name().equals(name))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Looks at status ten times a second. */
+    void await(Predicate<Status> condition, long timeoutMillis) {
+        long deadline = world.elapsedMillis() + timeoutMillis;
+        for (Status status = status(); !condition.test(status); status = status()) {
+            assertThat(world.elapsedMillis()).as("still waiting at %s", status).isLessThan(deadline);
+            world.runFor(100);
+        }
+    }
+
+    void awaitWhole(int generation) {
+        await(
+                status ->
+                        status.generation() == generation && status.redundant() && status.state() == Status.State.FRESH,
+                120_000);
+    }
+
+    /** The totals, and one subscriber's, have every acknowledged edge. */
+    void assertExact() {
+        Moment moment = Moment.atLeast(lastStamp);
+        Answers.Count count = call("a-2", engine -> engine.answers().count(moment));
+        assertThat(count)
+                .extracting(Answers.Count::triangles, Answers.Count::edges)
+                .containsExactly(triangles, edges);
+        assertThat(call("a-2", engine -> engine.answers().subscribers(List.of(number(0)), moment))
+                        .subscribers())
+                .singleElement()
+                .matches(row -> row.contacts() == neighbours.getFirst().cardinality());
+    }
+
+    void assertListsTriangles(String node) {
+        BitSet own = neighbours.getFirst();
+        long sides = own.stream().mapToLong(other -> common(0, other)).sum();
+        Answers.TrianglePage page =
+                call(node, engine -> engine.answers().triangles(number(0), 1_000, null, Moment.atLeast(lastStamp)));
+        assertThat(page.triangles()).isNotEmpty().hasSize((int) sides / 2);
+    }
+
+    long edges() {
+        return edges;
+    }
+
+    private static long number(int subscriber) {
+        return (1 + subscriber % 4) * 1_000_000L + subscriber;
+    }
+
+    @Override
+    public void close() {
+        world.close();
+    }
+
+    private long common(int one, int other) {
+        return neighbours.get(one).stream().filter(neighbours.get(other)::get).count();
+    }
+
+    private void count(int one, int other) {
+        if (one != other && !neighbours.get(one).get(other)) {
+            triangles += common(one, other);
+            edges++;
+            neighbours.get(one).set(other);
+            neighbours.get(other).set(one);
+        }
+    }
+}
