@@ -89,8 +89,10 @@ final class Barrier {
             // Those who are waiting ask again, until their own time is up.
             return;
         }
-        if (document.version() > confirmed.version()) {
-            Progress progress = Progress.of(document, membership.record());
+        Progress progress = document.version() == confirmed.registryVersion()
+                ? confirmed
+                : Progress.of(document, membership.record());
+        if (progress.version() > confirmed.version()) {
             if (progress.watermark() > confirmed.watermark()) {
                 movingUntilMillis = scheduler.monotonicMillis() + STILL_MILLIS;
             }

@@ -203,7 +203,7 @@ final class Rig implements AutoCloseable {
                 long tallied =
                         Math.max(old.talliedThrough(generation), least(membership, generation, TallyReport::durable));
                 Progress next = new Progress(old.version() + 1, watermark, generation, 0, Map.of(generation, tallied));
-                if (scheduler.await(platform.registry().write(Progress.KEY, Json.write(next), old.version()))) {
+                if (scheduler.await(platform.registry().write(Progress.KEY, Json.write(next), old.registryVersion()))) {
                     membership.learn(next);
                 }
             } catch (TercetException noQuorum) {

@@ -34,7 +34,7 @@ final class Publisher {
     private final Platform platform;
     private final Scheduler scheduler;
     private final Membership membership;
-    private int ownVersion = Integer.MIN_VALUE;
+    private long ownVersion = Long.MIN_VALUE;
 
     Publisher(Platform platform, Membership membership) {
         this.platform = platform;
@@ -50,15 +50,15 @@ final class Publisher {
                 scheduler.sleep(20);
             } else if (present.version() == ownVersion
                     || !membership.changed().await(() -> membership.progress() != present, rank() * STEP_IN_MILLIS)) {
-                next(present).ifPresent(this::publish);
+                next(present).ifPresent(next -> publish(present, next));
             }
         }
     }
 
-    private void publish(Progress next) {
+    private void publish(Progress present, Progress next) {
         Registry registry = platform.registry();
         try {
-            if (scheduler.await(registry.write(Progress.KEY, Json.write(next), next.version() - 1))) {
+            if (scheduler.await(registry.write(Progress.KEY, Json.write(next), present.registryVersion()))) {
                 if (next.generation() > membership.progress().generation()) {
                     LOG.info("Generation {} has caught up and now answers", next.generation());
                 }

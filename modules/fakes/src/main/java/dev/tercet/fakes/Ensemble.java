@@ -42,7 +42,7 @@ final class Ensemble {
 
             @Override
             public CompletableFuture<Boolean> write(String key, byte[] bytes, int expectedVersion) {
-                Document next = new Document(expectedVersion + 1, bytes.clone());
+                Document next = new Document(expectedVersion == LAST ? 0 : expectedVersion + 1, bytes.clone());
                 return agree(machine, process, () -> {
                     boolean expected = document(key).version() == expectedVersion;
                     if (expected) {
@@ -52,6 +52,10 @@ final class Ensemble {
                 });
             }
         };
+    }
+
+    void put(String key, Registry.Document document) {
+        documents.put(key, document);
     }
 
     Registry.Document document(String key) {

@@ -174,6 +174,11 @@ public final class World implements AutoCloseable {
         return ensemble.document(key);
     }
 
+    /** As if it had been written, as many times as its version says. */
+    public void putDocument(String key, Registry.Document document) {
+        ensemble.put(key, document);
+    }
+
     /** A hash of every event so far. Two runs of one seed have the same. */
     public long trace() {
         return loop.trace();

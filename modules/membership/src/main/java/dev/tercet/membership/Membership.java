@@ -92,8 +92,8 @@ public final class Membership {
     }
 
     public MemoryBudget memory() {
- return memory;
-}
+        return memory;
+    }
 
     /** Fires when anything here has changed, and at least a few times a second. */
     public Signal changed() {

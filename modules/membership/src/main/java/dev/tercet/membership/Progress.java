@@ -7,13 +7,13 @@ import java.util.Map;
 /**
  * How far the cluster has got. Every field only grows.
  *
- * @param version the registry's version of this document
+ * @param version how many were published before it. The registry's own version wraps round within years; this does not.
  * @param watermark T, as an epoch
  * @param generation the one that answers
  * @param archived every holder has its first sights on disk through this epoch, so lanes may be trimmed through it
  * @param tallied by generation: every tally is on disk through this epoch, so credits may be dropped through it
  */
-public record Progress(int version, long watermark, int generation, long archived, Map<Integer, Long> tallied) {
+public record Progress(long version, long watermark, int generation, long archived, Map<Integer, Long> tallied) {
     public static final String KEY = "progress";
 
     /** What holds before anything was published. */
@@ -23,6 +23,11 @@ public record Progress(int version, long watermark, int generation, long archive
 
     public static Progress of(Registry.Document document, ClusterRecord record) {
         return document.version() == Registry.ABSENT ? initial(record) : Json.read(document.bytes(), Progress.class);
+    }
+
+    /** What the registry must hold for the next one to be published. */
+    public int registryVersion() {
+        return Registry.versionAfter(version + 1);
     }
 
     /** Zero until the generation's tallies have reported. */

@@ -39,8 +39,8 @@ public final class Reporter {
     }
 
     long memoryBytes() {
- return Report.memoryBytes(slices.get(), tallies.get());
-}
+        return Report.memoryBytes(slices.get(), tallies.get());
+    }
 
     void watchDisk() {
         while (true) {

@@ -10,7 +10,15 @@ public interface Registry {
     /** The version of a document that does not exist. The first write makes version 0, and each adds one. */
     int ABSENT = -1;
 
+    /** After 2^32 - 1 writes, versions have gone through the negative numbers to this one, which 0 follows. */
+    int LAST = -2;
+
     record Document(int version, byte[] bytes) {}
+
+    /** The version that a document has after this many writes. */
+    static int versionAfter(long writes) {
+        return (int) ((writes - 1) % Integer.toUnsignedLong(ABSENT));
+    }
 
     /** Sees every write that was complete before the call. Costs a round of the quorum; many may be in flight. */
     CompletableFuture<Document> read(String key);

@@ -27,12 +27,21 @@ final class ZooRegistry implements Registry {
     /** Never sent twice, since the second attempt could not tell the first from a rival's write. */
     @Override
     public CompletableFuture<Boolean> write(String key, byte[] bytes, int expectedVersion) {
-        Session.Request put = expectedVersion == ABSENT
-                ? (zk, done) -> zk.create().inBackground(done).forPath(path(key), bytes)
-                : (zk, done) -> zk.setData()
+        Session.Request put = switch (expectedVersion) {
+            case ABSENT -> (zk, done) -> zk.create().inBackground(done).forPath(path(key), bytes);
+            // ZooKeeper would go on to -1, which it takes for "any version". Two writes at once step over that.
+            case LAST ->
+                (zk, done) -> zk.transaction()
+                        .inBackground(done)
+                        .forOperations(
+                                zk.transactionOp().setData().withVersion(LAST).forPath(path(key), bytes),
+                                zk.transactionOp().setData().forPath(path(key), bytes));
+            default ->
+                (zk, done) -> zk.setData()
                         .withVersion(expectedVersion)
                         .inBackground(done)
                         .forPath(path(key), bytes);
+        };
         return quorum.once(session ->
                 session.send(put, Code.NODEEXISTS, Code.NONODE, Code.BADVERSION).thenApply(ZooRegistry::succeeded));
     }
