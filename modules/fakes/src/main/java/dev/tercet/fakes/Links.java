@@ -47,7 +47,8 @@ final class Links {
     }
 
     boolean isOpen(Machine from, Machine to) {
-        return from == to || !(from.isolated || to.isolated || directions[from.site()][to.site()].cut);
+        return from == to
+                || !(from.isolated || to.isolated || directions[from.site()][to.site()].cut || from.lost.contains(to));
     }
 
     boolean isOpenBothWays(Machine a, Machine b) {

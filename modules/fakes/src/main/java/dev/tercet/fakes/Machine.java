@@ -1,7 +1,9 @@
 package dev.tercet.fakes;
 
 import dev.tercet.runtime.Platform;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +37,7 @@ public final class Machine {
     FakeNetwork network;
     int boots;
     boolean isolated;
+    final List<Machine> lost = new ArrayList<>();
 
     /** A machine with power refuses connections when it has no process; one without says nothing. */
     boolean powered = true;
@@ -158,7 +161,13 @@ public final class Machine {
         isolated = true;
     }
 
+    /** Nothing gets from here to the other machine, until {@link #reconnect}. The way back stays as it is. */
+    public void lose(Machine other) {
+        lost.add(other);
+    }
+
     public void reconnect() {
+        lost.clear();
         isolated = false;
     }
 

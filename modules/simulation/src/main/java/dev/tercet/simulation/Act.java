@@ -21,7 +21,9 @@ enum Act {
     /** A new plan, perhaps with a new node, and perhaps in a storm. */
     REPLAN(2),
     /** A site is lost and retired. It may reappear, and may be restored. */
-    RETIRE(3);
+    RETIRE(3),
+    /** One node loses some of its peers, perhaps in a storm. It is not drawn, but ends every other run. */
+    PARTIAL_PARTITION(0);
 
     private final int weight;
 

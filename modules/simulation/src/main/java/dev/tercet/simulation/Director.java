@@ -53,6 +53,7 @@ final class Director {
             case LINK_FAULT -> mildly(() -> lasting(faults.spoilLink()));
             case CLOCK_FAULT ->
                 mildly(() -> lasting(cluster.canSpareASite() ? faults.stepClocks(anySite()) : "nothing happens"));
+            case PARTIAL_PARTITION -> partitionPartly();
             case CUT -> cut();
             case STORM -> new Storm(cluster, faults, true).blow();
             case SITE_DISKS -> world.machines(anySite()).forEach(machine -> tell(faults.spoilDisk(machine)));
@@ -105,6 +106,17 @@ final class Director {
         String fault = tell(faults.stopNode(machine));
         cluster.sleep(cluster.oneIn(2) ? LASTING_FAULT_MILLIS : cluster.random.nextLong(6_000));
         return cluster.oneIn(2) ? fault + ", then " + tell(faults.spoilDisk(machine)) : fault;
+    }
+
+    private void partitionPartly() {
+        Supplier<String> fault = () -> faults.losePeers(cluster.pick(cluster.liveMachines()));
+        if (cluster.oneIn(5)) {
+            tell(fault.get());
+            tell(fault.get());
+            new Storm(cluster, faults, true).blow();
+        } else {
+            mildly(() -> lasting(fault.get()));
+        }
     }
 
     private void cut() {

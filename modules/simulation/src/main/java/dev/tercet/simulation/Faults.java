@@ -83,6 +83,34 @@ final class Faults {
                 };
     }
 
+    /** One node loses whole sites, or a neighbour, or any of its peers. Its neighbours lose nothing else. */
+    String losePeers(Machine machine) {
+        List<Machine> peers =
+                cluster.liveMachines().stream().filter(peer -> peer != machine).toList();
+        List<Integer> sites = cluster.liveSites().stream()
+                .filter(site -> site != machine.site() && !cluster.oneIn(4))
+                .toList();
+        List<Machine> lost = switch (cluster.random.nextInt(3)) {
+            case 0 -> peers.stream().filter(peer -> sites.contains(peer.site())).toList();
+            case 1 ->
+                List.of(cluster.pick(peers.stream()
+                        .filter(peer -> peer.site() == machine.site())
+                        .toList()));
+            default -> peers.stream().filter(_ -> cluster.oneIn(2)).toList();
+        };
+        String how = cluster.pick(List.of("loses", "loses", "cannot hear", "is not heard by"));
+        for (Machine peer : lost) {
+            if (!how.equals("cannot hear")) {
+                machine.lose(peer);
+            }
+            if (!how.equals("is not heard by")) {
+                peer.lose(machine);
+            }
+        }
+        return machine.name() + " " + how + " "
+                + lost.stream().map(Machine::name).toList();
+    }
+
     String split(List<Integer> side) {
         for (int inside : side) {
             IntStream.range(0, cluster.sites())

@@ -3,6 +3,7 @@ package dev.tercet.simulation;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Topology;
 import dev.tercet.runtime.Platform;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -52,7 +53,10 @@ final class Simulation {
         RandomGenerator random = new SplittableRandom(~seed);
         List<Act> acts = Stream.generate(() -> Act.draw(random))
                 .limit(Shapes.pick(random, List.of(1, 1, 2, 2, 3)))
-                .toList();
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (seed % 2 == 1) {
+            acts.add(Act.PARTIAL_PARTITION);
+        }
         return run(seed, Shapes.draw(random), acts, UnaryOperator.identity());
     }
 
