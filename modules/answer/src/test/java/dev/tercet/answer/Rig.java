@@ -85,7 +85,7 @@ final class Rig implements AutoCloseable {
                             platform.scope(), FeedId.credits(part), slice(platform, membership, generation, part)));
         }
         membership.start();
-        new Tallies(platform, membership, feeds, courier).start();
+        new Tallies(platform, membership, feeds).start();
         if (node.equals("a-1")) {
             platform.scope().spawn("publisher", () -> publish(platform, membership));
         }

@@ -112,9 +112,16 @@ final class ClusterCommand {
                 "The link between " + site + " and " + other + " carries " + mbitS + " Mbit/s.");
     }
 
-    @Command(name = "isolate", description = "Cut a node off from all others, in its own site too.")
-    void isolate(@Mixin Place place, @Parameters(index = "1", paramLabel = "NODE") String node) {
-        place.run(cluster -> cluster.isolate(node), "Isolated " + node + ".");
+    @Command(name = "isolate", description = "Cut a node off from some others, or from all, in its own site too.")
+    void isolate(
+            @Mixin Place place,
+            @Parameters(index = "1", paramLabel = "NODE") String node,
+            @Parameters(index = "2..*", paramLabel = "PEER", description = "A node or a site; by default all.")
+                    String[] named) {
+        String[] peers = Objects.requireNonNullElse(named, new String[0]);
+        place.run(
+                cluster -> cluster.isolate(node, peers),
+                "Isolated " + node + (peers.length == 0 ? "" : " from " + String.join(", ", peers)) + ".");
     }
 
     @Command(name = "heal", description = "End every cut, cap and isolation.")

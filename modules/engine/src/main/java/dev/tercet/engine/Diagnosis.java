@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.membership.Report;
 import dev.tercet.api.Status;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
@@ -80,6 +81,9 @@ final class Diagnosis {
                 }
             }
         }
+        membership.liveReports().stream()
+                .filter(Report::stranded)
+                .forEach(report -> repairs.add(report.node() + " has lost most of its peers, and works through a relay"));
         return repairs;
     }
 

@@ -45,8 +45,8 @@ public final class Engine {
         Feeds feeds = new Feeds(platform, membership);
         lanes = new Lanes(platform, membership, courier, feeds);
         lanes.start();
-        new Slices(platform, membership, courier, feeds).start();
-        new Tallies(platform, membership, feeds, courier).start();
+        new Slices(platform, membership, feeds).start();
+        new Tallies(platform, membership, feeds).start();
         answerer = new Answerer(platform, membership, courier);
         control = new Control(platform, membership, lanes);
         platform.scope().spawn("publisher", new Publisher(platform, membership)::run);

@@ -2,6 +2,7 @@ package dev.tercet.lane;
 
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
+import dev.tercet.membership.Report;
 import dev.tercet.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  * Decides which lanes this node should take over. The nodes of a site hear the same gossip and so agree without
  * talking; when they do not, fencing makes the mistake cost only time.
  *
- * <p>A lane stays where it is for as long as its owner lives, unless a node has been back for a while and has two lanes
+ * <p>A lane stays where it is for as long as its owner lives and is not stranded, unless a node has been back for a while and has two lanes
  * fewer. An orphan goes to the node with the fewest, and if that one does not manage, to the next.
  */
 final class Assignment {
@@ -40,15 +41,17 @@ final class Assignment {
 
     /** @param mayRebalance whether a lane's pause would go unnoticed now */
     List<LaneId> wanted(boolean mayRebalance) {
-        if (awaitsFounders()) {
+        if (awaitsFounders() || !canWrite(membership.self())) {
             return List.of();
         }
         // Last first: the first node has the most other work, as the site's voter and spokesman.
         Map<String, List<LaneId>> owned = new LinkedHashMap<>();
-        membership.liveNodes(membership.site()).reversed().forEach(node -> owned.put(node, new ArrayList<>()));
+        membership.liveNodes(membership.site()).reversed().stream()
+                .filter(this::canWrite)
+                .forEach(node -> owned.put(node, new ArrayList<>()));
         List<LaneId> orphans = new ArrayList<>();
         for (LaneId id : LaneId.all(membership.record())) {
-            String owner = owner(membership, id).orElse(null);
+            String owner = owner(membership, id).filter(this::canWrite).orElse(null);
             if (owned.containsKey(owner)) {
                 owned.get(owner).add(id);
             } else if (hostSite(id) == membership.site() && (owner == null || id.site() == membership.site())) {
@@ -78,6 +81,17 @@ final class Assignment {
     /** The node whose report has the highest term, if it is alive. */
     static Optional<String> owner(Membership membership, LaneId id) {
         return membership.lane(id.site(), id.index()).map(Membership.From::node).filter(membership::isAlive);
+    }
+
+    /** Where all nodes are stranded, each may as well try. */
+    private boolean canWrite(String node) {
+        return !isStranded(node)
+                || membership.liveNodes(membership.record().topology().siteOf(node)).stream()
+                        .allMatch(this::isStranded);
+    }
+
+    private boolean isStranded(String node) {
+        return membership.report(node).filter(Report::stranded).isPresent();
     }
 
     /** In a new cluster the first node up would take every lane, and pause one under load to give it back. */

@@ -60,10 +60,11 @@ public final class Lanes implements Ingest {
 
     public void start() {
         feeds.resolveWith(new LocalCopies(platform));
-        platform.network()
+        membership
+                .network()
                 .serve(SAVE, delivery -> new Fate(owner.lane(delivery.lane).save(StoredBatch.decode(delivery.batch))));
-        courier.serve(STAMP_OF, this::answer);
-        courier.serve(MIX, id -> owner.lane(id).mix().perHour());
+        membership.network().serve(STAMP_OF, this::answer);
+        membership.network().serve(MIX, id -> owner.lane(id).mix().perHour());
         owner.start();
     }
 
@@ -162,7 +163,7 @@ public final class Lanes implements Ingest {
             return owner.lane(id).save(batch);
         }
         CompletableFuture<Fate> reply =
-                platform.network().call(node, SAVE, new Delivery(id, batch.bytes()), CALL_MILLIS);
+                membership.network().call(node, SAVE, new Delivery(id, batch.bytes()), CALL_MILLIS);
         CompletableFuture<Boolean> ended = reply.handle((_, _) -> true);
         while (!reply.isDone() && membership.isAlive(node)) {
             awaitBriefly(ended);

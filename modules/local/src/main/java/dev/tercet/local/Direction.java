@@ -30,7 +30,7 @@ final class Direction {
     private final LinkedHashSet<Flow> turns = new LinkedHashSet<>();
     private final Deque<Travelling> travelling = new ArrayDeque<>();
     private double bytesPerNano;
-    private Set<String> isolated = Set.of();
+    private Set<String> parted = Set.of();
     private long freeAtNanos = System.nanoTime();
     private Future<?> alarm;
     private long alarmNanos;
@@ -50,14 +50,14 @@ final class Direction {
     }
 
     /** At a rate of 0 nothing passes, not even a close. What waits goes on after the heal, as TCP would resend it. */
-    void set(double mbitS, Set<String> isolated) {
+    void set(double mbitS, Set<String> parted) {
         this.bytesPerNano = mbitS / 8_000;
-        this.isolated = isolated;
+        this.parted = parted;
         flows.forEach(this::offer);
     }
 
     boolean carries(String from, String to) {
-        return bytesPerNano > 0 && !isolated.contains(from) && !isolated.contains(to);
+        return bytesPerNano > 0 && !parted.contains(Faults.direction(from, to));
     }
 
     void forget(Flow flow) {

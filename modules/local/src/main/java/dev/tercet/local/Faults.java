@@ -9,9 +9,9 @@ import java.util.TreeSet;
  * How the network differs from its topology.
  *
  * @param capsMbitS by {@link #direction}; 0 is a cut
- * @param isolated nodes that reach no other
+ * @param parted the {@link #direction}s between nodes in which nothing passes
  */
-record Faults(Map<String, Double> capsMbitS, Set<String> isolated) {
+record Faults(Map<String, Double> capsMbitS, Set<String> parted) {
     static final Faults NONE = new Faults(Map.of(), Set.of());
 
     static String direction(String from, String to) {
@@ -21,19 +21,20 @@ record Faults(Map<String, Double> capsMbitS, Set<String> isolated) {
     Faults cut(String from, String to) {
         Map<String, Double> caps = new TreeMap<>(capsMbitS);
         caps.put(direction(from, to), 0.0);
-        return new Faults(caps, isolated);
+        return new Faults(caps, parted);
     }
 
     /** A direction that is cut stays cut. */
     Faults slow(String from, String to, double mbitS) {
         Map<String, Double> caps = new TreeMap<>(capsMbitS);
         caps.merge(direction(from, to), mbitS, (old, cap) -> old == 0 ? old : cap);
-        return new Faults(caps, isolated);
+        return new Faults(caps, parted);
     }
 
-    Faults isolate(String node) {
-        Set<String> nodes = new TreeSet<>(isolated);
-        nodes.add(node);
-        return new Faults(capsMbitS, nodes);
+    Faults part(String node, String peer) {
+        Set<String> pairs = new TreeSet<>(parted);
+        pairs.add(direction(node, peer));
+        pairs.add(direction(peer, node));
+        return new Faults(capsMbitS, pairs);
     }
 }

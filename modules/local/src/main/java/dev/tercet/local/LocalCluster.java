@@ -141,13 +141,31 @@ public final class LocalCluster implements AutoCloseable {
         change(faults -> faults.slow(a, b, mbitS).slow(b, a, mbitS));
     }
 
-    /** Cuts a node off from every other, in its own site too. Clients still reach it. */
-    public void isolate(String node) {
-        topology().siteOf(node);
-        if (!launcher().options().isolatable()) {
+    /** Cuts a node off from the given nodes and sites, or else from every other node. Clients still reach it. */
+    public void isolate(String node, String... from) {
+        Layout layout = launcher().layout();
+        Topology topology = layout.topology();
+        List<String> peers = Stream.of(
+                        from.length > 0
+                                ? from
+                                : topology.sites().stream()
+                                        .map(Topology.Site::name)
+                                        .toArray(String[]::new))
+                .flatMap(name -> topology.node(name).isPresent()
+                        ? Stream.of(name)
+                        : topology.nodeNames(topology.site(name)).stream())
+                .filter(peer -> !peer.equals(node))
+                .toList();
+        String site = layout.siteOf(node);
+        if (!layout.isolatable() && peers.stream().map(layout::siteOf).anyMatch(site::equals)) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "to isolate a node, create the cluster with --isolatable");
         }
-        change(faults -> faults.isolate(node));
+        change(faults -> {
+            for (String peer : peers) {
+                faults = faults.part(node, peer);
+            }
+            return faults;
+        });
     }
 
     /** Ends every cut, cap and isolation. */

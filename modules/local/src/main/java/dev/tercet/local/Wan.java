@@ -56,7 +56,7 @@ final class Wan implements AutoCloseable {
                                         : topology.link(from, to).mbitS());
                 direction
                         .loop()
-                        .submit(() -> direction.set(mbitS, faults.isolated()))
+                        .submit(() -> direction.set(mbitS, faults.parted()))
                         .syncUninterruptibly();
             }
         }

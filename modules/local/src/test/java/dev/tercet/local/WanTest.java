@@ -163,7 +163,7 @@ class WanTest {
         Socket siblingCallee = accept();
         pass(sibling, siblingCallee);
 
-        wan.apply(layout, Faults.NONE.isolate("madrid-2"));
+        wan.apply(layout, Faults.NONE.part("madrid-2", "madrid-1"));
         sibling.getOutputStream().write(1);
         assertSilent(siblingCallee);
         pass(dial("oslo-1"), accept());

@@ -50,7 +50,8 @@ final class Bookies {
         return partnerSites().stream()
                 .filter(site -> membership.isLinkUp(membership.site(), site)
                         && !usable(site).isEmpty())
-                .min(Comparator.comparingLong(this::shunnedSince))
+                .min(Comparator.comparing((Integer site) -> membership.needsRelay(partnerNode(site)))
+                        .thenComparingLong(this::shunnedSince))
                 .map(site -> List.of(copyAt(localNode()), copyAt(partnerNode(site))));
     }
 
@@ -183,7 +184,16 @@ final class Bookies {
         return suspect ? nodes.getLast() : nodes.getFirst();
     }
 
+    /** Without those that this node cannot reach directly, unless that would leave none. */
     private List<String> usable(int site) {
+        List<String> nodes = withRoom(site);
+        List<String> direct = nodes.stream()
+                .filter(node -> node.equals(membership.self()) || !membership.needsRelay(node))
+                .toList();
+        return direct.isEmpty() ? nodes : direct;
+    }
+
+    private List<String> withRoom(int site) {
         return membership.liveNodes(site).stream()
                 .filter(node -> membership
                         .report(node)

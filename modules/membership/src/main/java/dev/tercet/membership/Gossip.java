@@ -60,7 +60,7 @@ final class Gossip {
     }
 
     void start() {
-        platform.network().serve(TELL, this::receive);
+        membership.network().serve(TELL, this::receive);
         // With long epochs there is less news, but liveness still needs several ticks a second.
         long tickMillis = Math.clamp(
                 membership.record().topology().settings().epochMs() / 2, SHORTEST_TICK_MILLIS, LONGEST_TICK_MILLIS);
@@ -92,7 +92,11 @@ final class Gossip {
         wasSpokesman = isSpokesman;
         Report own = membership
                 .reporter()
-                .next(record.topology(), scheduler.wallMillis() - clock.nowMillis(), isSpokesman ? lookout() : null);
+                .next(
+                        record.topology(),
+                        scheduler.wallMillis() - clock.nowMillis(),
+                        membership.mesh().paths().isStranded(),
+                        isSpokesman ? lookout() : null);
         membership.hear(List.of(own));
 
         boolean toEveryone = tick % IDLE_TICKS == 0;
@@ -147,7 +151,7 @@ final class Gossip {
         platform.scope().spawn("tell", () -> {
             long start = scheduler.monotonicMillis();
             try {
-                Echo echo = scheduler.await(platform.network().call(node, TELL, news, CALL_TIMEOUT_MILLIS));
+                Echo echo = scheduler.await(membership.network().call(node, TELL, news, CALL_TIMEOUT_MILLIS));
                 newestRecordVersion = Math.max(newestRecordVersion, echo.recordVersion);
                 onEcho.accept(echo, (int) (scheduler.monotonicMillis() - start));
             } catch (TercetException silence) {

@@ -3,6 +3,7 @@ package dev.tercet.membership;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
 import dev.tercet.model.Topology;
+import dev.tercet.runtime.Network;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
 import dev.tercet.runtime.Signal;
@@ -41,6 +42,7 @@ public final class Membership {
     private final Reporter reporter;
     private final MemoryBudget memory;
     private final Signal changed;
+    private final Mesh mesh;
     private final Map<String, Heard> heard = new TreeMap<>();
     private final Map<Integer, Heard> lookouts = new TreeMap<>();
     private ClusterRecord record;
@@ -63,10 +65,12 @@ public final class Membership {
         this.progress = progress;
         this.listeningSinceMillis = scheduler.monotonicMillis();
         this.lastTickMillis = listeningSinceMillis;
+        this.mesh = new Mesh(platform, this);
     }
 
     public void start() {
-        platform.network().learn(record.topology());
+        mesh.learn(record.topology());
+        mesh.start(platform.scope());
         platform.scope().spawn("disk watch", reporter::watchDisk);
         new Gossip(platform, this).start();
     }
@@ -85,6 +89,11 @@ public final class Membership {
 
     public AgreedClock clock() {
         return clock;
+    }
+
+    /** Unlike the platform's own, it goes round a broken path between two nodes. */
+    public Network network() {
+        return mesh;
     }
 
     public Reporter reporter() {
@@ -112,7 +121,7 @@ public final class Membership {
     public void learn(ClusterRecord committed) {
         if (committed.version() > record.version()) {
             record = committed;
-            platform.network().learn(committed.topology());
+            mesh.learn(committed.topology());
             changed.fire();
         }
     }
@@ -179,6 +188,12 @@ public final class Membership {
     /** The two ends differ when only one site's spokesman has lost the link, for the other end finds a stand-in. */
     public boolean isLinkUpAtBothEnds(int one, int other) {
         return isLinkUp(one, other) && isLinkUp(other, one);
+    }
+
+    /** Whether a relay is needed to reach the node from this one, which the bookies' protocol cannot use. */
+    public boolean needsRelay(String node) {
+        return mesh.paths().isBroken(node)
+                || mesh.paths().hasLost(record.topology().siteOf(node));
     }
 
     /** The third sites through which this one can reach another, shortest detour first. */
@@ -248,6 +263,10 @@ public final class Membership {
             }
         }
         return found;
+    }
+
+    Mesh mesh() {
+        return mesh;
     }
 
     void ticked() {

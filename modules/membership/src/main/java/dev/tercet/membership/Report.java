@@ -7,6 +7,7 @@ import java.util.List;
  * What a node says of itself, several times a second.
  *
  * @param boot grows with every start of the node
+ * @param stranded it needs a relay to most voters or to every other site, and so may be unable to write a log
  * @param lookout only from the node that speaks for its site
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -21,6 +22,7 @@ public record Report(
         long diskFreeBytes,
         long clockSkewMillis,
         List<Long> bytesSentBySite,
+        boolean stranded,
         Lookout lookout) {
 
     /** @param roundTripsMillis by site; negative while the direct link is down */

@@ -49,7 +49,7 @@ public final class Reporter {
         }
     }
 
-    Report next(Topology topology, long clockSkewMillis, Report.Lookout lookout) {
+    Report next(Topology topology, long clockSkewMillis, boolean stranded, Report.Lookout lookout) {
         Map<String, Long> sent = platform.bytesSent().get();
         List<Long> sentBySite = topology.sites().stream()
                 .map(site -> sent.getOrDefault(site.name(), 0L))
@@ -65,6 +65,7 @@ public final class Reporter {
                 diskFreeBytes,
                 clockSkewMillis,
                 sentBySite,
+                stranded,
                 lookout);
     }
 }

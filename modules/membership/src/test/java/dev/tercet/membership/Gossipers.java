@@ -41,7 +41,7 @@ final class Gossipers implements AutoCloseable {
             membership.start();
             memberships.put(node, membership);
             couriers.put(node, new Courier(platform, membership));
-            couriers.get(node).serve(GREET, caller -> node + " greets " + caller);
+            membership.network().serve(GREET, caller -> node + " greets " + caller);
         });
     }
 

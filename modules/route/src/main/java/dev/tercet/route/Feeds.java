@@ -25,7 +25,7 @@ public final class Feeds {
         this.platform = platform;
         this.membership = membership;
         this.gateway = new Gateway(this, platform.scope());
-        platform.network().serveStream(Pull.RPC, (pull, out) -> {
+        membership.network().serveStream(Pull.RPC, (pull, out) -> {
             Network.Inbound<Chunk> local = new LocalStream(pull);
             while (true) {
                 local.next(Scheduler.FOREVER).split(PIECE_BYTES).forEach(out);
@@ -69,7 +69,7 @@ public final class Feeds {
     Network.Inbound<Chunk> connect(String node, Pull pull) {
         return node.equals(membership.self())
                 ? new LocalStream(pull)
-                : platform.network().open(node, Pull.RPC, pull);
+                : membership.network().open(node, Pull.RPC, pull);
     }
 
     private TercetException notHere(FeedId feed) {

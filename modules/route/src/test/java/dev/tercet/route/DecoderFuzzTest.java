@@ -62,6 +62,7 @@ class DecoderFuzzTest {
                         2,
                         3,
                         List.of(4L),
+                        true,
                         new Report.Lookout(List.of("a-2"), List.of(0, 40))));
         for (Object message : messages) {
             byte[] bytes = Wire.encode(message);

@@ -1,6 +1,5 @@
 package dev.tercet.slice;
 
-import dev.tercet.membership.Courier;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.model.ErrorCode;
@@ -61,11 +60,11 @@ public final class SiteGraph {
     private final Platform platform;
     private final Membership membership;
 
-    SiteGraph(Platform platform, Membership membership, Courier courier) {
+    SiteGraph(Platform platform, Membership membership) {
         this.platform = platform;
         this.membership = membership;
-        courier.serve(TRIANGLES, this::triangles);
-        courier.serve(EDGES, this::edges);
+        membership.network().serve(TRIANGLES, this::triangles);
+        membership.network().serve(EDGES, this::edges);
     }
 
     /** The work is bounded by looking at only so many neighbours at once, however few triangles they give. */
@@ -180,7 +179,7 @@ public final class SiteGraph {
                 .toList()) {
             try {
                 CompletableFuture<SliceQuestions.Found> reply =
-                        platform.network().call(twin.node(), rpc, question, timeoutMillis);
+                        membership.network().call(twin.node(), rpc, question, timeoutMillis);
                 if (endsWhileAlive(reply, twin.node())) {
                     return platform.scheduler().await(reply);
                 }

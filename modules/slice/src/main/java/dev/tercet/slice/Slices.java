@@ -1,6 +1,5 @@
 package dev.tercet.slice;
 
-import dev.tercet.membership.Courier;
 import dev.tercet.membership.HostedParts;
 import dev.tercet.membership.Membership;
 import dev.tercet.model.Part;
@@ -14,7 +13,7 @@ public final class Slices {
     private final Membership membership;
     private final HostedParts<Slice> hosted;
 
-    public Slices(Platform platform, Membership membership, Courier courier, Feeds feeds) {
+    public Slices(Platform platform, Membership membership, Feeds feeds) {
         this.membership = membership;
         Set<Part> damaged = new HashSet<>();
         this.hosted = new HostedParts<>(
@@ -22,8 +21,8 @@ public final class Slices {
                 membership,
                 "slices",
                 (part, scope, folder) -> new Slice(platform, membership, feeds, part, scope, folder, damaged));
-        new SliceQuestions(platform.network(), hosted);
-        new SiteGraph(platform, membership, courier);
+        new SliceQuestions(membership.network(), hosted);
+        new SiteGraph(platform, membership);
     }
 
     public void start() {

@@ -55,7 +55,7 @@ final class Follower {
 
     Follower(Platform platform, Membership membership, Feeds feeds, Identity identity, Store store, Scope scope) {
         this.scheduler = platform.scheduler();
-        this.network = platform.network();
+        this.network = membership.network();
         this.membership = membership;
         this.memory = membership.memory();
         this.feeds = feeds;

@@ -103,7 +103,7 @@ final class Replica implements HostedParts.Replica {
     private void copyFrom(String twin) {
         LOG.info("Copying {} from {}", identity.folder(), twin);
         try {
-            TwinCopy.receiveFiles(platform, identity, twin);
+            TwinCopy.receiveFiles(platform, membership.network(), identity, twin);
         } catch (TercetException e) {
             LOG.warn("Could not copy {} from {}: {}", identity.folder(), twin, e.getMessage());
             deleteFiles();

@@ -75,10 +75,10 @@ final class TwinCopy {
     }
 
     /** Fills an empty folder. The snapshot gets its name last, so recovery never takes half a copy for a whole one. */
-    static void receiveFiles(Platform platform, Identity identity, String twin) {
+    static void receiveFiles(Platform platform, Network network, Identity identity, String twin) {
         Scheduler scheduler = platform.scheduler();
         Disk disk = platform.disk();
-        try (Network.Inbound<Piece> pieces = platform.network().open(twin, FILES, identity.part())) {
+        try (Network.Inbound<Piece> pieces = network.open(twin, FILES, identity.part())) {
             for (Piece piece = pieces.next(SILENCE_MILLIS); piece.file() != null; ) {
                 String name = piece.file();
                 try (Disk.File file = scheduler.offload(() -> disk.open(identity.path(name)))) {
