@@ -1,9 +1,9 @@
 package dev.tercet.engine;
 
-import dev.tercet.membership.Report;
 import dev.tercet.api.Status;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
+import dev.tercet.membership.Report;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.membership.TallyReport;
 import dev.tercet.model.Generation;
@@ -83,7 +83,8 @@ final class Diagnosis {
         }
         membership.liveReports().stream()
                 .filter(Report::stranded)
-                .forEach(report -> repairs.add(report.node() + " has lost most of its peers, and works through a relay"));
+                .forEach(report ->
+                        repairs.add(report.node() + " has lost most of its peers, and works through a relay"));
         return repairs;
     }
 

@@ -85,14 +85,11 @@ final class Assignment {
 
     /** Where all nodes are stranded, each may as well try. */
     private boolean canWrite(String node) {
-        return !isStranded(node)
+        return !membership.isStranded(node)
                 || membership.liveNodes(membership.record().topology().siteOf(node)).stream()
-                        .allMatch(this::isStranded);
+                        .allMatch(membership::isStranded);
     }
 
-    private boolean isStranded(String node) {
-        return membership.report(node).filter(Report::stranded).isPresent();
-    }
 
     /** In a new cluster the first node up would take every lane, and pause one under load to give it back. */
     private boolean awaitsFounders() {

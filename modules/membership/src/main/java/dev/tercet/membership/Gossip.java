@@ -23,6 +23,7 @@ final class Gossip {
     private static final long CALL_TIMEOUT_MILLIS = 2_000;
     private static final long LINK_SILENCE_MILLIS = 4_000;
     private static final long RETARGET_MILLIS = 1_000;
+    private static final long DEAF_MILLIS = 1_500;
     private static final int IDLE_TICKS = 3;
     private static final int HEARSAY_TICKS = 6;
 
@@ -48,6 +49,7 @@ final class Gossip {
     private final Membership membership;
     private final List<Line> lines = new ArrayList<>();
     private int newestRecordVersion;
+    private long echoedMillis;
     private boolean wasSpokesman;
 
     Gossip(Platform platform, Membership membership) {
@@ -146,12 +148,15 @@ final class Gossip {
     }
 
     private void tell(String node, List<Report> reports, BiConsumer<Echo, Integer> onEcho) {
+        // A node that is heard but hears nobody is of no use, so it lets itself be taken for dead.
+        boolean isDeaf = membership.isSettled() && scheduler.monotonicMillis() - echoedMillis > DEAF_MILLIS;
         News news = new News(
-                membership.self(), membership.site(), membership.record().version(), membership.progress(), reports);
+                membership.self(), membership.site(), membership.record().version(), membership.progress(), isDeaf ? List.of() : reports);
         platform.scope().spawn("tell", () -> {
             long start = scheduler.monotonicMillis();
             try {
                 Echo echo = scheduler.await(membership.network().call(node, TELL, news, CALL_TIMEOUT_MILLIS));
+                echoedMillis = scheduler.monotonicMillis();
                 newestRecordVersion = Math.max(newestRecordVersion, echo.recordVersion);
                 onEcho.accept(echo, (int) (scheduler.monotonicMillis() - start));
             } catch (TercetException silence) {
@@ -164,7 +169,7 @@ final class Gossip {
         newestRecordVersion = Math.max(newestRecordVersion, news.recordVersion);
         membership.learn(news.progress);
         membership.hear(news.reports);
-        if (news.site != membership.site()) {
+        if (news.site != membership.site() && !news.reports.isEmpty()) {
             aim(lines.get(news.site), news.from);
         }
         AgreedClock clock = membership.clock();

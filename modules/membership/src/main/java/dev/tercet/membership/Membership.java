@@ -196,6 +196,10 @@ public final class Membership {
                 || mesh.paths().hasLost(record.topology().siteOf(node));
     }
 
+    public boolean isStranded(String node) {
+        return report(node).filter(Report::stranded).isPresent();
+    }
+
     /** The third sites through which this one can reach another, shortest detour first. */
     public List<Integer> detours(int to) {
         Topology topology = record.topology();

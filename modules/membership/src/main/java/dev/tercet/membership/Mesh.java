@@ -164,7 +164,7 @@ final class Mesh implements Network {
         @Override
         public R next(long timeoutMillis) {
             if (!Objects.equals(relay, paths.relayTo(node))) {
-                throw new TercetException(ErrorCode.NOT_READY, "the path to " + node + " has changed");
+                throw new TercetException(ErrorCode.NO_REPLY, "the path to " + node + " has changed");
             }
             return unwrap.apply(stream.next(timeoutMillis));
         }

@@ -27,6 +27,7 @@ final class Paths {
     private static final long PROBE_MILLIS = 400;
     private static final long GRACE_MILLIS = 300;
     private static final long PROBE_TIMEOUT_MILLIS = 1_500;
+    private static final long MAX_SEARCH_PAUSE_MILLIS = 2_000;
     private static final long FORGET_MILLIS = 10_000;
     private static final int RELAYS_PER_SITE = 2;
 
@@ -179,12 +180,24 @@ final class Paths {
                 use(null);
                 relayed.clear();
             }
-            if (relayed.isEmpty() && ageMillis(searchedMillis) >= PROBE_MILLIS) {
+            if (relayed.isEmpty() && ageMillis(searchedMillis) >= searchPauseMillis()) {
                 searchedMillis = scheduler.monotonicMillis();
                 for (String candidate : relay != null ? List.of(relay) : candidates()) {
-                    relayed.put(candidate, prober.probe(node, candidate, PROBE_TIMEOUT_MILLIS));
+                    relayed.put(candidate, prober.probe(node, candidate, relay != null ? PROBE_TIMEOUT_MILLIS : promptMillis(candidate)));
                 }
             }
+        }
+
+        /** The longer that nothing has worked, the likelier it is that the peer is simply dead. */
+        private long searchPauseMillis() {
+            return relay != null ? PROBE_MILLIS : Math.clamp(ageMillis(answeredMillis) / 3, PROBE_MILLIS, MAX_SEARCH_PAUSE_MILLIS);
+        }
+
+        /** On a choked link some probes get through by luck, but late. */
+        private long promptMillis(String candidate) {
+            Topology topology = membership.record().topology();
+            int stop = topology.siteOf(candidate);
+            return GRACE_MILLIS + 2 * (long) (topology.roundTripMs(membership.site(), stop) + topology.roundTripMs(stop, site));
         }
 
         /** Going round a link between two sites is a matter for routes, so a third site serves only inside one. */

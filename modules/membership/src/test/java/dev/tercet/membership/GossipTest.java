@@ -79,10 +79,13 @@ class GossipTest {
     void twoNodesThatCannotReachEachOtherTalkThroughAThird() {
         part("b-1", "b-2");
         part("b-2", "a-3");
-        cluster.throughout(6_000, () -> assertThat(cluster.at("b-2").spokesman()).isEqualTo("b-1"));
+        cluster.throughout(
+                6_000, () -> assertThat(cluster.at("b-2").spokesman()).isEqualTo("b-1"));
         assertThat(cluster.greet("b-1", "b-2")).isEqualTo("b-2 greets b-1");
 
-        assertThatThrownBy(() -> cluster.greet("a-3", "b-2")).as("a path is watched once it is used").isNotNull();
+        assertThatThrownBy(() -> cluster.greet("a-3", "b-2"))
+                .as("a path is watched once it is used")
+                .isNotNull();
         world.runFor(1_000);
         assertThat(cluster.greet("a-3", "b-2")).isEqualTo("b-2 greets a-3");
         assertThat(cluster.at("a-3").needsRelay("b-2")).isTrue();
@@ -97,13 +100,17 @@ class GossipTest {
     void aNodeIsStrandedWithoutMostVotersButNotBecauseASiteIsDown() {
         world.cutSite(0);
         world.runFor(6_000);
-        assertThat(cluster.running()).noneMatch(node -> node.report(node.self()).orElseThrow().stranded());
+        assertThat(cluster.running())
+                .noneMatch(node -> node.report(node.self()).orElseThrow().stranded());
 
         world.heal();
         part("b-2", "a-1");
         part("b-2", "c-1");
         world.runFor(4_000);
-        assertThat(cluster.at("c-3").liveReports()).filteredOn(Report::stranded).extracting(Report::node).containsExactly("b-2");
+        assertThat(cluster.at("c-3").liveReports())
+                .filteredOn(Report::stranded)
+                .extracting(Report::node)
+                .containsExactly("b-2");
     }
 
     private void part(String one, String other) {

@@ -33,6 +33,7 @@ final class Subscription {
     private final long tags;
     private final Routes routes;
     private final Consumer<Chunk> sink;
+    private final long[] silencesMillis;
     private long cursor;
     private int patience = 1;
     private int slowPaths;
@@ -48,6 +49,7 @@ final class Subscription {
         this.cursor = after;
         this.routes = new Routes(scheduler, membership, feed, servesAs);
         this.sink = sink;
+        this.silencesMillis = new long[membership.record().sites()];
     }
 
     /** Returns only with the news that the next epochs are trimmed. */
@@ -114,6 +116,8 @@ final class Subscription {
     private Chunk next(Network.Inbound<Chunk> stream, Routes.Route route, boolean crossesWan) {
         long limitMillis = patience * (crossesWan ? WAN_SILENCE_MILLIS : SITE_SILENCE_MILLIS);
         long askedMillis = scheduler.monotonicMillis();
+        long earlierMillis = silencesMillis[route.site()];
+        silencesMillis[route.site()] = 0;
         try {
             Chunk chunk = nextUnlessReplaced(stream, route, limitMillis);
             if (chunk.through() > cursor && scheduler.monotonicMillis() - askedMillis < limitMillis / 4) {
@@ -121,11 +125,16 @@ final class Subscription {
             }
             return chunk;
         } catch (TercetException e) {
-            // Only a live node's silence says anything about the path.
-            if (scheduler.monotonicMillis() - askedMillis >= limitMillis && membership.isAlive(route.node())) {
-                patience = Math.min(2 * patience, MAX_PATIENCE);
-                if (crossesWan) {
-                    routes.shunPath(route);
+            // Only a live node's silence says anything about the path. Streams that break early add up.
+            if (e.code() == ErrorCode.NO_REPLY && membership.isAlive(route.node())) {
+                long silenceMillis = earlierMillis + scheduler.monotonicMillis() - askedMillis;
+                if (silenceMillis < limitMillis) {
+                    silencesMillis[route.site()] = silenceMillis;
+                } else {
+                    patience = Math.min(2 * patience, MAX_PATIENCE);
+                    if (crossesWan) {
+                        routes.shunPath(route);
+                    }
                 }
             }
             throw e;
