@@ -2,7 +2,6 @@ package dev.tercet.lane;
 
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
-import dev.tercet.membership.Report;
 import dev.tercet.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -89,7 +88,6 @@ final class Assignment {
                 || membership.liveNodes(membership.record().topology().siteOf(node)).stream()
                         .allMatch(membership::isStranded);
     }
-
 
     /** In a new cluster the first node up would take every lane, and pause one under load to give it back. */
     private boolean awaitsFounders() {

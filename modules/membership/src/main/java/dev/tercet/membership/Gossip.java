@@ -151,7 +151,11 @@ final class Gossip {
         // A node that is heard but hears nobody is of no use, so it lets itself be taken for dead.
         boolean isDeaf = membership.isSettled() && scheduler.monotonicMillis() - echoedMillis > DEAF_MILLIS;
         News news = new News(
-                membership.self(), membership.site(), membership.record().version(), membership.progress(), isDeaf ? List.of() : reports);
+                membership.self(),
+                membership.site(),
+                membership.record().version(),
+                membership.progress(),
+                isDeaf ? List.of() : reports);
         platform.scope().spawn("tell", () -> {
             long start = scheduler.monotonicMillis();
             try {

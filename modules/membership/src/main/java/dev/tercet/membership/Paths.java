@@ -183,21 +183,27 @@ final class Paths {
             if (relayed.isEmpty() && ageMillis(searchedMillis) >= searchPauseMillis()) {
                 searchedMillis = scheduler.monotonicMillis();
                 for (String candidate : relay != null ? List.of(relay) : candidates()) {
-                    relayed.put(candidate, prober.probe(node, candidate, relay != null ? PROBE_TIMEOUT_MILLIS : promptMillis(candidate)));
+                    relayed.put(
+                            candidate,
+                            prober.probe(
+                                    node, candidate, relay != null ? PROBE_TIMEOUT_MILLIS : promptMillis(candidate)));
                 }
             }
         }
 
         /** The longer that nothing has worked, the likelier it is that the peer is simply dead. */
         private long searchPauseMillis() {
-            return relay != null ? PROBE_MILLIS : Math.clamp(ageMillis(answeredMillis) / 3, PROBE_MILLIS, MAX_SEARCH_PAUSE_MILLIS);
+            return relay != null
+                    ? PROBE_MILLIS
+                    : Math.clamp(ageMillis(answeredMillis) / 3, PROBE_MILLIS, MAX_SEARCH_PAUSE_MILLIS);
         }
 
         /** On a choked link some probes get through by luck, but late. */
         private long promptMillis(String candidate) {
             Topology topology = membership.record().topology();
             int stop = topology.siteOf(candidate);
-            return GRACE_MILLIS + 2 * (long) (topology.roundTripMs(membership.site(), stop) + topology.roundTripMs(stop, site));
+            return GRACE_MILLIS
+                    + 2 * (long) (topology.roundTripMs(membership.site(), stop) + topology.roundTripMs(stop, site));
         }
 
         /** Going round a link between two sites is a matter for routes, so a third site serves only inside one. */
