@@ -32,7 +32,7 @@ final class Pace {
     private static final long MIN_GAIN_MILLIS = 300;
     private static final long CAUGHT_UP_MILLIS = 2_000;
     private static final long OVERLOAD_MEMORY_MILLIS = 10_000;
-    private static final long FRESH_MILLIS = 4_000;
+    private static final long FRESH_MILLIS = 5_000;
     private static final long FRESH_RECORDS_PER_THREAD = 500_000;
     private static final long MAX_FRESH_RECORDS = 4_000_000;
     private static final long TRICKLE_RECORDS = 20_000;
