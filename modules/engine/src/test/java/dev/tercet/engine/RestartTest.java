@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
+import dev.tercet.runtime.Disk;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 
 /** What a restart costs. The graph is small, so the tests count work, or make it slow. */
 class RestartTest {
+    private static final long SNAPSHOT_MILLIS = 35_000;
     private static final long LOAD_MILLIS = 120_000;
 
     private final Cluster cluster = new Cluster().startAll();
@@ -28,20 +31,50 @@ class RestartTest {
     @Test
     void afterPowerLossEverywhereOnlyTheLastMomentsAreCountedAgain() {
         cluster.grow(100);
-        world.runFor(10_000);
+        world.runFor(SNAPSHOT_MILLIS);
         long oldWork = cluster.node("a-1").work();
-        cluster.grow(3);
+        cluster.grow(1);
         cluster.assertExact();
         long recentWork = cluster.node("a-1").work() - oldWork;
 
         world.machines().forEach(Machine::losePower);
         cluster.startAll().awaitWhole(0);
 
+        // Loading an edge puts it in two rows. A snapshot may lack an eighth of the edges.
+        assertThat(cluster.node("a-1").work()).isLessThanOrEqualTo(recentWork + 2 * cluster.edges() / 8);
         cluster.assertExact();
-        // Loading an edge puts it in two rows. Closing its wedges costs far more.
-        long allowedWork = 2 * cluster.edges() + recentWork;
-        assertThat(oldWork).isGreaterThan(10 * allowedWork);
-        assertThat(cluster.status().nodes()).allMatch(node -> node.work() <= allowedWork);
+        cluster.grow(5);
+        cluster.assertExact();
+    }
+
+    @Test
+    void aDamagedSnapshotCostsOnlyALoadFromTheLogs() {
+        cluster.grow(50);
+        world.runFor(SNAPSHOT_MILLIS);
+
+        for (Machine machine : world.machines(0)) {
+            damage(machine, "slices/0-0/snapshots");
+        }
+        cluster.startAll().awaitWhole(0);
+
+        assertThat(cluster.node("a-1").work()).isBetween(cluster.edges(), 2 * cluster.edges());
+        cluster.grow(5);
+        cluster.assertExact();
+    }
+
+    /** Changes the middle byte of every file. */
+    private static void damage(Machine machine, String path) {
+        Disk disk = machine.platform().disk();
+        List<String> names = disk.list(path);
+        names.forEach(name -> damage(machine, path + "/" + name));
+        if (names.isEmpty()) {
+            try (Disk.File file = disk.open(path)) {
+                byte[] bytes = file.read(0, (int) file.size());
+                bytes[bytes.length / 2] ^= 1;
+                file.truncate(0);
+                file.append(bytes, 0, bytes.length);
+            }
+        }
     }
 
     @Test

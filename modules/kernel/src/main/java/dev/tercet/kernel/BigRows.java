@@ -43,6 +43,10 @@ final class BigRows {
         return Raw.getInt(block + WIDTH);
     }
 
+    static long bytes(long block) {
+        return bytes(slots(block), width(block));
+    }
+
     static long entries(long block) {
         return block + FILTER + slots(block);
     }
@@ -175,7 +179,7 @@ final class BigRows {
     }
 
     void free(long block) {
-        memory.free(block, bytes(slots(block), width(block)));
+        memory.free(block, bytes(block));
     }
 
     /** The slot that has the entry's number, or else the empty one where it belongs. */

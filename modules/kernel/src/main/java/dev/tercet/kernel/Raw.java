@@ -63,6 +63,14 @@ final class Raw {
         }
     }
 
+    static void read(long address, byte[] to, int offset, int bytes) {
+        MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, to, offset, bytes);
+    }
+
+    static void write(byte[] from, int offset, long address, int bytes) {
+        MemorySegment.copy(from, offset, ALL, ValueLayout.JAVA_BYTE, address, bytes);
+    }
+
     /** The ranges may overlap. */
     static void move(long from, long to, long bytes) {
         MemorySegment.copy(ALL, from, ALL, to, bytes);

@@ -1,5 +1,7 @@
 package dev.tercet.kernel;
 
+import java.util.function.LongPredicate;
+
 /**
  * The rows of one range of keys, packed in key order into a single block. One writer at a time.
  *
@@ -114,6 +116,28 @@ final class Shard {
         return Entry.ABSENT;
     }
 
+    /** Offers the rows from this key on, in order, and returns the first that is refused, or 0. */
+    long firstRefused(long key, LongPredicate taker) {
+        for (int bucket = Keys.place(key, buckets); bucket < buckets; bucket++) {
+            long end = base + end(bucket);
+            for (long row = seek(base + start(bucket), end, key); row < end; row += Row.bytes(Raw.getLong(row))) {
+                if (!taker.test(row)) {
+                    return row;
+                }
+            }
+        }
+        return 0;
+    }
+
+    /** Gives an empty shard a copy of the rows in a block that has one bucket. */
+    void fill(long block, int bytes) {
+        if (rowBytes != 0) {
+            throw new IllegalStateException("only an empty shard can be filled");
+        }
+        rowBytes = bytes;
+        rebuildFrom(block, 1);
+    }
+
     void free() {
         for (int bucket = 0; bucket < buckets; bucket++) {
             for (long row = base + start(bucket); row < base + end(bucket); row += Row.bytes(Raw.getLong(row))) {
@@ -165,11 +189,14 @@ final class Shard {
     }
 
     private void rebuild() {
+        rebuildFrom(base, buckets);
+    }
+
+    private void rebuildFrom(long block, int blockBuckets) {
         while (rowBytes > MAX_LOAD * rungBytes) {
             rungBytes *= rungBytes < 1 << 16 ? GROWTH * GROWTH : GROWTH;
         }
         long oldBase = base;
-        int oldBuckets = buckets;
         int oldCapacityBytes = capacityBytes;
         int roomBytes = Math.toIntExact((long) rungBytes);
         int newBuckets = Math.max(1, rowBytes / BUCKET_BYTES);
@@ -180,7 +207,7 @@ final class Shard {
         capacityBytes = newCapacityBytes;
         buckets = newBuckets;
         maxRowBytes = (int) Math.ceil(MAX_LOAD * rungBytes);
-        spread(oldBase, oldBuckets, indexBytes, roomBytes - rowBytes);
+        spread(block, blockBuckets, indexBytes, roomBytes - rowBytes);
         Raw.putInt(index(buckets), capacityBytes - Long.BYTES);
         if (oldBase != 0) {
             memory.free(oldBase, oldCapacityBytes);

@@ -7,6 +7,7 @@ import dev.tercet.model.Numbers;
 import dev.tercet.model.Plan;
 import java.lang.ref.Cleaner;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
@@ -19,6 +20,12 @@ import java.util.concurrent.atomic.LongAdder;
  * an exception from a batch the graph is fit only to be closed.
  */
 public final class SliceGraph implements AutoCloseable {
+    /** What {@link #save} makes can be restored only by a release with the same format. */
+    public static final int IMAGE_FORMAT = 1;
+
+    /** @param next where the next piece starts, if there is one */
+    public record Piece(byte[] bytes, OptionalLong next) {}
+
     private static final Cleaner CLEANER = Cleaner.create();
 
     private final Memory memory = new Memory();
@@ -30,6 +37,7 @@ public final class SliceGraph implements AutoCloseable {
     /** The other held classes, in the larger number's row only: just one slice then has a row for it. */
     private final Table kept;
 
+    private final Image image;
     private final Workers all;
     private final Cleaner.Cleanable cleanable;
     private final LongAdder work = new LongAdder();
@@ -51,8 +59,8 @@ public final class SliceGraph implements AutoCloseable {
         graph = new Table(memory, bigRows);
         kept = new Table(memory, bigRows);
         all = new Workers(threads, new Crew());
-        List<Table> tables = List.of(graph, kept);
-        cleanable = CLEANER.register(this, () -> tables.forEach(Table::free));
+        image = new Image(memory, List.of(graph, kept));
+        cleanable = CLEANER.register(this, image::free);
     }
 
     /**
@@ -126,6 +134,31 @@ public final class SliceGraph implements AutoCloseable {
                     }
                 })
                 .put(graph);
+    }
+
+    /**
+     * A copy of the next rows, ending with the one that takes it past the size. The graph may change between pieces:
+     * together they hold at least what it did before the first, and at most what it does after the last.
+     *
+     * @param from 0, or {@link Piece#next}
+     */
+    public synchronized Piece save(long from, int targetBytes) {
+        requireOpen();
+        return image.save(from, targetBytes);
+    }
+
+    /**
+     * Gives a new graph the saved pieces of the same slice, in order. They are copied unchecked into native memory, so
+     * the caller must have verified them. It may stop early, but must then too call {@link #finishRestoring}.
+     */
+    public synchronized void restore(byte[] piece) {
+        requireOpen();
+        image.restore(piece);
+    }
+
+    public synchronized void finishRestoring() {
+        requireOpen();
+        image.finish();
     }
 
     /** The smallest {@code limit} of this slice's neighbours of {@code u} above {@code after}, in counted classes. */

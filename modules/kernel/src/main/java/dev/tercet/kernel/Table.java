@@ -16,6 +16,11 @@ final class Table {
         this.bigRows = bigRows;
     }
 
+    /** Null until it has been written. */
+    Shard shard(int shard) {
+        return shards[shard];
+    }
+
     Shard forWriting(int shard) {
         if (shards[shard] == null) {
             shards[shard] = new Shard(memory, bigRows, shard);

@@ -82,10 +82,7 @@ final class Closer {
                 .toList());
         if (!old.isEmpty()) {
             Edges edges = decode(old, counted);
-            slice.graph().use(graph -> {
-                graph.load(edges);
-                return null;
-            });
+            slice.graph().change(graph -> graph.load(edges));
         }
         credits.dropThrough(Math.min(creditAfter, step.through()));
         credits.append(new Chunk(step.through(), due.isEmpty() ? List.of() : credit(due)));
@@ -106,10 +103,7 @@ final class Closer {
     private void restoreKept(List<Merge.Epoch> epochs) {
         if (!epochs.isEmpty()) {
             Edges edges = decode(epochs, kept);
-            slice.graph().use(graph -> {
-                graph.keep(edges);
-                return null;
-            });
+            slice.graph().change(graph -> graph.keep(edges));
         }
     }
 
@@ -120,8 +114,9 @@ final class Closer {
     }
 
     /** A little more is kept than the tallies have on disk, so that a slower twin need not copy from the faster. */
-    private long creditAfter() {
-        return tallied() - membership.record().epochs(SLACK_MILLIS);
+    long creditAfter() {
+        return Math.max(
+                slice.snapshots().ended(), tallied() - membership.record().epochs(SLACK_MILLIS));
     }
 
     private long tallied() {

@@ -61,6 +61,13 @@ final class FirstSeenLog implements FeedSource {
         }
     }
 
+    /** Reads the start of the log, so that its checksums are checked. */
+    void verify(long through) {
+        for (long cursor = log.start(); cursor < through; ) {
+            cursor = read(cursor, 0, NO_SITE).through();
+        }
+    }
+
     @Override
     public Chunk read(long after, long tags, int referencesFor) {
         try {

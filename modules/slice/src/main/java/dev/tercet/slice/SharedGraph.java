@@ -7,6 +7,7 @@ import dev.tercet.runtime.Scheduler;
 import dev.tercet.runtime.Signal;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Lets the sieve, the closer and listings use the graph one at a time, in the order that they asked. */
@@ -44,6 +45,13 @@ final class SharedGraph {
             queue.remove(ticket);
             freed.fire();
         }
+    }
+
+    void change(Consumer<SliceGraph> action) {
+        use(graph -> {
+            action.accept(graph);
+            return null;
+        });
     }
 
     /** Like {@link #use}, for questions. Together they get at most a third of the graph's time. */

@@ -1,10 +1,9 @@
 package dev.tercet.slice;
 
-import dev.tercet.membership.MemoryBudget;
-import java.util.concurrent.CompletableFuture;
 import dev.tercet.kernel.SliceGraph;
 import dev.tercet.membership.HostedParts;
 import dev.tercet.membership.Membership;
+import dev.tercet.membership.MemoryBudget;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
@@ -25,13 +24,14 @@ import dev.tercet.runtime.Signal;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One replica of a slice: a {@link Sieve} that fills the first-seen log, and a {@link Closer} that turns the site's
- * logs into credits. Always applied &le; sifted. The log is all that it keeps on disk.
+ * logs into credits. Always applied &le; sifted. On disk it keeps the log, and {@link Snapshots}.
  *
  * <p>When a newer generation needs the room, the slice lets its graph go and stops counting. It goes on serving its
  * log, which is what the newer one reads.
@@ -55,7 +55,9 @@ final class Slice implements HostedParts.Replica {
     private FirstSeenLog log;
     private SharedGraph graph;
     private Dating dating;
+    private Snapshots snapshots;
     private Closer closer;
+    private long taken;
 
     /** @param damaged the parts whose files must be thrown away before they start again */
     Slice(
@@ -93,6 +95,7 @@ final class Slice implements HostedParts.Replica {
                         membership.record().seed(),
                         platform.threads()));
         dating = new Dating(scheduler(), log, membership.homes());
+        snapshots = new Snapshots(this, platform.disk(), folder + "/snapshots");
         closer = new Closer(this, credits);
         feeds.offer(scope, FeedId.firstSeen(part), log);
         feeds.offer(scope, FeedId.credits(part), credits);
@@ -103,6 +106,9 @@ final class Slice implements HostedParts.Replica {
         CompletableFuture<Void> failure = new CompletableFuture<>();
         counting.spawn("closer", () -> {
             try {
+                credits.dropThrough(snapshots.restore());
+                advanced.fire();
+                counting.spawn("snapshots", snapshots::keepTaking);
                 closer.run();
             } catch (TercetException e) {
                 failure.completeExceptionally(e);
@@ -196,6 +202,7 @@ final class Slice implements HostedParts.Replica {
         Merge.Step step = merge.next(memory.stepBytes(cursor, maxBytes), timeoutMillis);
         if (!step.epochs().isEmpty()) {
             memory.awaitRoom(cursor);
+            taken = Math.max(taken, step.through());
         }
         return step;
     }
@@ -206,7 +213,20 @@ final class Slice implements HostedParts.Replica {
 
     /** No edge in the graph is newer than this epoch. */
     long entered() {
-        return closer.entered();
+        return Math.max(closer.entered(), snapshots.ended());
+    }
+
+    /** Like {@link #entered}, for edges that are only sifted too. */
+    long taken() {
+        return Math.max(taken, snapshots.ended());
+    }
+
+    Snapshots snapshots() {
+        return snapshots;
+    }
+
+    Closer closer() {
+        return closer;
     }
 
     Dating dating() {

@@ -51,7 +51,7 @@ public final class Result {
         return 1024 * Long.parseLong(line.replaceAll("\\D", ""));
     }
 
-    private static Duration cpu() {
+    static Duration cpu() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
 }
