@@ -12,6 +12,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [old-disks](old-disks.md): voters and bookies that come back with an old disk and cannot tell.
 - [placement](placement.md): which site counts which triangles.
 - [routing](routing.md): what the plan buys on the links, and its hedge against traffic without locality.
+- [mesh](mesh.md): going round a broken path between two nodes, and round a starved link sooner.
 - [order](order.md): the order of edges that lets each triangle count once.
 - [layout](layout.md): how a site's graph is split and stored.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
@@ -44,7 +45,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A listing could show a triangle that closed after its watermark](bugs/listing-across-twins.md)
 - [One full disk kept T frozen after a retirement](bugs/one-twin-holds-up-a-recount.md)
 - [Readers went on waiting for a node that everybody knew was gone](bugs/patience-with-the-dead.md)
-- [A node that loses only some of its peers](bugs/partial-partitions.md) (partly open)
+- [A node that loses only some of its peers](bugs/partial-partitions.md)
 - [A killed node could not start again: its port was taken](bugs/port-taken-while-down.md)
 - [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md)
 - [Readers stayed with a stalled twin that was less than a second behind](bugs/stalled-twin-just-behind.md)

@@ -30,6 +30,7 @@ within 120 s every node must show a fresh T, be ready, and say that redundancy i
 |---|---|
 | `NODE_FAULT` | A node is killed, paused, isolated or loses power, perhaps in mid-write. It may return with an empty, old or corrupt disk. |
 | `LINK_FAULT`, `CLOCK_FAULT` | A link is cut, cut one way or starved; one site's clocks are wrong by seconds or hours. |
+| `PARTIAL_PARTITION` | A node loses some of its peers, in one direction or both; or two nodes do, in a storm. It is added to the end of every odd seed. |
 | `CUT`, `OUTAGE` | One site, or two of five, are cut off. A site is down for a minute and fails again as it replays. |
 | `STORM` | A random few kinds of fault overlap: all the above, full and slow disks, lost messages, late registry writes, replans. |
 | `SITE_DISKS` | Every disk of one site is spoilt at once, and nobody retires it. |

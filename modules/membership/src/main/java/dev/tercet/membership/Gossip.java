@@ -98,6 +98,7 @@ final class Gossip {
                         record.topology(),
                         scheduler.wallMillis() - clock.nowMillis(),
                         membership.mesh().paths().isStranded(),
+                        membership.slowLinks().complaints(),
                         isSpokesman ? lookout() : null);
         membership.hear(List.of(own));
 

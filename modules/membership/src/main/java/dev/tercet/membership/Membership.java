@@ -43,6 +43,7 @@ public final class Membership {
     private final MemoryBudget memory;
     private final Signal changed;
     private final Mesh mesh;
+    private final SlowLinks slowLinks;
     private final Map<String, Heard> heard = new TreeMap<>();
     private final Map<Integer, Heard> lookouts = new TreeMap<>();
     private ClusterRecord record;
@@ -65,6 +66,7 @@ public final class Membership {
         this.progress = progress;
         this.listeningSinceMillis = scheduler.monotonicMillis();
         this.lastTickMillis = listeningSinceMillis;
+        this.slowLinks = new SlowLinks(scheduler, record.sites());
         this.mesh = new Mesh(platform, this);
     }
 
@@ -94,6 +96,10 @@ public final class Membership {
     /** Unlike the platform's own, it goes round a broken path between two nodes. */
     public Network network() {
         return mesh;
+    }
+
+    public SlowLinks slowLinks() {
+        return slowLinks;
     }
 
     public Reporter reporter() {
@@ -290,6 +296,7 @@ public final class Membership {
                 int from = last == null ? record.topology().siteOf(report.node()) : last.site;
                 Heard now = new Heard(report, from, scheduler.monotonicMillis());
                 heard.put(report.node(), now);
+                slowLinks.hear(from, report.slowSites());
                 if (report.lookout() != null) {
                     lookouts.put(from, now);
                 }

@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param boot grows with every start of the node
  * @param stranded it needs a relay to most voters or to every other site, and so may be unable to write a log
+ * @param slowSites those to which its feeds have lately found the link too slow
  * @param lookout only from the node that speaks for its site
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -23,6 +24,7 @@ public record Report(
         long clockSkewMillis,
         List<Long> bytesSentBySite,
         boolean stranded,
+        List<Integer> slowSites,
         Lookout lookout) {
 
     /** @param roundTripsMillis by site; negative while the direct link is down */

@@ -49,7 +49,12 @@ public final class Reporter {
         }
     }
 
-    Report next(Topology topology, long clockSkewMillis, boolean stranded, Report.Lookout lookout) {
+    Report next(
+            Topology topology,
+            long clockSkewMillis,
+            boolean stranded,
+            List<Integer> slowSites,
+            Report.Lookout lookout) {
         Map<String, Long> sent = platform.bytesSent().get();
         List<Long> sentBySite = topology.sites().stream()
                 .map(site -> sent.getOrDefault(site.name(), 0L))
@@ -66,6 +71,7 @@ public final class Reporter {
                 clockSkewMillis,
                 sentBySite,
                 stranded,
+                slowSites,
                 lookout);
     }
 }

@@ -1,6 +1,7 @@
 package dev.tercet.route;
 
 import dev.tercet.membership.Membership;
+import dev.tercet.membership.SlowLinks;
 import dev.tercet.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -77,6 +78,9 @@ final class Routes {
                 ? Math.min(2 * pathPenaltiesMillis[route.site], MAX_PATH_PENALTY_MILLIS)
                 : FIRST_PATH_PENALTY_MILLIS;
         pathsShunnedUntil[route.site] = now + pathPenaltiesMillis[route.site];
+        if (route.role == Pull.Role.SOURCE) {
+            membership.slowLinks().complain(route.site, pathPenaltiesMillis[route.site]);
+        }
     }
 
     private List<Route> candidates() {
@@ -101,9 +105,15 @@ final class Routes {
         List<Route> detours = membership.detours(home).stream()
                 .flatMap(via -> spread(via, Pull.Role.RELAY).stream())
                 .toList();
-        return membership.isLinkUpAtBothEnds(membership.site(), home) || detours.isEmpty()
-                ? Stream.concat(direct.stream(), detours.stream()).toList()
-                : detours;
+        boolean hasLink = membership.isLinkUpAtBothEnds(membership.site(), home) || detours.isEmpty();
+        return Stream.concat(hasLink ? direct.stream() : Stream.empty(), detours.stream())
+                .sorted(Comparator.comparing(route -> crossesSlowLink(route, home)))
+                .toList();
+    }
+
+    private boolean crossesSlowLink(Route route, int home) {
+        SlowLinks links = membership.slowLinks();
+        return links.isSlow(membership.site(), route.site) || links.isSlow(route.site, home);
     }
 
     /** A site's live nodes, in an order that all readers agree on and that differs from feed to feed. */

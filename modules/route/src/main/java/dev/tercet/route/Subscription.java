@@ -119,7 +119,7 @@ final class Subscription {
         long earlierMillis = silencesMillis[route.site()];
         silencesMillis[route.site()] = 0;
         try {
-            Chunk chunk = nextUnlessReplaced(stream, route, limitMillis);
+            Chunk chunk = nextUnlessReplaced(stream, route, limitMillis - earlierMillis);
             if (chunk.through() > cursor && scheduler.monotonicMillis() - askedMillis < limitMillis / 4) {
                 patience = Math.max(1, patience / 2);
             }
@@ -141,7 +141,7 @@ final class Subscription {
         }
     }
 
-    /** A dead node's stream is left as soon as there is a better one, however much patience is left. */
+    /** A stream from a dead node, or over a link known to be slow, is left as soon as there is a better one, however much patience is left. */
     private Chunk nextUnlessReplaced(Network.Inbound<Chunk> stream, Routes.Route route, long limitMillis) {
         long deadlineMillis = scheduler.monotonicMillis() + limitMillis;
         while (true) {
@@ -159,7 +159,9 @@ final class Subscription {
     }
 
     private boolean isReplaced(Routes.Route route) {
-        return !membership.isAlive(route.node()) && !routes.best().orElse(route).equals(route);
+        boolean isSuspect =
+                !membership.isAlive(route.node()) || membership.slowLinks().isSlow(membership.site(), route.site());
+        return isSuspect && !routes.best().orElse(route).equals(route);
     }
 
     private Chunk resolve(Chunk chunk) {

@@ -63,6 +63,7 @@ class DecoderFuzzTest {
                         3,
                         List.of(4L),
                         true,
+                        List.of(1),
                         new Report.Lookout(List.of("a-2"), List.of(0, 40))));
         for (Object message : messages) {
             byte[] bytes = Wire.encode(message);
