@@ -284,6 +284,8 @@
           <version>3.5.6</version>
           <configuration>
             <argLine>${test.jvm.flags}</argLine>
+            <!-- The default follows the file system, and so differs from one checkout to the next. -->
+            <runOrder>alphabetical</runOrder>
             <systemPropertyVariables>
               <jqwik.database>target/jqwik-database</jqwik.database>
               <jqwik.reporting.onlyfailures>true</jqwik.reporting.onlyfailures>

@@ -8,6 +8,7 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +25,23 @@ abstract class Served {
     Tokens tokens;
     String operator;
     ApiServer server;
+
+    /** A JVM's first request loads so many classes that it can use up the server's patience. */
+    @BeforeAll
+    static void loadClasses(@TempDir Path scratch) throws IOException {
+        FakeCluster cluster = new FakeCluster();
+        Tokens tokens = Tokens.loadOrCreate(scratch);
+        try (ApiServer server = ApiServer.start(
+                        new ApiServer.Options("127.0.0.1", 0, null, tokens, scratch, Limits.forHeap(0)),
+                        new Backend(cluster, cluster, cluster));
+                Wiretap wire = new Wiretap(server.port())) {
+            wire.post(
+                    "/v1/edges?producer=p&sequence=1",
+                    tokens.issue("kari", Role.INGEST, null).token(),
+                    BINARY,
+                    binary(1));
+        }
+    }
 
     @BeforeEach
     void start() throws IOException {

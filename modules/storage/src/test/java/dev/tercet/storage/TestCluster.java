@@ -7,7 +7,9 @@ import dev.tercet.runtime.Network;
 import dev.tercet.runtime.Rpc;
 import dev.tercet.runtime.Wire;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -98,6 +100,21 @@ final class TestCluster implements AutoCloseable {
 
     Storage node(int node) throws Exception {
         return nodes.get(node).get(60, TimeUnit.SECONDS);
+    }
+
+    /** A bookie that is stopped just as it opens its port keeps it for as long as the process lives. */
+    void awaitBookie(int node) throws IOException, InterruptedException {
+        int port = topology.node(name(node)).orElseThrow().bookiePort();
+        for (int tries = 1; ; tries++) {
+            try (Socket _ = new Socket("localhost", port)) {
+                return;
+            } catch (ConnectException notYet) {
+                if (tries == 600) {
+                    throw notYet;
+                }
+                Thread.sleep(100);
+            }
+        }
     }
 
     boolean hasStarted(int node) {
