@@ -29,7 +29,7 @@ public record FeedId(Kind kind, int generation, int site, int index) {
         return new FeedId(Kind.CREDITS, part.generation(), part.site(), part.index());
     }
 
-    Part part() {
+    public Part part() {
         return new Part(generation, site, index);
     }
 

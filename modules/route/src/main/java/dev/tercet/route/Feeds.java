@@ -26,9 +26,10 @@ public final class Feeds {
         this.membership = membership;
         this.gateway = new Gateway(this, platform.scope());
         membership.network().serveStream(Pull.RPC, (pull, out) -> {
-            Network.Inbound<Chunk> local = new LocalStream(pull);
-            while (true) {
-                local.next(Scheduler.FOREVER).split(PIECE_BYTES).forEach(out);
+            try (Network.Inbound<Chunk> local = new LocalStream(pull)) {
+                while (true) {
+                    local.next(Scheduler.FOREVER).split(PIECE_BYTES).forEach(out);
+                }
             }
         });
     }
@@ -78,10 +79,12 @@ public final class Feeds {
 
     private final class LocalStream implements Network.Inbound<Chunk> {
         private final Pull pull;
+        private final Gateway.Reader cached;
         private long cursor;
 
         LocalStream(Pull pull) {
             this.pull = pull;
+            this.cached = gateway.new Reader(pull);
             this.cursor = pull.after();
         }
 
@@ -89,7 +92,7 @@ public final class Feeds {
         public Chunk next(long timeoutMillis) {
             Chunk chunk = pull.role() == Pull.Role.SOURCE
                     ? source().read(cursor, pull.tags(), pull.referencesFor())
-                    : gateway.read(pull, cursor);
+                    : cached.read(cursor);
             cursor = Math.max(cursor, chunk.through());
             return chunk;
         }
@@ -103,6 +106,8 @@ public final class Feeds {
         }
 
         @Override
-        public void close() {}
+        public void close() {
+            cached.leave();
+        }
     }
 }

@@ -12,11 +12,14 @@ import java.util.List;
 /**
  * Fetches feeds from other sites once, for however many readers. It is only a cache: any node can stand in, and a
  * reader that is far from the others gets a window of its own.
+ *
+ * <p>A reader keeps its place for as long as its stream is open. While it catches up it may not read for a long time,
+ * and be minutes of epochs from its neighbours, only because of what is buffered on the way to each.
  */
 final class Gateway {
     private static final long READ_AHEAD_BYTES = 4 << 20;
     private static final long KEEP_BYTES = 24 << 20;
-    private static final long KEEP_MILLIS = 20_000;
+    private static final long KEEP_MILLIS = 15_000;
     private static final long NEARLY_THERE_MILLIS = 2_000;
     private static final long IDLE_MILLIS = 5_000;
 
@@ -32,19 +35,40 @@ final class Gateway {
         scope.spawn("gateway", this::closeIdleWindows);
     }
 
-    Chunk read(Pull pull, long after) {
-        Window window = windows.stream()
-                .filter(candidate -> candidate.covers(pull, after))
-                .max(Comparator.comparingLong(candidate -> candidate.buffer.through()))
-                .orElseGet(() -> new Window(pull, after));
-        return window.read(after);
+    /** One stream's place in the windows. */
+    final class Reader {
+        private final Pull pull;
+        private Window window;
+        private long cursor;
+
+        Reader(Pull pull) {
+            this.pull = pull;
+        }
+
+        Chunk read(long after) {
+            leave();
+            cursor = after;
+            window = windows.stream()
+                    .filter(candidate -> candidate.covers(pull, after))
+                    .max(Comparator.comparingLong(candidate -> candidate.buffer.through()))
+                    .orElseGet(() -> new Window(pull, after));
+            window.readers.add(this);
+            return window.read(after);
+        }
+
+        void leave() {
+            if (window != null) {
+                window.readers.remove(this);
+                window = null;
+            }
+        }
     }
 
     private void closeIdleWindows() {
         while (true) {
             scheduler.sleep(1_000);
             for (Window window : List.copyOf(windows)) {
-                if (scheduler.monotonicMillis() - window.readMillis > IDLE_MILLIS) {
+                if (window.readers.isEmpty() && scheduler.monotonicMillis() - window.readMillis > IDLE_MILLIS) {
                     window.close();
                 }
             }
@@ -56,7 +80,10 @@ final class Gateway {
         private final EpochBuffer buffer;
         private final Scope upstream = scope.child();
         private final Signal wasRead = new Signal(scheduler);
+        private final List<Reader> readers = new ArrayList<>();
         private long furthestReader;
+        private long agedMillis = scheduler.monotonicMillis();
+        private long agedThrough;
         private long readMillis;
         private TercetException trimmed;
 
@@ -97,10 +124,19 @@ final class Gateway {
 
         private void accept(Chunk chunk) {
             buffer.append(chunk);
-            buffer.dropThrough(Math.min(furthestReader, buffer.through())
-                    - feeds.membership().record().epochs(KEEP_MILLIS));
+            dropAged();
             buffer.shrink(KEEP_BYTES, furthestReader);
             wasRead.await(() -> buffer.bytesAfter(furthestReader) < READ_AHEAD_BYTES);
+        }
+
+        /** What was read stays a while for readers that are yet to come, and until those that are here have had it. */
+        private void dropAged() {
+            if (scheduler.monotonicMillis() - agedMillis >= KEEP_MILLIS) {
+                buffer.dropThrough(
+                        readers.stream().mapToLong(reader -> reader.cursor).reduce(agedThrough, Math::min));
+                agedThrough = Math.min(furthestReader, buffer.through());
+                agedMillis = scheduler.monotonicMillis();
+            }
         }
 
         void close() {

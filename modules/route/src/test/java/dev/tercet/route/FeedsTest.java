@@ -30,6 +30,7 @@ class FeedsTest {
     private final World world = new World(7, topology).bootAll();
     private final Map<String, Long> cursors = new TreeMap<>();
     private long sealed;
+    private String heldUp;
 
     @BeforeEach
     void start() {
@@ -68,6 +69,19 @@ class FeedsTest {
         world.runFor(10_000);
         assertThat(sentToB() - before).isBetween(1_900_000L, 2_200_000L);
         assertThat(worstLagEpochs(1_000)).isLessThan(5);
+    }
+
+    @Test
+    void aReaderThatIsHeldUpDoesNotFetchTheFeedAgain() {
+        for (String name : List.of("b-1", "b-2")) {
+            long before = sentToB();
+            heldUp = name;
+            world.runFor(90_000);
+            heldUp = null;
+            world.runFor(10_000);
+            assertThat(worstLagEpochs(100)).isLessThan(5);
+            assertThat(sentToB() - before).isBetween(19_000_000L, 22_000_000L);
+        }
     }
 
     @Test
@@ -124,6 +138,9 @@ class FeedsTest {
             for (Merge.Epoch epoch : merge.next(1 << 20, Scheduler.FOREVER).epochs()) {
                 assertThat(epoch.epoch()).isEqualTo(expected++);
                 cursors.put(name, epoch.epoch());
+            }
+            while (name.equals(heldUp)) {
+                world.machine(name).platform().scheduler().sleep(100);
             }
         }
     }

@@ -41,7 +41,7 @@ final class BookieSettings {
 
         server.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});
         server.setProperty(DbLedgerStorage.WRITE_CACHE_MAX_SIZE_MB, 32);
-        server.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 8);
+        server.setProperty(DbLedgerStorage.READ_AHEAD_CACHE_MAX_SIZE_MB, 32);
         server.setProperty("dbStorage_readAheadCacheBatchBytesSize", MIB);
         server.setProperty("dbStorage_rocksDB_blockCacheSize", 4 * MIB);
         server.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 4);
