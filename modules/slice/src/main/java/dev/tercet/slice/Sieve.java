@@ -18,6 +18,8 @@ final class Sieve {
     private static final long STEP_BYTES = 2 << 20;
     private static final long AHEAD_BYTES = 4 << 20;
     private static final long ARCHIVE_SILENCE_MILLIS = 8_000;
+    private static final long FAR_AHEAD_MILLIS = 25_000;
+    private static final long STILL_AHEAD_MILLIS = 5_000;
     private static final long RETRY_MILLIS = 200;
 
     private final Slice slice;
@@ -25,12 +27,16 @@ final class Sieve {
     private final Membership membership;
     private final long held;
     private final EdgeCodec codec;
+    private final Archives archives;
+    private long lanesOnlyUntilMillis = Long.MIN_VALUE;
 
     Sieve(Slice slice) {
         this.slice = slice;
         this.scheduler = slice.scheduler();
         this.membership = slice.membership();
         this.held = slice.plan().held().get(slice.part().site());
+        this.archives = new Archives(
+                membership, slice.part(), slice.generation().parts(slice.part().site()), held);
         this.codec = new EdgeCodec(membership.homes());
     }
 
@@ -39,8 +45,11 @@ final class Sieve {
         slice.advanced().await(() -> slice.applied() >= slice.log().through());
         while (true) {
             try (Merge merge = slice.merge(slice.log().through())) {
+                Map<FeedId, Long> shortcut = shortcut();
                 if (lanesAreGone()) {
-                    siftArchives(merge);
+                    siftLostEpochs(merge);
+                } else if (!shortcut.isEmpty()) {
+                    siftArchives(merge, shortcut);
                 } else {
                     siftLanes(merge);
                 }
@@ -61,28 +70,46 @@ final class Sieve {
                 merge.add(FeedId.lane(site, lane), held);
             }
         }
-        while (!lanesAreGone()) {
+        while (!lanesAreGone() && shortcut().isEmpty()) {
             sift(slice.next(merge, slice.log().through(), STEP_BYTES, 1_000));
         }
     }
 
-    private void siftArchives(Merge merge) {
+    private void siftLostEpochs(Merge merge) {
         if (held == 0) {
             // A plan may give a site no edges at all. Its past is empty, so there is no archive to look for.
             sift(new Merge.Step(membership.progress().archived(), List.of()));
             return;
         }
-        Map<FeedId, Long> sources =
-                new Archives(membership, slice.part(), held).after(slice.log().through());
+        Map<FeedId, Long> sources = archives.reaching(membership.progress().archived());
         if (sources.isEmpty()) {
             scheduler.sleep(RETRY_MILLIS);
-            return;
+        } else {
+            siftArchives(merge, sources);
         }
+    }
+
+    /** Logs that are far ahead are the quicker way there: they have no repeats, and often no other slice's edges. */
+    private Map<FeedId, Long> shortcut() {
+        return scheduler.monotonicMillis() < lanesOnlyUntilMillis
+                ? Map.of()
+                : archives.reaching(slice.log().through() + membership.record().epochs(FAR_AHEAD_MILLIS));
+    }
+
+    private void siftArchives(Merge merge, Map<FeedId, Long> sources) {
         sources.forEach(merge::add);
         boolean moving = true;
-        while (moving && lanesAreGone()) {
+        while (moving && (lanesAreGone() || areStillAhead(sources))) {
             moving = sift(slice.next(merge, slice.log().through(), STEP_BYTES, ARCHIVE_SILENCE_MILLIS));
         }
+        if (!moving) {
+            lanesOnlyUntilMillis = scheduler.monotonicMillis() + ARCHIVE_SILENCE_MILLIS;
+        }
+    }
+
+    private boolean areStillAhead(Map<FeedId, Long> sources) {
+        long epoch = slice.log().through() + membership.record().epochs(STILL_AHEAD_MILLIS);
+        return sources.keySet().stream().allMatch(feed -> archives.reaches(feed.part(), epoch));
     }
 
     private boolean sift(Merge.Step step) {
