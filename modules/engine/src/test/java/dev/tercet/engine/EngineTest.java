@@ -183,6 +183,35 @@ class EngineTest {
     }
 
     @Test
+    void theOtherSitesCountOnWhileOneIsDown() {
+        growClique(10, "a-1", "b-1", "c-1", "d-1");
+        world.machines(2).forEach(Machine::losePower);
+        long lostMillis = world.nowMillis();
+        long stamp = 0;
+        for (int round = 0; round < 4; round++) {
+            world.runFor(12_000);
+            stamp = growClique(4, "a-2", "b-2", "d-2");
+        }
+        world.runFor(3_000);
+
+        Status status = world.machine("a-1").call(engines.get("a-1").operations()::status);
+        assertThat(status.watermark()).isLessThanOrEqualTo(lostMillis);
+        for (int site : List.of(0, 1, 3)) {
+            assertThat(status.sites().get(site).counted()).isGreaterThanOrEqualTo(stamp);
+        }
+        assertThatThrownBy(() -> world.machine("a-1")
+                        .call(() -> engines.get("a-1").ingest().stampOf("c", "feed", 1)))
+                .hasMessageContaining("site c cannot tell");
+
+        for (String name : topology.nodeNames(2)) {
+            world.machine(name).boot();
+            startEngine(name);
+        }
+        world.runFor(15_000);
+        assertExact(growClique(3, "c-2"));
+    }
+
+    @Test
     void aTwinWithAFullDiskDoesNotHoldUpARetirement() {
         long stamp = growClique(20, "a-1", "b-1", "c-1", "d-1");
         world.runFor(5_000);

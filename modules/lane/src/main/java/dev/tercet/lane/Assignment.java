@@ -25,9 +25,12 @@ final class Assignment {
     private static final long STEADY_MILLIS = 30_000;
     private static final long FOUNDING_MILLIS = 8_000;
 
+    private static final long AWAY_MILLIS = 12_000;
+
     private final Scheduler scheduler;
     private final Membership membership;
     private final Map<LaneId, Long> orphanedMillis = new TreeMap<>();
+    private final Map<Integer, Long> heardMillisBySite = new TreeMap<>();
     private final long startedMillis;
     private Object lastView;
     private long steadySinceMillis;
@@ -40,6 +43,9 @@ final class Assignment {
 
     /** @param mayRebalance whether a lane's pause would go unnoticed now */
     List<LaneId> wanted(boolean mayRebalance) {
+        IntStream.range(0, membership.record().sites())
+                .filter(site -> membership.isReachable(site) || !membership.isSettled())
+                .forEach(site -> heardMillisBySite.put(site, scheduler.monotonicMillis()));
         if (awaitsFounders() || !canWrite(membership.self())) {
             return List.of();
         }
@@ -111,7 +117,10 @@ final class Assignment {
                 .toList();
     }
 
-    /** A retired site's lanes go to its best partner, which is likely to have their second copies. */
+    /**
+     * The lanes of a site that is retired or away go to its best partner, which is likely to have their second copies.
+     * They then seal empty epochs, so the other sites can count on, and have nothing to catch up with at its return.
+     */
     private int hostSite(LaneId id) {
         ClusterRecord record = membership.record();
         return Stream.of(
@@ -119,8 +128,20 @@ final class Assignment {
                         record.newest().plan().partners().get(id.site()),
                         IntStream.range(0, record.sites()).boxed().toList())
                 .flatMap(List::stream)
-                .filter(site -> !record.isRetired(site))
+                .filter(site -> !record.isRetired(site) && !(site == id.site() && isAway(site)))
                 .findFirst()
                 .orElseThrow();
+    }
+
+    /** Not before it has first been up, and not for a minority, whose attempts would succeed only as the links return. */
+    private boolean isAway(int site) {
+        ClusterRecord record = membership.record();
+        return membership.progress().watermark() > record.firstEpoch()
+                && 2
+                                * IntStream.range(0, record.sites())
+                                        .filter(membership::isReachable)
+                                        .count()
+                        > record.sites()
+                && scheduler.monotonicMillis() - heardMillisBySite.getOrDefault(site, startedMillis) > AWAY_MILLIS;
     }
 }

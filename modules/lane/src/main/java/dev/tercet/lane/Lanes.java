@@ -187,7 +187,7 @@ public final class Lanes implements Ingest {
         long deadlineMillis = scheduler.monotonicMillis() + ASK_MILLIS;
         String trouble = "no node runs its lane";
         do {
-            Optional<String> node = Assignment.owner(membership, question.lane);
+            Optional<String> node = Assignment.owner(membership, question.lane).filter(_ -> canTell(site));
             try {
                 if (node.isPresent()) {
                     return scheduler.await(courier.call(node.get(), STAMP_OF, question, ASK_MILLIS));
@@ -196,11 +196,15 @@ public final class Lanes implements Ingest {
                 trouble = failure.getMessage();
             }
             scheduler.sleep(POLL_MILLIS);
-        } while (scheduler.monotonicMillis() < deadlineMillis
-                && (membership.isReachable(site) || membership.record().isRetired(site)));
+        } while (scheduler.monotonicMillis() < deadlineMillis && canTell(site));
         throw new TercetException(
                 ErrorCode.SITE_UNREACHABLE,
                 "site " + membership.record().topology().siteName(site) + " cannot tell: " + trouble);
+    }
+
+    /** Whoever stands in for a site that is away does not speak for it. */
+    private boolean canTell(int site) {
+        return membership.isReachable(site) || membership.record().isRetired(site);
     }
 
     /** Once a site is retired a no must be final, so it may come only from the survivor that has fenced the lane. */

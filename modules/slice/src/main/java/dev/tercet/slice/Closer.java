@@ -7,7 +7,6 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.Part;
 import dev.tercet.model.Sections;
 import dev.tercet.route.Chunk;
-import dev.tercet.route.EpochBuffer;
 import dev.tercet.route.FeedId;
 import dev.tercet.route.Merge;
 import dev.tercet.runtime.Scheduler;
@@ -20,20 +19,20 @@ import java.util.stream.IntStream;
  */
 final class Closer {
     private static final long STEP_BYTES = 2 << 20;
-    private static final long CREDIT_BYTES = 96 << 20;
+    private static final long FULL_MILLIS = 100;
     private static final long SLACK_MILLIS = 5_000;
 
     private final Slice slice;
     private final Scheduler scheduler;
     private final Membership membership;
-    private final EpochBuffer credits;
+    private final CreditLog credits;
     private final CreditCodec codec;
     private final long counted;
     private final long kept;
     private final long loggedBefore;
     private long entered;
 
-    Closer(Slice slice, EpochBuffer credits) {
+    Closer(Slice slice, CreditLog credits) {
         this.slice = slice;
         this.scheduler = slice.scheduler();
         this.membership = slice.membership();
@@ -66,7 +65,9 @@ final class Closer {
         while (true) {
             close(slice.next(merge, credits.through(), STEP_BYTES, Scheduler.FOREVER));
             slice.advanced().fire();
-            membership.changed().await(this::makeRoom);
+            while (!credits.makeRoom()) {
+                scheduler.sleep(FULL_MILLIS);
+            }
         }
     }
 
@@ -84,7 +85,7 @@ final class Closer {
             Edges edges = decode(old, counted);
             slice.graph().change(graph -> graph.load(edges));
         }
-        credits.dropThrough(Math.min(creditAfter, step.through()));
+        credits.dropThrough(Math.min(old.isEmpty() ? creditAfter - lagEpochs() : creditAfter, step.through()));
         credits.append(new Chunk(step.through(), due.isEmpty() ? List.of() : credit(due)));
     }
 
@@ -123,8 +124,9 @@ final class Closer {
         return membership.progress().talliedThrough(slice.part().generation());
     }
 
-    private boolean makeRoom() {
-        credits.shrink(CREDIT_BYTES, tallied());
-        return credits.bytes() <= CREDIT_BYTES;
+    /** Tallies that are catching up race through epochs, and their twins drift apart. So that much more is kept. */
+    private long lagEpochs() {
+        long now = membership.record().settings().epochAt(membership.clock().nowMillis());
+        return Math.max(0, now - membership.progress().watermark());
     }
 }

@@ -12,7 +12,6 @@ import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
-import dev.tercet.route.EpochBuffer;
 import dev.tercet.route.EpochLog;
 import dev.tercet.route.FeedId;
 import dev.tercet.route.Feeds;
@@ -51,7 +50,7 @@ final class Slice implements HostedParts.Replica {
     private final String folder;
     private final Set<Part> damaged;
     private final Signal advanced;
-    private final EpochBuffer credits;
+    private final CreditLog credits;
     private FirstSeenLog log;
     private SharedGraph graph;
     private Dating dating;
@@ -78,11 +77,12 @@ final class Slice implements HostedParts.Replica {
         this.folder = folder;
         this.damaged = damaged;
         this.advanced = new Signal(platform.scheduler());
-        this.credits = new EpochBuffer(platform.scheduler(), membership.record().firstEpoch());
+        this.credits = new CreditLog(platform, membership, part.generation(), folder + "/credits", scope::close);
     }
 
     @Override
     public void run() {
+        credits.deleteOldFiles();
         log = new FirstSeenLog(scheduler(), openLog(), this::abandon);
         graph = new SharedGraph(
                 scheduler(),
