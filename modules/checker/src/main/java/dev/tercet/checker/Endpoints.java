@@ -35,6 +35,10 @@ final class Endpoints implements AutoCloseable {
     private final Path file;
     private final String token;
     private final HttpClient http;
+
+    /** A client has one thread for its sockets, where a question would wait behind megabytes of batches. */
+    private final HttpClient batchHttp;
+
     private final Map<String, Long> shunnedUntil = new ConcurrentHashMap<>();
     private volatile List<Node> nodes;
 
@@ -49,6 +53,7 @@ final class Endpoints implements AutoCloseable {
             builder.sslContext(trusting(file.resolveSibling(described.get("ca").asText())));
         }
         http = builder.build();
+        batchHttp = builder.build();
         refresh();
     }
 
@@ -132,7 +137,8 @@ final class Endpoints implements AutoCloseable {
 
     private Reply exchange(Node node, HttpRequest request) throws InterruptedException {
         long sent = System.currentTimeMillis();
-        var pending = http.sendAsync(request, HttpResponse.BodyHandlers.ofString());
+        HttpClient client = request.bodyPublisher().isPresent() ? batchHttp : http;
+        var pending = client.sendAsync(request, HttpResponse.BodyHandlers.ofString());
         try {
             HttpResponse<String> response = pending.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
             String retryAfter = response.headers().firstValue("Retry-After").orElse(null);
@@ -153,5 +159,6 @@ final class Endpoints implements AutoCloseable {
     @Override
     public void close() {
         http.shutdownNow();
+        batchHttp.shutdownNow();
     }
 }

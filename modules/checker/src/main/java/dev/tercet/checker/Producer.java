@@ -109,9 +109,10 @@ final class Producer {
     }
 
     private boolean save(Batch batch) throws InterruptedException {
+        byte[] body = bodyOf(batch, Purpose.SAVE);
         long lastDoubt = 0;
         while (true) {
-            Attempt attempt = attempt(batch, Purpose.SAVE);
+            Attempt attempt = attempt(batch, Purpose.SAVE, body);
             if (attempt.acknowledged()) {
                 recording.newestStamp.accumulateAndGet(attempt.reply().number("stamp"), Math::max);
                 return true;
@@ -142,6 +143,25 @@ final class Producer {
     }
 
     private Attempt attempt(Batch batch, Purpose purpose) throws InterruptedException {
+        return attempt(batch, purpose, bodyOf(batch, purpose));
+    }
+
+    private Attempt attempt(Batch batch, Purpose purpose, byte[] body) throws InterruptedException {
+        Reply reply = recording.endpoints.post(
+                recording.endpoints.pick(site),
+                "/v1/edges?producer=%s&sequence=%d".formatted(NAME, batch.sequence()),
+                Format.suiting(batch).type,
+                body);
+        Attempt attempt = new Attempt(batch, purpose, reply);
+        recording.write(attempt);
+        return attempt;
+    }
+
+    private byte[] bodyOf(Batch batch, Purpose purpose) throws InterruptedException {
+        return recording.compute(() -> Format.suiting(batch).encode(numbersFor(batch, purpose)));
+    }
+
+    private long[] numbersFor(Batch batch, Purpose purpose) {
         long[] numbers = numbersOf(batch);
         if (purpose == Purpose.CONFLICT) {
             // An edge that is nowhere else, so that it would show in the count.
@@ -149,15 +169,7 @@ final class Producer {
         } else if (purpose == Purpose.MALFORMED) {
             numbers[numbers.length - 1] = chance(0.5) ? 0 : Traffic.LARGEST_NUMBER + 1;
         }
-        Format format = Format.suiting(batch);
-        Reply reply = recording.endpoints.post(
-                recording.endpoints.pick(site),
-                "/v1/edges?producer=%s&sequence=%d".formatted(NAME, batch.sequence()),
-                format.type,
-                format.encode(numbers));
-        Attempt attempt = new Attempt(batch, purpose, reply);
-        recording.write(attempt);
-        return attempt;
+        return numbers;
     }
 
     private long[] numbersOf(Batch batch) {

@@ -7,7 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +30,8 @@ final class Recording implements AutoCloseable {
     final Set<String> refusalCodes = ConcurrentHashMap.newKeySet();
 
     private final Writer history;
+    private final ExecutorService computing =
+            Executors.newFixedThreadPool(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 4));
 
     Recording(Endpoints endpoints, Traffic traffic, Path history) throws IOException {
         this.endpoints = endpoints;
@@ -41,6 +47,18 @@ final class Recording implements AutoCloseable {
             history.write(History.JSON.writeValueAsString(event) + "\n");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /**
+     * Virtual threads are not preempted. Large batches that were made on them would keep the analysts from asking and
+     * from reading their replies, and the cluster would get the blame.
+     */
+    <T> T compute(Callable<T> work) throws InterruptedException {
+        try {
+            return computing.submit(work).get();
+        } catch (ExecutionException e) {
+            throw new IllegalStateException(e.getCause());
         }
     }
 
@@ -66,6 +84,7 @@ final class Recording implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        computing.shutdownNow();
         endpoints.close();
         history.close();
     }
