@@ -16,6 +16,12 @@ public interface Ingest {
      */
     Receipt save(Batch batch);
 
+    /**
+     * Fails as {@link #save} would, if that is known without the records. It spares an overloaded node the reading of a
+     * large batch. Returning promises nothing.
+     */
+    default void checkRoom(String producer, long sequence) {}
+
     /** Fails with NOT_FOUND if the batch is not saved. */
     long stampOf(String site, String producer, long sequence);
 }

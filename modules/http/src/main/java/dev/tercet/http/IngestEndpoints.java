@@ -13,6 +13,9 @@ final class IngestEndpoints {
     static final String EDGES = "/v1/edges";
     /** What a request costs before its first record. It also bounds how many are in flight. */
     private static final long REQUEST_BYTES = 32 << 10;
+    /** Reading a smaller body costs no more than asking whether it is wanted. */
+    private static final long SMALL_BODY_BYTES = 32 << 10;
+
     /** "Refused" is a promise, so it is kept for the failures that are known to store nothing. */
     private static final Set<ErrorCode> REFUSALS = EnumSet.of(
             ErrorCode.BAD_REQUEST,
@@ -35,11 +38,13 @@ final class IngestEndpoints {
     private final Ingest ingest;
     private final Metrics metrics;
     private final Quota memory;
+    private final Quota lookUps;
 
     IngestEndpoints(Ingest ingest, Metrics metrics, Limits limits) {
         this.ingest = ingest;
         this.metrics = metrics;
         this.memory = metrics.quota("batches", limits.batchBytes());
+        this.lookUps = metrics.quota("look-ups", limits.questions());
     }
 
     List<Route> routes() {
@@ -57,6 +62,9 @@ final class IngestEndpoints {
         String producer = given.has("producer") ? given.name("producer") : null;
         long sequence = producer != null || given.has("sequence") ? sequence(given) : 0;
         Format format = format(exchange);
+        if (exchange.body().announcedBytes() > SMALL_BODY_BYTES) {
+            ingest.checkRoom(producer, sequence);
+        }
         try (Quota.Share share = memory.take(exchange.holder().id(), REQUEST_BYTES)) {
             Edges records = format.read(exchange.body(), share::take);
             exchange.mayBeSaved(true);
@@ -71,10 +79,13 @@ final class IngestEndpoints {
         }
     }
 
+    /** Overload is what leaves batches in doubt, so look-ups have room of their own. The contract gives them no 429. */
     private Saved lookUp(Exchange exchange) {
         Parameters given = exchange.parameters();
-        try (Quota.Share _ = memory.take(exchange.holder().id(), REQUEST_BYTES)) {
+        try (Quota.Share _ = lookUps.take(exchange.holder().id(), 1)) {
             return new Saved(ingest.stampOf(given.name("site"), given.name("producer"), sequence(given)));
+        } catch (TercetException e) {
+            throw e.code() == ErrorCode.BUFFERS_FULL ? new TercetException(ErrorCode.NOT_READY, e.getMessage()) : e;
         }
     }
 

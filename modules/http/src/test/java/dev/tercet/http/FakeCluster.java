@@ -21,6 +21,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
     final List<Moment> moments = new CopyOnWriteArrayList<>();
     final Set<String> revoked = ConcurrentHashMap.newKeySet();
     volatile Runnable onSave = () -> {};
+    volatile boolean hasRoom = true;
     volatile boolean quorum = true;
     volatile boolean talliesReachable = true;
     volatile boolean ready = true;
@@ -57,6 +58,13 @@ final class FakeCluster implements Ingest, Answers, Operations {
         onSave.run();
         saved.add(batch);
         return new Receipt(START, batch.records().size());
+    }
+
+    @Override
+    public void checkRoom(String producer, long sequence) {
+        if (!hasRoom) {
+            throw new TercetException(ErrorCode.FALLING_BEHIND, "counting is behind");
+        }
     }
 
     @Override

@@ -113,6 +113,19 @@ class IngestTest extends Served {
     }
 
     @Test
+    void aLargeBatchThatWouldBeRefusedIsNotEvenRead() throws Exception {
+        cluster.hasRoom = false;
+        try (Wiretap wire = connect()) {
+            byte[] unreadable = new byte[1 << 20];
+            assertThat(wire.post("/v1/edges", operator, BINARY, unreadable).verdict())
+                    .isEqualTo("429 falling_behind refused");
+            cluster.hasRoom = true;
+            assertThat(wire.post("/v1/edges", operator, BINARY, unreadable).status())
+                    .isEqualTo(400);
+        }
+    }
+
+    @Test
     void oneTokenCannotTakeAllTheMemoryAndGetsItBack() throws Exception {
         Semaphore saving = new Semaphore(0);
         CompletableFuture<Void> release = new CompletableFuture<>();

@@ -9,25 +9,26 @@ import java.util.Deque;
 import java.util.function.LongSupplier;
 
 /**
- * Holds batches back, before they are stamped, while the log already has about a second's worth of work in flight.
+ * Holds batches back, before they are stamped, while the log already has as much in flight as it can confirm promptly.
  * A stamped batch holds T back until it is saved, however slow the link; one that waits here can still be refused.
+ *
+ * <p>The window is kept this short for the sake of narrow links. If a queue builds up there, logs and feeds take the
+ * link for dead, and send everything again by another that is no wider.
  */
 final class Door {
-    private static final long MIN_WINDOW_BYTES = 256 << 10;
+    private static final long MIN_WINDOW_BYTES = 16 << 10;
     private static final long MAX_WINDOW_BYTES = 64 << 20;
     private static final long MAX_WAITING_BYTES = 96 << 20;
     private static final int MAX_WAITING = 4_096;
-    private static final long MEASURE_MILLIS = 1_000;
+    private static final long PROMPT_MILLIS = 700;
+    private static final long STALLED_MILLIS = 1_000;
     private static final long PATIENCE_MILLIS = 5_000;
-
-    private record Confirmed(long atMillis, int bytes) {}
 
     private final Scheduler scheduler;
     private final LongSupplier inFlightBytes;
     private final LongSupplier delayMillis;
-    private final Deque<Confirmed> recent = new ArrayDeque<>();
     private final Deque<Signal> queue = new ArrayDeque<>();
-    private long recentBytes;
+    private long windowBytes = MIN_WINDOW_BYTES;
     private long waitingBytes;
     private boolean shut;
 
@@ -60,10 +61,11 @@ final class Door {
         }
     }
 
-    void confirmed(int bytes) {
-        recent.add(new Confirmed(scheduler.monotonicMillis(), bytes));
-        recentBytes += bytes;
-        forgetOld();
+    /** @param bytes all that was in flight once the record was appended, and so was confirmed while it waited */
+    void confirmed(long bytes, long waitedMillis) {
+        long promptBytes =
+                Math.clamp(bytes * PROMPT_MILLIS / Math.max(1, waitedMillis), MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        windowBytes = waitedMillis > PROMPT_MILLIS ? promptBytes : Math.max(windowBytes, promptBytes);
         wakeFirst();
     }
 
@@ -73,15 +75,7 @@ final class Door {
     }
 
     private boolean hasRoom() {
-        forgetOld();
-        return delayMillis.getAsLong() < MEASURE_MILLIS
-                && inFlightBytes.getAsLong() < Math.clamp(recentBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
-    }
-
-    private void forgetOld() {
-        while (!recent.isEmpty() && recent.getFirst().atMillis() < scheduler.monotonicMillis() - MEASURE_MILLIS) {
-            recentBytes -= recent.removeFirst().bytes();
-        }
+        return delayMillis.getAsLong() < STALLED_MILLIS && inFlightBytes.getAsLong() < windowBytes;
     }
 
     private void wakeFirst() {

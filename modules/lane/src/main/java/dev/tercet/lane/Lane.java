@@ -16,7 +16,6 @@ import dev.tercet.runtime.Signal;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
@@ -29,7 +28,6 @@ final class Lane {
     private static final long CONFIRM_MILLIS = 8_000;
     private static final long LOAD_MILLIS = 3_000;
     private static final long STALLED_MILLIS = 6_000;
-    private static final long HOLD_MILLIS = 3_000;
     private static final long UPKEEP_MILLIS = 250;
     private static final long OBSERVE_MILLIS = 100;
     private static final long KEEP_RECEIPTS_MILLIS = 2 * 3_600_000;
@@ -45,11 +43,9 @@ final class Lane {
     private final Stamper stamper;
     private final LaneFeed feed;
     private final Door door;
-    private final Pace pace;
+    private final Admission admission;
     private final Mix mix;
-    private final Ration ration;
     private final Signal loaded;
-    private final Signal observed;
     private final Map<BatchId, Stamper.Append> inFlight = new HashMap<>();
     private Receipts receipts;
     private long records;
@@ -74,12 +70,11 @@ final class Lane {
         stamper = new Stamper(scheduler, membership, log);
         feed = new LaneFeed(scheduler, membership, log);
         door = new Door(scheduler, log::unconfirmedBytes, stamper::stalledMillis);
-        pace = new Pace(platform.threads(), scheduler.monotonicMillis(), outlook.lagMillis());
+        long configuredPerS =
+                membership.record().topology().sites().get(id.site()).recordsPerS();
+        admission = new Admission(platform, outlook, id, door, configuredPerS);
         mix = new Mix(scheduler, membership.record().sites());
-        ration = new Ration(
-                membership.record().topology().sites().get(id.site()).recordsPerS(), scheduler.monotonicMillis());
         loaded = new Signal(scheduler);
-        observed = new Signal(scheduler);
     }
 
     /** Runs the lane until another node takes it over, and then fails with FENCED. */
@@ -92,8 +87,7 @@ final class Lane {
             });
             CompletableFuture<Void> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
             while (!log.isClosed() && !isSuperseded()) {
-                pace.observe(scheduler.monotonicMillis(), outlook.watermark(), outlook.lagMillis(), outlook.trouble());
-                observed.fire();
+                admission.observe();
                 Stream.of(permitted, confirming, keeping)
                         .filter(CompletableFuture::isDone)
                         .forEach(scheduler::await);
@@ -102,8 +96,7 @@ final class Lane {
             throw new TercetException(ErrorCode.FENCED, "another node has taken it over");
         } finally {
             log.close();
-            door.shut();
-            observed.fire();
+            admission.shut();
             loaded.fire();
         }
     }
@@ -127,11 +120,16 @@ final class Lane {
         if (batch.id() != null) {
             awaitReceipts();
         }
-        if (!isKnown(batch)) {
-            admit();
-            awaitTurn(batch);
+        if (!isKnown(batch.id())) {
+            checkRoom();
+            admission.awaitTurn(batch.bytes().length);
         }
-        return settings.stampOf(isKnown(batch) ? originalEpoch(batch) : awaitSaved(append(batch)));
+        return settings.stampOf(isKnown(batch.id()) ? originalEpoch(batch) : awaitSaved(append(batch)));
+    }
+
+    /** @param batch null for one without a producer */
+    boolean refuses(BatchId batch) {
+        return receipts != null && !isKnown(batch) && admission.refusesAtOnce();
     }
 
     /** Null if the batch is not saved, and this lane was still the writer after the question came. */
@@ -144,8 +142,8 @@ final class Lane {
         return receipt == null ? null : settings.stampOf(receipt.epoch());
     }
 
-    private boolean isKnown(StoredBatch batch) {
-        return batch.id() != null && (inFlight.containsKey(batch.id()) || receipts.find(batch.id()) != null);
+    private boolean isKnown(BatchId batch) {
+        return batch != null && (inFlight.containsKey(batch) || receipts.find(batch) != null);
     }
 
     private long originalEpoch(StoredBatch batch) {
@@ -157,40 +155,14 @@ final class Lane {
         return first != null ? awaitSaved(first) : receipt.epoch();
     }
 
-    private void admit() {
+    private void checkRoom() {
         outlook.checkRoom();
         if (stamper.stalledMillis() > STALLED_MILLIS) {
             throw new TercetException(ErrorCode.NO_SECOND_SITE, "no other site is taking a second copy");
         }
-        if (!ration.allowsMore(scheduler.monotonicMillis(), outlook.lagMillis())) {
-            throw new TercetException(
-                    ErrorCode.FALLING_BEHIND,
-                    "T is far behind, so lane " + id + " takes little more than its usual rate");
-        }
         if (log.storedBytes() >= settings.backlogMb() << 20) {
             throw new TercetException(
                     ErrorCode.BUFFERS_FULL, "lane " + id + " holds its limit of " + settings.backlogMb() + " MB");
-        }
-    }
-
-    /**
-     * A batch that is held has no stamp yet, so it can still be refused if counting does not pick up. Those who queue at
-     * the door are not yet work in hand, so the pace is looked at again behind it.
-     */
-    private void awaitTurn(StoredBatch batch) {
-        long deadlineMillis = scheduler.monotonicMillis() + HOLD_MILLIS;
-        BooleanSupplier isDecided = () -> log.isClosed() || !pace.isUndecided();
-        do {
-            observed.await(isDecided, deadlineMillis - scheduler.monotonicMillis());
-            requirePace();
-            door.pass(batch.bytes().length);
-        } while (!isDecided.getAsBoolean() && scheduler.monotonicMillis() < deadlineMillis);
-        requirePace();
-    }
-
-    private void requirePace() {
-        if (!log.isClosed() && !pace.allowsMore()) {
-            throw new TercetException(ErrorCode.FALLING_BEHIND, "counting is " + outlook.lagMillis() + " ms behind");
         }
     }
 
@@ -204,8 +176,7 @@ final class Lane {
                     ErrorCode.BUFFERS_FULL, "lane " + id + " cannot remember more batches; send fewer and larger ones");
         }
         Stamper.Append append = stamper.stamp(batch);
-        ration.admitted(batch.records());
-        pace.admitted(settings.stampOf(append.epoch()), batch.records());
+        admission.admitted(settings.stampOf(append.epoch()), batch.records());
         if (batch.id() != null) {
             inFlight.put(batch.id(), append);
         }
@@ -232,7 +203,7 @@ final class Lane {
         StoredBatch batch = append.batch();
         byte[] edges = batch == null ? StoredBatch.SEAL : batch.edges();
         feed.confirmed(record, edges);
-        door.confirmed(record.bytes().length);
+        door.confirmed(append.inFlightBytes(), scheduler.monotonicMillis() - append.atMillis());
         if (batch != null) {
             records += batch.records();
             mix.add(edges);

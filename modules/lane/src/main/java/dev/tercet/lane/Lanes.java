@@ -25,6 +25,7 @@ public final class Lanes implements Ingest {
     private static final long CALL_MILLIS = 16_000;
     private static final long ASK_MILLIS = 5_000;
     private static final long POLL_MILLIS = 100;
+    private static final long GLANCE_MILLIS = 1_000;
 
     record Delivery(LaneId lane, byte[] batch) {}
 
@@ -35,6 +36,7 @@ public final class Lanes implements Ingest {
 
     private static final Rpc<Delivery, Fate> SAVE = new Rpc<>("lane-save", Delivery.class, Fate.class);
     private static final Rpc<Question, Fate> STAMP_OF = new Rpc<>("lane-stamp-of", Question.class, Fate.class);
+    private static final Rpc<Question, Boolean> REFUSES = new Rpc<>("lane-refuses", Question.class, Boolean.class);
     private static final Rpc<LaneId, long[]> MIX = new Rpc<>("lane-mix", LaneId.class, long[].class);
 
     private final Platform platform;
@@ -63,6 +65,7 @@ public final class Lanes implements Ingest {
         membership
                 .network()
                 .serve(SAVE, delivery -> new Fate(owner.lane(delivery.lane).save(StoredBatch.decode(delivery.batch))));
+        membership.network().serve(REFUSES, this::refuses);
         membership.network().serve(STAMP_OF, this::answer);
         membership.network().serve(MIX, id -> owner.lane(id).mix().perHour());
         owner.start();
@@ -82,6 +85,9 @@ public final class Lanes implements Ingest {
             try {
                 return new Receipt(deliver(laneFor(batch.producer()), stored), stored.records());
             } catch (TercetException failure) {
+                if (failure.code() == ErrorCode.FALLING_BEHIND) {
+                    outlook.noteOverload();
+                }
                 boolean unknown = switch (failure.code()) {
                     case IN_DOUBT, NO_REPLY, INTERNAL, CORRUPT -> true;
                     default -> false;
@@ -96,6 +102,33 @@ public final class Lanes implements Ingest {
             }
             scheduler.sleep(POLL_MILLIS);
         }
+    }
+
+    /** Asks only for a while after a refusal. It is the lane that is asked, since a resend must still get its stamp. */
+    @Override
+    public void checkRoom(String producer, long sequence) {
+        if (!outlook.isOverloaded()) {
+            return;
+        }
+        if (wouldRefuse(new Question(laneFor(producer), producer == null ? null : BatchId.of(producer, sequence)))) {
+            outlook.noteOverload();
+            throw Admission.refusal(outlook);
+        }
+    }
+
+    private boolean wouldRefuse(Question question) {
+        try {
+            String node = localOwner(question.lane).orElse(membership.self());
+            return node.equals(membership.self())
+                    ? refuses(question)
+                    : scheduler.await(membership.network().call(node, REFUSES, question, GLANCE_MILLIS));
+        } catch (TercetException betweenOwners) {
+            return false;
+        }
+    }
+
+    private boolean refuses(Question question) {
+        return owner.lane(question.lane).refuses(question.batch);
     }
 
     @Override

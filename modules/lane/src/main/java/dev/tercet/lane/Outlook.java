@@ -10,9 +10,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -22,25 +20,30 @@ final class Outlook {
     private static final double MAX_MEMORY_SHARE = 0.9;
     private static final long MIN_FREE_BYTES = 512 << 20;
     private static final long LATE_MILLIS = 1_500;
-    private static final long SILENT_MILLIS = 1_000;
-    private static final long LOST_MILLIS = 6_000;
+    private static final long STILL_MILLIS = 1_000;
     private static final long AFTERSHOCK_MILLIS = 10_000;
+
+    private static final long OVERLOADED_MILLIS = 10_000;
 
     private record Run(String node, int boot) {}
 
-    private record Heard(Report report, long atMillis) {}
-
     private final Scheduler scheduler;
     private final Membership membership;
-    private final Map<LaneId, Heard> heard = new TreeMap<>();
+    private final Rates rates = new Rates();
     private List<Run> liveProcesses = List.of();
     private long changedMillis;
     private TercetException refusal;
-    private Pace.Trouble trouble = Pace.Trouble.OUTAGE;
+    private Excuse.Trouble trouble = Excuse.Trouble.NONE;
+    private long refreshedMillis;
+    private long lastWatermark;
+    private long movedMillis;
+    private long inStepMillis;
+    private long overloadedUntilMillis = Long.MIN_VALUE;
 
     Outlook(Scheduler scheduler, Membership membership) {
         this.scheduler = scheduler;
         this.membership = membership;
+        this.refreshedMillis = scheduler.monotonicMillis();
     }
 
     void refresh() {
@@ -58,7 +61,7 @@ final class Outlook {
                         .findFirst()
                         .orElse(null)
                 : new TercetException(ErrorCode.NO_SECOND_SITE, "no other site is within reach to take a second copy");
-        trouble = diagnose();
+        followWatermark();
     }
 
     /** Fails if no new batch may be taken anywhere at this site. */
@@ -81,8 +84,22 @@ final class Outlook {
         return found;
     }
 
-    Pace.Trouble trouble() {
+    /** Notes that a batch was refused because counting is behind, here or at the node that it was passed to. */
+    void noteOverload() {
+        overloadedUntilMillis = scheduler.monotonicMillis() + OVERLOADED_MILLIS;
+    }
+
+    boolean isOverloaded() {
+        return scheduler.monotonicMillis() < overloadedUntilMillis;
+    }
+
+    Excuse.Trouble trouble() {
         return trouble;
+    }
+
+    /** As they were while T last moved. */
+    Rates rates() {
+        return rates;
     }
 
     long watermark() {
@@ -110,22 +127,55 @@ final class Outlook {
         return Optional.empty();
     }
 
-    /** A lane that is merely late is no excuse: that is what a starved link looks like, and refusing does cure it. */
-    private Pace.Trouble diagnose() {
+    private void followWatermark() {
+        long nowMillis = scheduler.monotonicMillis();
+        if (watermark() > lastWatermark) {
+            lastWatermark = watermark();
+            movedMillis = nowMillis;
+        }
+        boolean isStill = nowMillis - movedMillis >= STILL_MILLIS;
         ClusterRecord record = membership.record();
-        long watermark = membership.progress().watermark();
-        long counted = record.generation(membership.progress().generation()).orElse(record.newest()).allParts().stream()
+        if (Math.abs(counted() - membership.progress().watermark()) <= record.epochs(LATE_MILLIS)) {
+            inStepMillis = nowMillis;
+        }
+        // Overload makes nodes look dead too, and leaves no time to spare for a takeover.
+        boolean mayBeExcused = isStill && (!isOverloaded() || isFarBehind());
+        trouble = mayBeExcused ? diagnose(nowMillis) : Excuse.Trouble.NONE;
+        long elapsedMillis = isStill ? 0 : nowMillis - refreshedMillis;
+        refreshedMillis = nowMillis;
+        for (LaneId id : LaneId.all(record)) {
+            membership.lane(id.site(), id.index()).ifPresent(lane -> rates.hear(id, lane.report(), elapsedMillis));
+        }
+    }
+
+    /** News that is merely late is no excuse: that is what a starved link looks like, and refusing does cure it. */
+    private Excuse.Trouble diagnose(long nowMillis) {
+        ClusterRecord record = membership.record();
+        boolean siteIsOut = membership.isSettled()
+                && IntStream.range(0, record.sites())
+                        .anyMatch(site -> !record.isRetired(site) && !membership.isReachable(site));
+        // Either a twin is still on its way to T, or nobody can publish T. For a moment, it is so at every leap.
+        boolean outOfStep = nowMillis - inStepMillis > STILL_MILLIS;
+        boolean roleIsOut = outOfStep
+                || LaneId.all(record).stream()
+                        .anyMatch(id -> Assignment.owner(membership, id).isEmpty());
+        if (siteIsOut || (roleIsOut && isFarBehind())) {
+            return Excuse.Trouble.OUTAGE;
+        }
+        boolean shaken = nowMillis - changedMillis < AFTERSHOCK_MILLIS;
+        return roleIsOut || shaken ? Excuse.Trouble.HICCUP : Excuse.Trouble.NONE;
+    }
+
+    private boolean isFarBehind() {
+        return lagMillis() >= Ration.FAR_BEHIND_MILLIS;
+    }
+
+    private long counted() {
+        ClusterRecord record = membership.record();
+        return record.generation(membership.progress().generation()).orElse(record.newest()).allParts().stream()
                 .mapToLong(this::counted)
                 .min()
                 .orElseThrow();
-        long silentMillis =
-                LaneId.all(record).stream().mapToLong(this::silentMillis).max().orElseThrow();
-        if (counted < watermark - record.epochs(LATE_MILLIS) || silentMillis > LOST_MILLIS) {
-            return Pace.Trouble.OUTAGE;
-        }
-        boolean unpublished = counted > watermark + record.epochs(LATE_MILLIS);
-        boolean shaken = scheduler.monotonicMillis() - changedMillis < AFTERSHOCK_MILLIS;
-        return unpublished || shaken || silentMillis > SILENT_MILLIS ? Pace.Trouble.HICCUP : Pace.Trouble.NONE;
     }
 
     /** How far the part's live twins have got; 0 if none is at work. */
@@ -141,16 +191,5 @@ final class Outlook {
                 .max()
                 .orElse(0);
         return Math.min(sliced, tallied);
-    }
-
-    /** Since the last news from a node that runs the lane. */
-    private long silentMillis(LaneId id) {
-        long now = scheduler.monotonicMillis();
-        Report report =
-                Assignment.owner(membership, id).flatMap(membership::report).orElse(null);
-        if (!heard.containsKey(id) || (report != null && !report.equals(heard.get(id).report))) {
-            heard.put(id, new Heard(report, now));
-        }
-        return now - heard.get(id).atMillis;
     }
 }

@@ -5,7 +5,7 @@ package dev.tercet.lane;
  * their own; taken at once, it would fill a few epochs so full that T loses ground there, and every site is refused.
  */
 final class Ration {
-    private static final long FAR_BEHIND_MILLIS = 15_000;
+    static final long FAR_BEHIND_MILLIS = 15_000;
     private static final long PERIOD_MILLIS = 5_000;
 
     private final long configuredPerS;

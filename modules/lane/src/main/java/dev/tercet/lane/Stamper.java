@@ -19,11 +19,15 @@ final class Stamper {
     private static final long MAX_AHEAD_MILLIS = 1_500;
     private static final long SEAL_PATIENCE_MILLIS = 3_000;
 
-    /** @param batch null for a seal */
+    /**
+     * @param batch null for a seal
+     * @param inFlightBytes unconfirmed when it was appended, its own included
+     */
     record Append(
             StoredBatch batch,
             long epoch,
             long atMillis,
+            long inFlightBytes,
             CompletableFuture<LogRecord> written,
             CompletableFuture<Void> done) {}
 
@@ -98,7 +102,9 @@ final class Stamper {
     }
 
     private Append append(StoredBatch batch, byte[] record) {
-        Append append = new Append(batch, mark + 1, scheduler.monotonicMillis(), log.append(mark, record), nextDone);
+        CompletableFuture<LogRecord> written = log.append(mark, record);
+        Append append =
+                new Append(batch, mark + 1, scheduler.monotonicMillis(), log.unconfirmedBytes(), written, nextDone);
         nextDone = new CompletableFuture<>();
         unconfirmed.add(append);
         appended.fire();

@@ -10,6 +10,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -145,6 +146,86 @@ class AdmissionTest {
             machine.setMemoryBytes(1_050);
             cluster.boot(machine);
             assertThat(outcomeSoon(cluster)).isEqualTo(ErrorCode.MEMORY_FULL);
+        }
+    }
+
+    @Test
+    void theHeirOfAnOverloadedLaneIsNotFlooded() {
+        try (Cluster cluster = new Cluster(8, Topologies.of(3, 2))) {
+            cluster.millisPerBatch = 200;
+            Senders senders = new Senders(cluster, 20_000, 1);
+            senders.offer(20, "a-1", 20, "b-1", 20);
+            cluster.world.machine("b-2").losePower();
+            senders.offer(25, "a-1", 20, "b-1", 20);
+            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+        }
+    }
+
+    @Test
+    void aBurstOnAnIdleClusterThatCountsSlowlyIsHeldBack() {
+        try (Cluster cluster = new Cluster(9, Topologies.of(3, 2))) {
+            cluster.millisPerBatch = 250;
+            cluster.world.runFor(10_000);
+            new Senders(cluster, 20_000, 1).offer(25, "a-1", 25, "b-1", 25);
+            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+        }
+    }
+
+    @Test
+    void theWatermarkStaysFreshWhenEveryLinkTurnsNarrow() {
+        try (Cluster cluster = new Cluster(10, Topologies.of(3, 2))) {
+            Senders senders = new Senders(cluster, 2_000, 2_000);
+            senders.offer(15, "a-1", 10, "b-1", 10);
+            cluster.world.starveLink(0, 1, 0.5);
+            cluster.world.starveLink(0, 2, 0.5);
+            cluster.world.starveLink(1, 2, 0.5);
+            senders.offer(45, "a-1", 10, "b-1", 10);
+            assertThat(senders.refused()).isPositive();
+            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+        }
+    }
+
+    @Test
+    void aPauseThatGossipCannotExplainRefusesNothing() {
+        try (Cluster cluster = new Cluster(11, Topologies.of(3, 2))) {
+            Senders senders = new Senders(cluster, 4_000, 1);
+            senders.offer(12, "a-1", 10, "b-1", 10);
+            cluster.millisPerBatch = 2_500;
+            senders.offer(1, "a-1", 10, "b-1", 10);
+            cluster.millisPerBatch = 0;
+            senders.offer(15, "a-1", 10, "b-1", 10);
+            assertThat(cluster.worstLagMillis).isGreaterThan(5_000);
+            assertThat(senders.refused()).isZero();
+        }
+    }
+
+    @Test
+    void aSiteThatComesLateToAnOverloadGetsItsShare() {
+        try (Cluster cluster = new Cluster(12, Topologies.of(3, 2))) {
+            cluster.millisPerBatch = 20;
+            Senders senders = new Senders(cluster, 5_000, 1);
+            senders.offer(15, "a-1", 100, "b-1", 1);
+            senders.offer(45, "a-1", 100, "b-1", 100);
+            senders.offer(20, "a-1", 100, "b-1", 100);
+            assertThat(senders.saved("b-1")).isGreaterThan(senders.saved("a-1") * 2 / 3);
+            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+        }
+    }
+
+    @Test
+    void anOverloadedLaneRefusesNewBatchesUnreadButNotAResend() {
+        try (Cluster cluster = new Cluster(13, Topologies.of(3, 2))) {
+            cluster.save("a-1", Cluster.batch("p", 1_000_000, 1));
+            cluster.millisPerBatch = 20_000;
+            new Senders(cluster, 20_000, 1).offer(10, "a-1", 10, "a-2", 10);
+            for (String node : List.of("a-1", "a-2")) {
+                Lanes lanes = cluster.nodes.get(node).lanes();
+                Machine machine = cluster.world.machine(node);
+                assertThat(Cluster.failureOf(() -> machine.run(() -> lanes.checkRoom("p", 1_000_001))))
+                        .isEqualTo(ErrorCode.FALLING_BEHIND);
+                assertThat(Cluster.failureOf(() -> machine.run(() -> lanes.checkRoom("p", 1_000_000))))
+                        .isNull();
+            }
         }
     }
 
