@@ -64,7 +64,7 @@ final class Stamper {
 
     /** Done once something that is appended after this call has been confirmed, and with it everything before. */
     CompletableFuture<Void> barrier() {
-        return nextDone;
+        return log.isClosed() ? CompletableFuture.failedFuture(fenced()) : nextDone;
     }
 
     /** How long the oldest unconfirmed record has waited. */
@@ -95,10 +95,14 @@ final class Stamper {
                 append.done.complete(null);
             }
         } finally {
-            TercetException fenced = new TercetException(ErrorCode.FENCED, "the lane has moved to another node");
+            TercetException fenced = fenced();
             unconfirmed.forEach(append -> append.done.completeExceptionally(fenced));
             nextDone.completeExceptionally(fenced);
         }
+    }
+
+    private static TercetException fenced() {
+        return new TercetException(ErrorCode.FENCED, "the lane has moved to another node");
     }
 
     private Append append(StoredBatch batch, byte[] record) {
