@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +31,20 @@ class HostRuntimeTest extends RuntimeContract {
 
     private RealNode near;
     private RealNode far;
+
+    /** A JVM's first call loads so many classes that the caller may give its peer up as silent. */
+    @BeforeAll
+    static void loadClasses(@TempDir Path scratch) {
+        Topology pair = RealNode.pair(RealNode.freePort(), RealNode.freePort());
+        try (RealNode a = RealNode.start(pair, "a-1", scratch, Optional.empty());
+                RealNode b = RealNode.start(pair, "b-1", scratch, Optional.empty())) {
+            b.network().serve(RPC, blob -> blob);
+            a.network()
+                    .call("b-1", RPC, SMALL, LONG_MILLIS)
+                    .exceptionally(_ -> null)
+                    .join();
+        }
+    }
 
     @BeforeEach
     void start() {
