@@ -1,7 +1,7 @@
 package dev.tercet.tally;
 
-import dev.tercet.membership.MemoryBudget;
 import dev.tercet.membership.Membership;
+import dev.tercet.membership.MemoryBudget;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
@@ -144,9 +144,9 @@ final class Follower {
                 return membership.isAlive(twin) || !membership.isSettled() ? Help.NOT_YET : Help.DOWN;
             }
             for (byte[] entry : tail.entries()) {
- memory.awaitRoom(store.applied());
- FullDisk.outlast(scheduler, () -> store.append(entry));
-}
+                memory.awaitRoom(store.applied());
+                FullDisk.outlast(scheduler, () -> store.append(entry));
+            }
             if (tail.through() > before) {
                 reach(tail.through());
             }
