@@ -3,14 +3,19 @@ package dev.tercet.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.checker.Fault.Kind;
+import dev.tercet.checker.Recorder;
 import dev.tercet.checker.Verdict;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
 /** Runs alone, because it takes every core. */
 @Isolated
 class OverloadTest {
+    /** Repeats alone would leave the graph with nothing to do. */
+    private static final long FRESH_RECORDS_PER_S = 500_000;
+
     @Test
     void overloadIsRefusedEarlyEnoughToKeepTFresh() throws Exception {
         Verdict verdict = Drill.onThreeSites("overload", drill -> {
@@ -18,6 +23,29 @@ class OverloadTest {
                     Kind.FULL,
                     "flood",
                     () -> drill.recorder.flood(24, Duration.ofSeconds(Drill.FULL_LENGTH ? 180 : 25)));
+            drill.awaitWhole();
+            drill.outlast();
+        });
+        assertThat(verdict.figure("refused: falling_behind") + verdict.figure("refused: buffers_full"))
+                .isPositive();
+    }
+
+    /** The node's lane goes to an heir that has no history, and its parts are left to twins that may be behind. */
+    @Test
+    void aNodeMayDieInTheMiddleOfAnOverload() throws Exception {
+        Verdict verdict = Drill.onThreeSites("overload-and-kill", drill -> {
+            drill.during(Kind.FULL, "flood", () -> {
+                drill.recorder.offer(new Recorder.Load(FRESH_RECORDS_PER_S, false));
+                Duration length = Duration.ofSeconds(Drill.FULL_LENGTH ? 90 : 35);
+                CompletableFuture<Void> flood =
+                        CompletableFuture.runAsync(() -> drill.recorder.flood(24, length), Thread::startVirtualThread);
+                drill.hold(12, 30);
+                drill.cluster.kill("oslo-2");
+                drill.during(Kind.NODE, "oslo-2", () -> drill.hold(18, 45));
+                drill.cluster.start("oslo-2");
+                flood.get();
+                drill.recorder.offer(Drill.USUAL_LOAD);
+            });
             drill.awaitWhole();
             drill.outlast();
         });
