@@ -42,7 +42,7 @@ final class Excuse {
     /**
      * To be called several times a second.
      *
-     * @param usualPerS the lane's rate while T last moved
+     * @param usualPerS how fast T passed this lane's records before it stood still
      */
     void observe(long atMillis, long lagMillis, Trouble trouble, long usualPerS) {
         nowMillis = atMillis;

@@ -31,10 +31,9 @@ final class Outlook {
     private final Membership membership;
     private final Rates rates = new Rates();
     private List<Run> liveProcesses = List.of();
-    private long changedMillis;
+    private long shakenUntilMillis = Long.MIN_VALUE;
     private TercetException refusal;
     private Excuse.Trouble trouble = Excuse.Trouble.NONE;
-    private long refreshedMillis;
     private long lastWatermark;
     private long movedMillis;
     private long inStepMillis;
@@ -43,7 +42,7 @@ final class Outlook {
     Outlook(Scheduler scheduler, Membership membership) {
         this.scheduler = scheduler;
         this.membership = membership;
-        this.refreshedMillis = scheduler.monotonicMillis();
+        this.movedMillis = scheduler.monotonicMillis();
     }
 
     void refresh() {
@@ -51,10 +50,10 @@ final class Outlook {
         List<Run> processes = reports.stream()
                 .map(report -> new Run(report.node(), report.boot()))
                 .toList();
-        if (!processes.equals(liveProcesses)) {
-            liveProcesses = processes;
-            changedMillis = scheduler.monotonicMillis();
+        if (!processes.containsAll(liveProcesses)) {
+            shakenUntilMillis = scheduler.monotonicMillis() + AFTERSHOCK_MILLIS;
         }
+        liveProcesses = processes;
         refusal = hasSecondSite()
                 ? reports.stream()
                         .flatMap(report -> shortage(report).stream())
@@ -97,7 +96,6 @@ final class Outlook {
         return trouble;
     }
 
-    /** As they were while T last moved. */
     Rates rates() {
         return rates;
     }
@@ -129,23 +127,22 @@ final class Outlook {
 
     private void followWatermark() {
         long nowMillis = scheduler.monotonicMillis();
+        ClusterRecord record = membership.record();
+        for (LaneId id : LaneId.all(record)) {
+            membership.lane(id.site(), id.index()).ifPresent(lane -> rates.hear(id, lane.report()));
+        }
         if (watermark() > lastWatermark) {
+            rates.watermarkMoved(membership.progress().watermark(), nowMillis - movedMillis);
             lastWatermark = watermark();
             movedMillis = nowMillis;
         }
         boolean isStill = nowMillis - movedMillis >= STILL_MILLIS;
-        ClusterRecord record = membership.record();
         if (Math.abs(counted() - membership.progress().watermark()) <= record.epochs(LATE_MILLIS)) {
             inStepMillis = nowMillis;
         }
         // Overload makes nodes look dead too, and leaves no time to spare for a takeover.
         boolean mayBeExcused = isStill && (!isOverloaded() || isFarBehind());
         trouble = mayBeExcused ? diagnose(nowMillis) : Excuse.Trouble.NONE;
-        long elapsedMillis = isStill ? 0 : nowMillis - refreshedMillis;
-        refreshedMillis = nowMillis;
-        for (LaneId id : LaneId.all(record)) {
-            membership.lane(id.site(), id.index()).ifPresent(lane -> rates.hear(id, lane.report(), elapsedMillis));
-        }
     }
 
     /** News that is merely late is no excuse: that is what a starved link looks like, and refusing does cure it. */
@@ -162,7 +159,7 @@ final class Outlook {
         if (siteIsOut || (roleIsOut && isFarBehind())) {
             return Excuse.Trouble.OUTAGE;
         }
-        boolean shaken = nowMillis - changedMillis < AFTERSHOCK_MILLIS;
+        boolean shaken = nowMillis < shakenUntilMillis;
         return roleIsOut || shaken ? Excuse.Trouble.HICCUP : Excuse.Trouble.NONE;
     }
 

@@ -1,25 +1,49 @@
 package dev.tercet.lane;
 
 import dev.tercet.membership.LaneReport;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** How fast each lane of the cluster has lately taken records, by gossip. A lane's rate outlives its owner. */
+/**
+ * How fast T has lately passed the records of each lane in the cluster, by gossip. A lane's rate outlives its owner,
+ * and keeps its value while T stands still.
+ */
 final class Rates {
     private static final double MEMORY_MILLIS = 5_000;
+    private static final int MAX_REPORTS = 100;
 
-    private record Seen(LaneReport report, double perS) {}
+    private static final class Rate {
+        final Deque<LaneReport> aboveWatermark = new ArrayDeque<>();
+        LaneReport passed;
+        double perS;
+    }
 
-    private final Map<LaneId, Seen> lanes = new TreeMap<>();
+    private final Map<LaneId, Rate> lanes = new TreeMap<>();
 
-    /** @param elapsedMillis since the last call; 0 to leave the time between, and its records, out of the average */
-    void hear(LaneId id, LaneReport report, long elapsedMillis) {
-        Seen last = lanes.getOrDefault(id, new Seen(report, 0));
-        long records = elapsedMillis > 0 && report.term() == last.report.term()
-                ? Math.max(0, report.records() - last.report.records())
-                : 0;
-        lanes.put(
-                id, new Seen(report, (last.perS * MEMORY_MILLIS + records * 1_000) / (MEMORY_MILLIS + elapsedMillis)));
+    void hear(LaneId id, LaneReport report) {
+        Deque<LaneReport> reports = lanes.computeIfAbsent(id, _ -> new Rate()).aboveWatermark;
+        if (reports.size() == MAX_REPORTS) {
+            reports.removeLast();
+        }
+        reports.add(report);
+    }
+
+    /** @param elapsedMillis since T last moved */
+    void watermarkMoved(long epoch, long elapsedMillis) {
+        for (Rate rate : lanes.values()) {
+            long records = 0;
+            while (!rate.aboveWatermark.isEmpty()
+                    && rate.aboveWatermark.getFirst().sealed() <= epoch) {
+                LaneReport report = rate.aboveWatermark.removeFirst();
+                if (rate.passed != null && rate.passed.term() == report.term()) {
+                    records += report.records() - rate.passed.records();
+                }
+                rate.passed = report;
+            }
+            rate.perS = (rate.perS * MEMORY_MILLIS + records * 1_000) / (MEMORY_MILLIS + elapsedMillis);
+        }
     }
 
     long perS(LaneId id) {
@@ -29,7 +53,7 @@ final class Rates {
     /** From 0 to 1. */
     double shareOfBusiest(LaneId id) {
         double busiestPerS =
-                lanes.values().stream().mapToDouble(Seen::perS).max().orElse(0);
+                lanes.values().stream().mapToDouble(rate -> rate.perS).max().orElse(0);
         return busiestPerS < 1 ? 1 : perS(id) / busiestPerS;
     }
 }
