@@ -22,7 +22,7 @@ final class Pace {
 
     private static final long TRICKLE_RECORDS = 10_000;
     private static final long IDLE_MILLIS = 6_000;
-    private static final long START_MILLIS = 3_000;
+    private static final long START_MILLIS = 2_000;
     private static final long START_RECORDS_PER_THREAD = 50_000;
     private static final long MAX_START_RECORDS = 1_000_000;
     private static final int MAX_STAMPS = 20_000;
@@ -40,7 +40,8 @@ final class Pace {
     private long startingUntilMillis = Long.MIN_VALUE;
 
     Pace(int threads, long nowMillis) {
-        this.startRecords = Math.min(threads * START_RECORDS_PER_THREAD, MAX_START_RECORDS);
+        // A first load also meets cold code, and compiling that takes about one thread.
+        this.startRecords = Math.clamp((threads - 1) * START_RECORDS_PER_THREAD, TRICKLE_RECORDS, MAX_START_RECORDS);
         this.nowMillis = nowMillis;
         newestCounted = new Admitted(nowMillis, 0, 0);
         busyMillis = nowMillis - IDLE_MILLIS;
