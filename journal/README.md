@@ -36,6 +36,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [independent-check](independent-check.md): clients' histories, judged by a checker that shares no code with the system.
 - [final-check](final-check.md): the last independent check: every default seed, new histories, and the demo.
 - [test-changes](test-changes.md): tests that were changed after they failed, and whether they are still as strict.
+- [flaky-tests](flaky-tests.md): tests that failed only sometimes, and the length of the suite.
 
 ## Bugs
 
@@ -55,3 +56,5 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
 - [A log kept going back to the partner that had just failed](bugs/partner-that-just-failed.md)
 - [`cluster up` sometimes took its own new process for a stranger](bugs/one-byte-command-line.md)
+- [Idle connections could lock a node's clients out for ten minutes](bugs/crowd-that-never-left.md)
+- [Local clusters that started together could choose the same ports](bugs/two-clusters-one-block.md)

@@ -76,3 +76,19 @@ handed it to someone else to check and commit.
 | f | As strict. Live nodes keep the 15 s, a retired node's reply is still judged, and it can no longer satisfy the demand. |
 | `AccessTest`: a question that cannot be audited gets 503, not 429 | As strict. It follows a fix to the system, and still names one status and one code. |
 | `PlannerTest`: the fullest site holds under 38%, where it was under 1.3 times the emptiest | **Looser**, on purpose, and with almost no margin: it pins the price of [the hedge](routing.md). It is not a fault test. |
+
+## Changes against chance failures
+
+[The search](flaky-tests.md) changed these. No assertion, limit or seed changed.
+
+| Test | What was wrong | Change |
+|---|---|---|
+| `LoadTest`, `ToyCluster` | The census asked through a client that asks once, unlike `tercet verify`. | It uses `TercetClient`, and the toy hangs up twice on each of its questions. |
+| `OverridesTest` | It stopped a node 2 s after launching it. A bookie interrupted just as it binds keeps its port until the process ends, which a real node's then does. Seen once when starved, and 6 times in 6 with the 2 s cut to under 120 ms. | The 2 s begin once the bookie listens. |
+| `HostileClientTest` (dripping clients), `IngestTest` (one token's memory) | Connections stayed silent while others were used, and the server closes those after 1 to 2 s. | Each is opened when it is needed, or makes a request first. The one that must stay silent still does. |
+| `Served`, `HostRuntimeTest` | When starved, a cold JVM's first request outlasted the patience under test. | One request to a throwaway server comes first. |
+| `RealNode`, storage's `TestCluster` | Their ports could be given to others while a node was stopped, or twice to one test. | Ports below 10,000, each used once. |
+| `Broker` | Its ports were picked seconds before Kafka bound them. | A loopback address of its own. |
+| All | Classes ran in the file system's order. | Alphabetical order. Tests in virtual time run side by side. |
+
+New: `aCrowdThatAsksAgainAtTheLimitMakesWayToo`, `LauncherTest` and `noBlockIsEverybodysFirstChoice`.
