@@ -16,47 +16,46 @@ final class SiteCommand {
     private record Result(String site, boolean retired) {}
 
     @Command(name = "retire", description = "Declare a site lost for good. The others take over its work.")
-    void retire(
-            @Parameters(
-                            arity = "1..2",
-                            paramLabel = "[DIR] SITE",
-                            hideParamSyntax = true,
-                            description = "Without DIR, give --url and --token.")
-                    List<String> words,
-            @Mixin Target target,
-            @Mixin Output output) {
-        String site = words.getLast();
-        elsewhere(words, target).retire(site);
+    void retire(@Mixin Site site, @Mixin Output output) {
+        site.elsewhere().retire(site.name());
         output.print(
-                new Result(site, true),
-                () -> site + " is retired. T resumes once the other sites have recounted: see tercet status.");
+                new Result(site.name(), true),
+                () -> site.name() + " is retired. T resumes once the other sites have recounted: see tercet status.");
     }
 
     @Command(name = "restore", description = "Let empty nodes take a retired site's place.")
-    void restore(
-            @Parameters(
-                            arity = "1..2",
-                            paramLabel = "[DIR] SITE",
-                            hideParamSyntax = true,
-                            description = "Without DIR, give --url and --token.")
-                    List<String> words,
-            @Mixin Target target,
-            @Mixin Output output) {
-        String site = words.getLast();
-        elsewhere(words, target).restore(site);
+    void restore(@Mixin Site site, @Mixin Output output) {
+        site.elsewhere().restore(site.name());
         output.print(
-                new Result(site, false),
-                () -> site + " is restored, and catches up in the background: see tercet status.");
+                new Result(site.name(), false),
+                () -> site.name() + " is restored, and catches up in the background: see tercet status.");
     }
 
-    /** A client that leaves out the site in question, whose nodes would only be waited for in vain. */
-    private static TercetClient elsewhere(List<String> words, Target target) {
-        if (words.size() == 2) {
-            target.use(Path.of(words.getFirst()));
+    /** The site in question, and the cluster that it belongs to. */
+    static final class Site {
+        @Parameters(
+                arity = "1..2",
+                paramLabel = "[DIR] SITE",
+                hideParamSyntax = true,
+                description = "Without DIR, give --url and --token.")
+        private List<String> words;
+
+        @Mixin
+        private Target target;
+
+        String name() {
+            return words.getLast();
         }
-        List<NodeClient> others = target.client().nodes().stream()
-                .filter(node -> !words.getLast().equals(node.site()))
-                .toList();
-        return new TercetClient(others).withPatience(target.patience(PATIENCE));
+
+        /** A client that leaves out this site, whose nodes would only be waited for in vain. */
+        TercetClient elsewhere() {
+            if (words.size() == 2) {
+                target.use(Path.of(words.getFirst()));
+            }
+            List<NodeClient> others = target.client().nodes().stream()
+                    .filter(node -> !name().equals(node.site()))
+                    .toList();
+            return new TercetClient(others).withPatience(target.patience(PATIENCE));
+        }
     }
 }
