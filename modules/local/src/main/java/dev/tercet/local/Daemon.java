@@ -26,6 +26,10 @@ record Daemon(Folder folder, String name) {
     private static final Duration DEATH_TIMEOUT = Duration.ofSeconds(60);
     private static final int LOG_TAIL_LINES = 15;
 
+    interface CommandLine {
+        String read() throws IOException;
+    }
+
     /** @param flags TERCET_JAVA_OPTS overrides them */
     void start(List<String> flags, String mainClass, List<String> arguments) throws IOException {
         // In a session of its own, the process is spared the terminal's Ctrl-C and hang-up.
@@ -80,14 +84,17 @@ record Daemon(Folder folder, String name) {
     }
 
     boolean isRunning() throws IOException {
-        String marker = marker() + "\0";
+        return isMarked(marker() + "\0", () -> proc("cmdline"), this::hasEnded);
+    }
+
+    static boolean isMarked(String marker, CommandLine commandLine, Waiting.Condition hasEnded) throws IOException {
         // A reading that meets an exec, or the process's death, is empty or cut short. Only a whole command line, read
         // twice, shows a stranger.
         AtomicReference<String> command = new AtomicReference<>("");
         Waiting.atMost(DEATH_TIMEOUT, () -> {
-            String now = proc("cmdline");
+            String now = commandLine.read();
             String before = command.getAndSet(now);
-            return now.contains(marker) || now.endsWith("\0") && now.equals(before) || hasEnded();
+            return now.contains(marker) || now.endsWith("\0") && now.equals(before) || hasEnded.holds();
         });
         return command.get().contains(marker);
     }
