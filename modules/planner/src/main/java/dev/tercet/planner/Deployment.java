@@ -28,6 +28,9 @@ public record Deployment(
     private static final double MEMORY_BYTES_PER_EDGE = 19;
     private static final double MEMORY_BYTES_PER_SUBSCRIBER = 40;
     private static final double DISK_BYTES_PER_EDGE = 16;
+    /** The graph's snapshot, and the next while it is written. Each is four fifths of the graph in memory. */
+    private static final double SNAPSHOT_BYTES_PER_EDGE = 2 * 0.8 * MEMORY_BYTES_PER_EDGE;
+
     private static final double INGESTED_RECORDS_PER_CORE_S = 1_000_000;
     private static final double COUNTED_RECORDS_PER_CORE_S = 600_000;
 
@@ -57,7 +60,8 @@ public record Deployment(
             int forCores = (int) Math.ceil(cores / (USABLE_CORES * goal.machineCores));
             int machines = Math.max(TWINS, Math.max(forMemory, forCores));
             String limit = machines == forMemory ? "memory" : machines == forCores ? "cores" : "twins";
-            long diskBytes = backlogBytes + (long) (share * goal.edges * DISK_BYTES_PER_EDGE);
+            long diskBytes =
+                    backlogBytes + (long) (share * goal.edges * (DISK_BYTES_PER_EDGE + SNAPSHOT_BYTES_PER_EDGE));
             sites.add(new Site(site.name(), machines, limit, cores, (long) memoryBytes, diskBytes));
             edgesWhenFull =
                     Math.min(edgesWhenFull, (machines * usableBytes - talliesBytes) / (share * MEMORY_BYTES_PER_EDGE));
