@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.Report;
+import dev.tercet.membership.TallyReport;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Json;
@@ -79,12 +80,7 @@ final class Changes {
                     refuseIf(
                             record.generations().size() >= MAX_GENERATIONS,
                             "earlier changes of plan are still under way");
-                    // While T waits for memory anyway, the graphs that give way to this change are no loss.
-                    if (new Frontier(membership, record.newest())
-                            .nodesOutOfMemory()
-                            .isEmpty()) {
-                        checkRoom(record.topology(), topology);
-                    }
+                    checkRoom(record, topology);
                     return withGeneration(
                             record,
                             topology,
@@ -151,17 +147,32 @@ final class Changes {
         }
     }
 
-    /** A recount cannot be called off, and one that does not fit beside the old generation freezes T. */
-    private void checkRoom(Topology present, Topology wanted) {
-        for (int site = 0; site < present.sites().size(); site++) {
+    /**
+     * A recount cannot be called off, and freezes T unless it fits beside the old graphs. That is put up with only when
+     * ingest has stopped for lack of memory anyway.
+     */
+    private void checkRoom(ClusterRecord record, Topology wanted) {
+        boolean graphsMayGo = membership.liveReports().stream()
+                .anyMatch(report -> report.memoryBytes() >= USABLE_MEMORY * report.memoryBudgetBytes());
+        for (int site = 0; site < record.sites(); site++) {
             List<Report> reports = membership.liveNodes(site).stream()
                     .flatMap(node -> membership.report(node).stream())
                     .toList();
-            long shareBytes = reports.stream().mapToLong(Report::memoryBytes).sum()
-                    / wanted.nodeNames(site).size();
+            long siteBytes = record.generations().stream()
+                    .mapToLong(generation -> reports.stream()
+                            .mapToLong(report -> report.memoryBytes(generation.id()))
+                            .sum())
+                    .max()
+                    .orElseThrow();
+            long shareBytes = siteBytes / wanted.nodeNames(site).size();
             for (Report report : reports) {
+                long stayingBytes = graphsMayGo
+                        ? report.tallies().stream()
+                                .mapToLong(TallyReport::memoryBytes)
+                                .sum()
+                        : report.memoryBytes();
                 refuseIf(
-                        report.memoryBytes() + shareBytes > USABLE_MEMORY * report.memoryBudgetBytes(),
+                        stayingBytes + shareBytes > USABLE_MEMORY * report.memoryBudgetBytes(),
                         report.node() + " has no room for " + (shareBytes >> 20)
                                 + " MB more during the recount; add more nodes at once, or raise its memory");
             }

@@ -84,16 +84,28 @@ class MemoryTest {
         loseAndRetireSiteC();
         watchUntil(status -> isHeldByMemoryAt(status, "b-1"));
 
-        Topology larger = Topologies.of(List.of(2, 6, 2, 2), Settings.DEFAULT);
-        larger.nodeNames(1).stream().skip(2).forEach(name -> {
-            world.addMachine(name, 1).setMemoryBytes(budgetBytes);
-            cluster.start(world.machine(name), larger);
-        });
-        cluster.operate(operations -> operations.replan(larger));
+        addNodesToSiteB(budgetBytes);
         watchUntil(status -> status.generation() == 2);
 
         assertThat(peakShare).isLessThan(MAX_SHARE);
         cluster.awaitWhole(2);
+        cluster.grow(5);
+        cluster.assertExact();
+    }
+
+    @Test
+    void moreNodesEndTheRefusalsOfAFullSite() {
+        long budgetBytes = cluster.node("b-1").memoryBytes() * 100 / 93;
+        restartWith(budgetBytes, world.machines(1));
+        assertThatThrownBy(() -> cluster.grow(1)).hasMessageContaining("memory budget");
+        assertThatThrownBy(() -> cluster.operate(operations -> operations.replan(null)))
+                .hasMessageContaining("no room");
+
+        addNodesToSiteB(budgetBytes);
+        watchUntil(status -> status.generation() == 1 && status.shortages().isEmpty());
+
+        assertThat(peakShare).isLessThan(MAX_SHARE);
+        cluster.awaitWhole(1);
         cluster.grow(5);
         cluster.assertExact();
     }
@@ -135,6 +147,15 @@ class MemoryTest {
             cluster.start(machine);
         }
         world.runFor(8_000);
+    }
+
+    private void addNodesToSiteB(long budgetBytes) {
+        Topology larger = Topologies.of(List.of(2, 6, 2, 2), Settings.DEFAULT);
+        larger.nodeNames(1).stream().skip(2).forEach(name -> {
+            world.addMachine(name, 1).setMemoryBytes(budgetBytes);
+            cluster.start(world.machine(name), larger);
+        });
+        cluster.operate(operations -> operations.replan(larger));
     }
 
     private void loseAndRetireSiteC() {

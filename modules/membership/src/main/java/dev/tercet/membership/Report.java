@@ -35,6 +35,16 @@ public record Report(
         return memoryBytes(slices, tallies);
     }
 
+    public long memoryBytes(int generation) {
+        return memoryBytes(
+                slices.stream()
+                        .filter(slice -> slice.part().generation() == generation)
+                        .toList(),
+                tallies.stream()
+                        .filter(tally -> tally.part().generation() == generation)
+                        .toList());
+    }
+
     /** Whatever is catching up on the node has stopped, for lack of room. */
     public boolean hasFilledItsBudget() {
         return memoryBytes() >= memoryBudgetBytes;
