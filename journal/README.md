@@ -17,6 +17,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [layout](layout.md): how a site's graph is split and stored.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
 - [tally](tally.md): totals, their history, and their recovery.
+- [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.
 - [surges](surges.md): the exact top subscribers of any window.
 - [rings](rings.md): finding dense groups without searching the whole graph.
 - [generations](generations.md): every change to a cluster as a recount beside the old one.
@@ -55,6 +56,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [After a cold start, two sites believed the wrong one of their two clocks](bugs/two-clocks-after-a-cold-start.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
 - [A log kept going back to the partner that had just failed](bugs/partner-that-just-failed.md)
+- [A recount or a backlog ran past the memory budget](bugs/recount-past-the-budget.md)
+- [T would have stopped for good after some years](bugs/version-wraps.md)
 - [`cluster up` sometimes took its own new process for a stranger](bugs/one-byte-command-line.md)
 - [Idle connections could lock a node's clients out for ten minutes](bugs/crowd-that-never-left.md)
 - [Local clusters that started together could choose the same ports](bugs/two-clusters-one-block.md)

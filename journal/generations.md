@@ -23,13 +23,14 @@ exercises the code that a disaster will need. It is about 60 lines in `Changes` 
 | Graph and tallies in memory | 65 GB before, 139 GB at the peak, 71 GB after |
 
 Extrapolated, 10 billion edges take a quarter of an hour. That is acceptable for growth. After a *retirement* T stays frozen
-for that long, and the survivors need room for both generations.
+for that long.
 
 **What we got wrong.**
 
 - We first let any replan start. A recount cannot be called off, so one that does not fit would leave ingest refused with
   `memory_full`. A replan is now refused up front unless it fits. The consequence is awkward: **add machines before the
-  present ones are half full**, or add many at once. A retirement is never refused and has no such check.
+  present ones are half full**, or add many at once. A retirement is never refused, and [overran the budget](bugs/recount-past-the-budget.md)
+  until old graphs were made to give way.
 - A site that holds no edges never caught up, and a twin with a full disk held up the switch. Both are in `bugs/`.
 
 **Next.** Replace one twin at a time, which needs no spare memory but gives up the standby meanwhile; and let sites whose

@@ -7,4 +7,4 @@ the rest, and an `exec` between them leaves just that byte. Reading 1,316 starti
 one-letter command lines. Our first fix, made from reading the code, assumed that a reading is either empty or whole, and
 the failure came back.
 
-**Fix.** Only a whole command line, read twice, shows a stranger.
+**Fix.** Only a whole command line, read twice, shows a stranger. `DaemonTest` replays such readings.

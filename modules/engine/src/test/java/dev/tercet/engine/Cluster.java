@@ -126,9 +126,14 @@ final class Cluster implements AutoCloseable {
     void assertListsTriangles(String node) {
         BitSet own = neighbours.getFirst();
         long sides = own.stream().mapToLong(other -> common(0, other)).sum();
-        Answers.TrianglePage page =
-                call(node, engine -> engine.answers().triangles(number(0), 1_000, null, Moment.atLeast(lastStamp)));
-        assertThat(page.triangles()).isNotEmpty().hasSize((int) sides / 2);
+        assertThat(listTriangles(node, 0)).isNotEmpty().hasSize((int) sides / 2);
+    }
+
+    /** Subscribers 0 to 3 live at sites a to d. */
+    List<Answers.Triangle> listTriangles(String node, int subscriber) {
+        Moment moment = Moment.atLeast(lastStamp);
+        return call(node, engine -> engine.answers().triangles(number(subscriber), 1_000, null, moment))
+                .triangles();
     }
 
     long edges() {

@@ -70,6 +70,7 @@ class MemoryTest {
         assertThat(peakShare).isLessThan(MAX_SHARE);
         assertThat(cluster.status().generation()).isZero();
         cluster.assertExact();
+        assertThatThrownBy(() -> cluster.listTriangles("a-1", 1)).hasMessageContaining("has let go of its graph");
 
         // One twin is enough.
         restartWith(2 * graphBytes, List.of(world.machine("b-2")));
