@@ -26,4 +26,9 @@ refused. Once ingest has stopped for lack of memory, it needs room for only one.
 
 **Held by** `MemoryTest`, in which no node passes 103% of its budget, and a retirement at 70% stays under 90%.
 
+**Real processes**, one run by hand without ingest: three sites of two nodes, 39M edges, budgets of 1,100 MB, the fullest nodes at 67%.
+After a site was killed and retired, all four survivors let their old graphs go and peaked at 80% to 83%; both graphs would have
+been 134% on the fullest. No shortage was reported, all 165 counts asked meanwhile were answered, and T was fresh after 91 s with the same totals, on a
+machine at a load average of up to 160.
+
 **Not done.** A plan that fits the survivors' memory. A way to add a few machines between 50% and 90% by accepting a frozen T.
