@@ -89,6 +89,7 @@ handed it to someone else to check and commit.
 | `Served`, `HostRuntimeTest` | When starved, a cold JVM's first request outlasted the patience under test. | One request to a throwaway server comes first. |
 | `RealNode`, storage's `TestCluster` | Their ports could be given to others while a node was stopped, or twice to one test. | Ports below 10,000, each used once. |
 | `Broker` | Its ports were picked seconds before Kafka bound them. | A loopback address of its own. |
+| `VersionWrapTest` | After `TlsTest` it inherited that test's ZooKeeper settings, and failed. | It applies the settings without TLS first. |
 | All | Classes ran in the file system's order. | Alphabetical order. Tests in virtual time run side by side. |
 
 New: `aCrowdThatAsksAgainAtTheLimitMakesWayToo`, `LauncherTest` and `noBlockIsEverybodysFirstChoice`.

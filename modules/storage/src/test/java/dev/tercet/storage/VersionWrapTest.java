@@ -6,6 +6,7 @@ import dev.tercet.runtime.Registry;
 import java.io.File;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Optional;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,6 +18,8 @@ class VersionWrapTest {
     @ParameterizedTest
     @ValueSource(longs = {1L << 31, 1L << 32})
     void writesStayConditionalWhenTheVersionWraps(long wrap, @TempDir File folder) throws Exception {
+        // The settings are the whole process's, and an earlier test may have turned TLS on.
+        ZooKeeperSettings.apply(Optional.empty(), folder.toPath());
         ZooKeeperServer server = new ZooKeeperServer(folder, folder, 250);
         ServerCnxnFactory clients = ServerCnxnFactory.createFactory(new InetSocketAddress("localhost", 0), 0);
         clients.startup(server);
