@@ -22,7 +22,7 @@ been answered. When one falls silent, it is probed through a few nodes of either
 while none comes directly, counts as a broken path.** A dead peer and a busy processor silence both alike, so they change
 nothing. `Mesh` then sends calls and streams through that relay until a direct probe is answered again.
 
-A node that needs a relay to most voters, or to every other site, reports itself *stranded*. Its lanes are taken over, and
+A node with broken paths to two sites or more, and to more than one of its neighbours has, is *stranded*. Its lanes are taken over, and
 it is the last choice as a gateway. Logs prefer bookies that they reach directly.
 
 ## What the simulation said

@@ -3,7 +3,6 @@ package dev.tercet.engine;
 import dev.tercet.api.Status;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
-import dev.tercet.membership.Report;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.membership.TallyReport;
 import dev.tercet.model.Generation;
@@ -82,9 +81,9 @@ final class Diagnosis {
             }
         }
         membership.liveReports().stream()
-                .filter(Report::stranded)
+                .filter(report -> membership.isStranded(report.node()))
                 .forEach(report ->
-                        repairs.add(report.node() + " has lost most of its peers, and works through a relay"));
+                        repairs.add(report.node() + " has lost several of its peers, and works through a relay"));
         return repairs;
     }
 

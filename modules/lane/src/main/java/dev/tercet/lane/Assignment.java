@@ -17,8 +17,8 @@ import java.util.stream.Stream;
  * Decides which lanes this node should take over. The nodes of a site hear the same gossip and so agree without
  * talking; when they do not, fencing makes the mistake cost only time.
  *
- * <p>A lane stays where it is for as long as its owner lives and is not stranded, unless a node has been back for a while and has two lanes
- * fewer. An orphan goes to the node with the fewest, and if that one does not manage, to the next.
+ * <p>A lane stays where it is for as long as its owner lives and is not stranded, unless a node has been back for a
+ * while and has two lanes fewer. An orphan goes to the node with the fewest, and if that one does not manage, to the next.
  */
 final class Assignment {
     private static final long TURN_MILLIS = 10_000;
@@ -88,11 +88,8 @@ final class Assignment {
         return membership.lane(id.site(), id.index()).map(Membership.From::node).filter(membership::isAlive);
     }
 
-    /** Where all nodes are stranded, each may as well try. */
     private boolean canWrite(String node) {
-        return !membership.isStranded(node)
-                || membership.liveNodes(membership.record().topology().siteOf(node)).stream()
-                        .allMatch(membership::isStranded);
+        return !membership.isStranded(node);
     }
 
     /** In a new cluster the first node up would take every lane, and pause one under load to give it back. */

@@ -97,7 +97,7 @@ final class Gossip {
                 .next(
                         record.topology(),
                         scheduler.wallMillis() - clock.nowMillis(),
-                        membership.mesh().paths().isStranded(),
+                        membership.mesh().paths().brokenSites(),
                         membership.slowLinks().complaints(),
                         isSpokesman ? lookout() : null);
         membership.hear(List.of(own));

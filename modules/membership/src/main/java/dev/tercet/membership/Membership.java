@@ -202,8 +202,14 @@ public final class Membership {
                 || mesh.paths().hasLost(record.topology().siteOf(node));
     }
 
+    /**
+     * Both ends of a broken path see it. The one with broken paths to several sites, and to more than a neighbour has,
+     * is at fault. It may be unable to write a log, since no relay carries the registry's or the bookies' traffic.
+     */
     public boolean isStranded(String node) {
-        return report(node).filter(Report::stranded).isPresent();
+        int broken = brokenSites(node);
+        return broken >= Math.min(2, record.sites() - record.retired().size() - 1)
+                && liveNodes(record.topology().siteOf(node)).stream().anyMatch(other -> brokenSites(other) < broken);
     }
 
     /** The third sites through which this one can reach another, shortest detour first. */
@@ -259,6 +265,10 @@ public final class Membership {
         return record.generation(part.generation())
                 .map(generation -> generation.twins(part.site(), part.index()))
                 .orElse(List.of());
+    }
+
+    private int brokenSites(String node) {
+        return report(node).map(Report::brokenSites).orElse(0);
     }
 
     private <T> List<From<T>> fromTwins(Part part, Function<Report, List<T>> roles, Function<T, Part> partOf) {

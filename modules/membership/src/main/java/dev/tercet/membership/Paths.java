@@ -76,17 +76,13 @@ final class Paths {
         return there.stream().allMatch(Path::isSilent) && there.stream().anyMatch(path -> path.relay != null);
     }
 
-    /** The registry and the bookies speak protocols of their own, which no relay carries. */
-    boolean isStranded() {
-        ClusterRecord record = membership.record();
-        long lostVoters = IntStream.range(0, record.sites())
-                .filter(site -> isBroken(record.topology().nodeNames(site).getFirst()))
+    /** At how many sites, this one included, some node can be reached only through a relay. */
+    int brokenSites() {
+        return (int) paths.values().stream()
+                .filter(path -> path.relay != null)
+                .mapToInt(path -> path.site)
+                .distinct()
                 .count();
-        int[] linked = IntStream.range(0, record.sites())
-                .filter(site -> site != membership.site() && membership.isLinkUp(membership.site(), site))
-                .toArray();
-        return 2 * lostVoters > record.sites()
-                || linked.length > 0 && IntStream.of(linked).allMatch(this::hasLost);
     }
 
     void keepWatch() {

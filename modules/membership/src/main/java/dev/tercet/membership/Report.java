@@ -7,7 +7,7 @@ import java.util.List;
  * What a node says of itself, several times a second.
  *
  * @param boot grows with every start of the node
- * @param stranded it needs a relay to most voters or to every other site, and so may be unable to write a log
+ * @param brokenSites at how many sites there is a node that it can reach only through a relay
  * @param slowSites those to which its feeds have lately found the link too slow
  * @param lookout only from the node that speaks for its site
  */
@@ -23,7 +23,7 @@ public record Report(
         long diskFreeBytes,
         long clockSkewMillis,
         List<Long> bytesSentBySite,
-        boolean stranded,
+        int brokenSites,
         List<Integer> slowSites,
         Lookout lookout) {
 

@@ -50,11 +50,7 @@ public final class Reporter {
     }
 
     Report next(
-            Topology topology,
-            long clockSkewMillis,
-            boolean stranded,
-            List<Integer> slowSites,
-            Report.Lookout lookout) {
+            Topology topology, long clockSkewMillis, int brokenSites, List<Integer> slowSites, Report.Lookout lookout) {
         Map<String, Long> sent = platform.bytesSent().get();
         List<Long> sentBySite = topology.sites().stream()
                 .map(site -> sent.getOrDefault(site.name(), 0L))
@@ -70,7 +66,7 @@ public final class Reporter {
                 diskFreeBytes,
                 clockSkewMillis,
                 sentBySite,
-                stranded,
+                brokenSites,
                 slowSites,
                 lookout);
     }

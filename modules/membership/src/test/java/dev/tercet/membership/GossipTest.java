@@ -89,7 +89,7 @@ class GossipTest {
         world.runFor(1_000);
         assertThat(cluster.greet("a-3", "b-2")).isEqualTo("b-2 greets a-3");
         assertThat(cluster.at("a-3").needsRelay("b-2")).isTrue();
-        assertThat(cluster.at("a-1").report("b-2").orElseThrow().stranded()).isFalse();
+        assertThat(stranded()).isEmpty();
 
         world.heal();
         world.runFor(3_000);
@@ -97,20 +97,26 @@ class GossipTest {
     }
 
     @Test
-    void aNodeIsStrandedWithoutMostVotersButNotBecauseASiteIsDown() {
+    void aNodeIsStrandedWithoutMostVotersButNotBecauseOfOnePathOrSite() {
         world.cutSite(0);
         world.runFor(6_000);
-        assertThat(cluster.running())
-                .noneMatch(node -> node.report(node.self()).orElseThrow().stranded());
+        assertThat(stranded()).isEmpty();
 
         world.heal();
         part("b-2", "a-1");
+        world.runFor(4_000);
+        assertThat(stranded()).isEmpty();
+
         part("b-2", "c-1");
         world.runFor(4_000);
-        assertThat(cluster.at("c-3").liveReports())
-                .filteredOn(Report::stranded)
-                .extracting(Report::node)
-                .containsExactly("b-2");
+        assertThat(stranded()).containsExactly("b-2");
+    }
+
+    private List<String> stranded() {
+        return cluster.running().stream()
+                .map(Membership::self)
+                .filter(cluster.at("c-3")::isStranded)
+                .toList();
     }
 
     private void part(String one, String other) {

@@ -62,7 +62,7 @@ class DecoderFuzzTest {
                         2,
                         3,
                         List.of(4L),
-                        true,
+                        2,
                         List.of(1),
                         new Report.Lookout(List.of("a-2"), List.of(0, 40))));
         for (Object message : messages) {
