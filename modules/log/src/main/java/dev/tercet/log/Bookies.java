@@ -93,6 +93,7 @@ final class Bookies {
         Topology topology = membership.record().topology();
         return nodes.stream()
                 .sorted(Comparator.comparing((String node) -> !membership.isAlive(node))
+                        .thenComparing(membership::needsRelay)
                         .thenComparingDouble(node -> siteOf(node)
                                 .map(site -> topology.roundTripMs(membership.site(), site))
                                 .orElse(Double.MAX_VALUE)))
@@ -184,12 +185,11 @@ final class Bookies {
         return suspect ? nodes.getLast() : nodes.getFirst();
     }
 
-    /** Without those that this node cannot reach directly, unless that would leave none. */
+    /** Without those that are hard to reach, unless that would leave none. */
     private List<String> usable(int site) {
         List<String> nodes = withRoom(site);
-        List<String> direct = nodes.stream()
-                .filter(node -> node.equals(membership.self()) || !membership.needsRelay(node))
-                .toList();
+        List<String> direct =
+                nodes.stream().filter(node -> !membership.isHardToReach(node)).toList();
         return direct.isEmpty() ? nodes : direct;
     }
 

@@ -1,5 +1,6 @@
 package dev.tercet.log;
 
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Cancelled;
 import dev.tercet.runtime.Ledgers;
@@ -31,9 +32,27 @@ final class Takeover {
         this.bookies = bookies;
     }
 
+    /** An old writer that is still alive may be moving to a new ledger. Unlike a rival, it is not given way to. */
     Result run(Scope parent, String key) {
+        Catalog catalog = new Catalog(platform, key);
+        while (true) {
+            try {
+                return attempt(parent, catalog);
+            } catch (TercetException failure) {
+                if (failure.code() != ErrorCode.FENCED) {
+                    throw failure;
+                }
+                long term = catalog.term();
+                catalog = new Catalog(platform, key);
+                if (catalog.term() != term) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    private Result attempt(Scope parent, Catalog catalog) {
         try (Scope scope = parent.child()) {
-            Catalog catalog = new Catalog(platform, key);
             CompletableFuture<Draft> early =
                     scope.async(() -> unlisted = new Draft(platform, bookies, catalog.author()));
             List<Tail> tails = catalog.open().stream()

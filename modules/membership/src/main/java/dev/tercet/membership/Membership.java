@@ -198,8 +198,14 @@ public final class Membership {
 
     /** Whether a relay is needed to reach the node from this one, which the bookies' protocol cannot use. */
     public boolean needsRelay(String node) {
-        return mesh.paths().isBroken(node)
-                || mesh.paths().hasLost(record.topology().siteOf(node));
+        return !node.equals(self)
+                && record.topology().node(node).isPresent()
+                && (mesh.paths().isBroken(node)
+                        || mesh.paths().hasLost(record.topology().siteOf(node)));
+    }
+
+    public boolean isHardToReach(String node) {
+        return needsRelay(node) || !node.equals(self) && isStranded(node);
     }
 
     /**

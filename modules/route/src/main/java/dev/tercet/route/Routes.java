@@ -92,7 +92,7 @@ final class Routes {
         long current = head() - membership.record().epochs(BEHIND_MILLIS);
         List<Route> direct = hosts.stream()
                 .sorted(Comparator.comparing((Host host) -> host.head < current)
-                        .thenComparing(host -> isHardToReach(host.node))
+                        .thenComparing(host -> membership.isHardToReach(host.node))
                         .thenComparing(host -> !host.node.equals(membership.self())))
                 .map(host -> new Route(host.node, home, Pull.Role.SOURCE))
                 .toList();
@@ -126,13 +126,9 @@ final class Routes {
                         + feed.kind().ordinal());
         return nodes.stream()
                 .filter(membership::isAlive)
-                .sorted(Comparator.comparing(this::isHardToReach))
+                .sorted(Comparator.comparing(membership::isHardToReach))
                 .map(node -> new Route(node, site, role))
                 .toList();
-    }
-
-    private boolean isHardToReach(String node) {
-        return !node.equals(membership.self()) && (membership.isStranded(node) || membership.needsRelay(node));
     }
 
     private List<Host> hosts() {
