@@ -21,6 +21,7 @@ public final class Merge implements AutoCloseable {
     private final Scope scope;
     private final Signal moved;
     private final List<EpochBuffer> inputs = new ArrayList<>();
+    private final Stride stride = new Stride();
     private long cursor;
     private TercetException failure;
 
@@ -55,19 +56,21 @@ public final class Merge implements AutoCloseable {
     }
 
     /**
-     * The next epochs, ending with the one that takes them past {@code maxBytes}. If the time runs out, an empty step
+     * The next epochs, ending with the one that takes them past {@code maxBytes}, or sooner for a slow reader. If the time runs out, an empty step
      * that has not moved.
      *
      * @throws TercetException TRIMMED if a feed no longer has them, or whatever a local source threw
      */
     public Step next(long maxBytes, long timeoutMillis) {
+        long limitBytes = Math.min(maxBytes, stride.nextBytes(feeds.scheduler().monotonicMillis()));
         moved.await(() -> complete() > cursor || failure != null, timeoutMillis);
         if (failure != null) {
             throw failure;
         }
         long complete = complete();
         List<Epoch> epochs = new ArrayList<>();
-        for (long bytes = 0; bytes < maxBytes && cursor < complete; ) {
+        long bytes = 0;
+        while (bytes < limitBytes && cursor < complete) {
             cursor = Math.min(
                     complete,
                     inputs.stream().mapToLong(EpochBuffer::firstEpoch).min().orElseThrow());
@@ -84,6 +87,7 @@ public final class Merge implements AutoCloseable {
                 epochs.add(new Epoch(cursor, payloads));
             }
         }
+        stride.began(feeds.scheduler().monotonicMillis(), bytes);
         moved.fire();
         return new Step(cursor, epochs);
     }
