@@ -20,6 +20,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.
 - [surges](surges.md): the exact top subscribers of any window.
 - [rings](rings.md): finding dense groups without searching the whole graph.
+- [catching-up](catching-up.md): what the other sites do while one is down, and how it replays.
 - [generations](generations.md): every change to a cluster as a recount beside the old one.
 
 ## Evidence
@@ -61,3 +62,4 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [`cluster up` sometimes took its own new process for a stranger](bugs/one-byte-command-line.md)
 - [Idle connections could lock a node's clients out for ten minutes](bugs/crowd-that-never-left.md)
 - [Local clusters that started together could choose the same ports](bugs/two-clusters-one-block.md)
+- [While catching up, gateways fetched the same feeds again and again](bugs/gateway-fetched-again.md)

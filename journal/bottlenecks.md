@@ -16,7 +16,7 @@ seconds, so those few epochs held 13M records a second of stamps. T was still 41
 takes little more than its usual rate while T is far behind (`Ration`). The second run was within 15 s after 300 s, with
 ingest at about 3.5M/s meanwhile. That is on the limit, not inside it: the machines were 60-90% busy, and slower twins fetch
 feeds again on their own, which took the WAN from 8 to 19 bytes a record. One 20 s stall in that replay, during which all
-sites were refused, is unexplained.
+sites were refused, was unexplained then. [catching-up.md](catching-up.md) goes on from here.
 
 **3. Admission, three times.** It let a sudden drop in capacity age T to 26 s, then let a burst over narrow links age it to
 39 s, and its first cure slowed cold starts. See [admission.md](admission.md) and [bugs/narrow-everywhere.md](bugs/narrow-everywhere.md).
