@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -122,6 +123,36 @@ class IngestTest extends Served {
             cluster.hasRoom = true;
             assertThat(wire.post("/v1/edges", operator, BINARY, unreadable).status())
                     .isEqualTo(400);
+        }
+    }
+
+    @Test
+    void lookUpsAreAnsweredWhileBatchesFillTheMemory() throws Exception {
+        Semaphore saving = new Semaphore(0);
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        cluster.onSave = () -> {
+            saving.release();
+            release.join();
+        };
+        List<Wiretap> senders = new ArrayList<>();
+        try (Wiretap wire = connect()) {
+            for (int records : List.of(1_000_000, 1_000_000, 65_536, 16_384, 4_096)) {
+                String head = Wiretap.head(
+                        "POST /v1/edges", operator, "Content-Type: " + BINARY, "Content-Length: " + 16 * records);
+                senders.add(connect().send(head).send(binary(records)));
+                saving.acquire();
+            }
+            assertThat(wire.post("/v1/edges", operator, BINARY, binary(0)).verdict())
+                    .isEqualTo("429 buffers_full refused");
+            assertThat(wire.send(Wiretap.head("GET /v1/batches/oslo/p/1", operator))
+                            .reply()
+                            .status())
+                    .isEqualTo(404);
+        } finally {
+            release.complete(null);
+            for (Wiretap sender : senders) {
+                sender.close();
+            }
         }
     }
 
