@@ -56,6 +56,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [T stood still when one twin was down and the other had lost its totals](bugs/stuck-beside-a-dead-twin.md)
 - [After a cold start, two sites believed the wrong one of their two clocks](bugs/two-clocks-after-a-cold-start.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
+- [A node died under overload, and its heir took everything](bugs/overload-and-a-death.md)
+- [A look-up waited at a lane that had just moved](bugs/look-up-at-a-fenced-lane.md)
 - [A log kept going back to the partner that had just failed](bugs/partner-that-just-failed.md)
 - [A recount or a backlog ran past the memory budget](bugs/recount-past-the-budget.md)
 - [T would have stopped for good after some years](bugs/version-wraps.md)

@@ -4,7 +4,37 @@ T must stay within 15 s under any overload, yet a takeover or a ten-minute outag
 cannot do the first, since one record may cost a million times another. A limit on T's age cannot either: by the time T
 is 10 s old under eightfold load, 80 s of work has been acknowledged. And it would break the second. Neither was built.
 
-## The rule (`Pace`)
+## The rule now
+
+**A lane's records above T must be fewer than T passes in 3.5 s** (`Pace`). The speed is what T passed of this lane's records
+since the newest counted batch came in, over the time since then. That one figure fades while T stands still and is not
+overstated when T leaps, so it replaced two windows, a floor, a ramp, a spell of trust and a test for faltering. A lane may always
+hold 10,000 records, and one that was idle is lent 50,000 for each thread but one, for 2 s.
+
+- **Hold, then refuse** (`Admission`). A batch that may not come in waits up to 5 s without a stamp. Once one has waited in vain, the
+  next are refused at once, and large ones before their bodies are parsed.
+- **Even shares.** The less a lane has lately got, next to the busiest, the longer its horizon, up to 5 s. All wait for the same T, so
+  the small grow at the cost of the large, and T's age is bounded whatever the shares. An additive term would need a scale,
+  and no one number of records suits both 0.5 Mbit/s and 20M records/s; it was not built.
+- **An excuse keeps a rate and never raises it** (`Excuse`). Through a takeover or an election, a lane goes on at 1.25 times the rate that
+  T passed before, which its heir knows from gossip (`Rates`). While a site is out it has its `Ration`, until T has caught up. A node
+  that has refused in the last 10 s grants no excuse until T is 15 s old.
+- **The door's window is what the log confirms in 0.7 s**, from 16 kB up. It was a second's worth, and at least 256 kB.
+
+[The bug that led to this](bugs/overload-and-a-death.md) has the runs on real processes. In `AdmissionTest`, in virtual time, when the rule was first
+written with a horizon of 4 s:
+
+| | Earlier rule | This one |
+|---|--:|--:|
+| A lane's owner dies at 8 times capacity: T's worst age | 16.1 s | 10.3 s |
+| A burst of 12 times capacity on an idle cluster | 21.6 s | 6.7 s |
+| Counting suddenly 5, 8 and 12 times too slow | 6.7, 8.5, 12.1 s | 5.7, 8.7, 12.3 s |
+| Counting pauses for 5 s, for no reason that gossip shows | refusals | none |
+| A site joins an overload: its batches to the other's, 45 to 65 s later | 118 to 897 | 425 to 573 |
+
+The rest of this page is about the earlier rule. Its limits, under "What it cannot do", still apply.
+
+## The earlier rule
 
 A lane admits while its records above T are fewer than T passed in the last 6 s, or 4 s once it has had to refuse. That
 is a backlog measured in seconds of real work, whatever makes the work slow. A cold lane has no history, so while T is

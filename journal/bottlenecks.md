@@ -25,8 +25,8 @@ sites were refused, was unexplained then. [catching-up.md](catching-up.md) goes 
 records/s. We first read that as the limit of slices. But on 40 machines Oslo, Madrid and Singapore were two thirds idle or
 more, while Oregon was 55-80% busy, and Singapore got 1M/s in where the others got 4-5M. Each lane may have in hand what T
 lately passed *of its own* records, so shares never even out, and the sites that happen to lead overload the machines of
-their pair. A steady, even 20M/s on the same machines left T 1 s old. **Not fixed.** An additive term in the rule would make
-shares converge; we did not try it.
+their pair. A steady, even 20M/s on the same machines left T 1 s old. Shares now [converge](admission.md) in
+`AdmissionTest`; these machines were not measured again.
 
 **5. Slices do not scale far.** Every slice decodes every edge of its site and looks up both ends. The same 40 machines as
 120 nodes, 12 slices a site in place of 4, could not quite keep up with 14M/s: more slices on the same cores made it

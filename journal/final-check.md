@@ -57,7 +57,7 @@ At `7cb9021` only:
 - **Overload** broke `WATERMARK_IS_FRESH` (3,485 of 3,705 answers). T passed 15 s of age about 16 s after the kill, and was
   fresh again only 100 s after the load ended, so far too much had been admitted. The batches were large, 75,000 records on
   average, and ten nodes and the recorder shared 8 cores. Before the kill, no site gave a default answer for 27 to 28 s
-  (`ANSWERS_GO_ON`), and one look-up got a 429 that the checker does not allow (`ERRORS_ARE_EXPLICIT`). **None of this is diagnosed or fixed.**
+  (`ANSWERS_GO_ON`), and one look-up got a 429 that the checker does not allow (`ERRORS_ARE_EXPLICIT`). It was [diagnosed later](bugs/overload-and-a-death.md).
 - **A node at every site** broke `WATERMARK_IS_FRESH` (319 and 354 answers) and `INGEST_GOES_ON` (24 to 25 s at four sites). In the
   first run's logs, six takeovers waited 22.5 s, until the dead nodes were back. A takeover must learn where the log ends, and only the two
   nodes with its open ledger know, so *two* dead nodes at different sites should be enough. That is the safe choice, but the

@@ -93,3 +93,11 @@ handed it to someone else to check and commit.
 | All | Classes ran in the file system's order. | Alphabetical order. Tests in virtual time run side by side. |
 
 New: `aCrowdThatAsksAgainAtTheLimitMakesWayToo`, `LauncherTest` and `noBlockIsEverybodysFirstChoice`.
+
+## The recorder starved its own analysts
+
+`checker record` made each batch, again for every retry, on the virtual threads that its analysts run on, and those are not preempted.
+At 3M records/s on a share of 8 cores it recorded up to 39 s without an answer, while a separate client got
+[every answer that it asked for](bugs/overload-and-a-death.md). Batches are now made once, on a pool of their own, and sent by an HTTP client of their own.
+No check, limit, timeout or load setting changed. More attempts now reach the cluster: 12,000 to 16,000 refusals in that run, where
+there were 3,700 to 6,800. **Not yet checked by anyone else.**

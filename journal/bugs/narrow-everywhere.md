@@ -26,6 +26,6 @@ waited instead: 23.4 s, no better. The history showed why. A second of holding l
 five seconds of proven speed in hand, fresh or not, and the pace is checked again after the queue for the log. The test
 then gave 9.2 s (32 cores, heavily loaded; one run).
 
-**What is left.** A lane that was idle has no proven speed, and is trusted for its first seconds, or a cold cluster could
+**What was left** ([taken up later](overload-and-a-death.md)). A lane that was idle has no proven speed, and is trusted for its first seconds, or a cold cluster could
 not take its full load at once. A burst on an idle cluster whose links are already narrow can still put T behind. With every link narrow, the logs also try one partner after another for about
 ten seconds, sending their unconfirmed entries again each time.
