@@ -9,7 +9,7 @@ is 10 s old under eightfold load, 80 s of work has been acknowledged. And it wou
 **A lane's records above T must be fewer than T passes in 3.5 s** (`Pace`). The speed is what T passed of this lane's records
 since the newest counted batch came in, over the time since then. That one figure fades while T stands still and is not
 overstated when T leaps, so it replaced two windows, a floor, a ramp, a spell of trust and a test for faltering. A lane may always
-hold 10,000 records, and one that was idle is lent 50,000 for each thread but one, for 2 s.
+hold 10,000 records, and one that was idle is lent 300,000 for each thread beyond two (50,000 at least), for 4 s.
 
 - **Hold, then refuse** (`Admission`). A batch that may not come in waits up to 5 s without a stamp. Once one has waited in vain, the
   next are refused at once, and large ones before their bodies are parsed.

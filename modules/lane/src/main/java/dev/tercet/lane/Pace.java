@@ -22,9 +22,14 @@ final class Pace {
 
     private static final long TRICKLE_RECORDS = 10_000;
     private static final long IDLE_MILLIS = 6_000;
-    private static final long START_MILLIS = 2_000;
-    private static final long START_RECORDS_PER_THREAD = 50_000;
-    private static final long MAX_START_RECORDS = 1_000_000;
+    private static final long START_MILLIS = 4_000;
+    private static final long MIN_START_RECORDS = 50_000;
+    private static final long MAX_START_RECORDS = 2_000_000;
+    private static final long START_RECORDS_PER_THREAD = 300_000;
+
+    /** A first load also meets cold code. Compiling it, and the protocol, keep about this many threads from counting. */
+    private static final int BUSY_THREADS = 2;
+
     private static final int MAX_STAMPS = 20_000;
 
     /** How things stood when the last batch with some stamp came in. */
@@ -40,8 +45,8 @@ final class Pace {
     private long startingUntilMillis = Long.MIN_VALUE;
 
     Pace(int threads, long nowMillis) {
-        // A first load also meets cold code, and compiling that takes about one thread.
-        this.startRecords = Math.clamp((threads - 1) * START_RECORDS_PER_THREAD, TRICKLE_RECORDS, MAX_START_RECORDS);
+        this.startRecords =
+                Math.clamp((threads - BUSY_THREADS) * START_RECORDS_PER_THREAD, MIN_START_RECORDS, MAX_START_RECORDS);
         this.nowMillis = nowMillis;
         newestCounted = new Admitted(nowMillis, 0, 0);
         busyMillis = nowMillis - IDLE_MILLIS;
