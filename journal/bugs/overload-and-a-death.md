@@ -2,7 +2,7 @@
 
 **Found by** [the final check](../final-check.md): a cold local cluster of ten nodes and `checker record --rate 3000000 --seconds 70` on one
 machine of 8 cores, with `oslo-2` killed at 36 s for 18 s. T fell 103 s behind, answers stopped for 28 s, and a look-up got a 429.
-**The causes are fixed. Every link at 0.5 Mbit/s can still put T a little over 15 s behind, and so can a machine with no CPU to spare.**
+**Its causes are fixed. Narrow links can still put T over 15 s behind, and so can a machine with no CPU to spare.**
 
 ## Causes
 
@@ -38,21 +38,30 @@ Runs in *italics* used the mended recorder. From the row with 3 s on, one machin
 | A horizon of 3 s | 10.4†, *12.0*, ***16.9***, *12.9* | 14.4† | | | 12.1† (2,043) | |
 | 3.5 s; the heir knows of the overload | ***20.1***, *12.1*, ***18.2***† | ***17.2***† | | | | |
 | Only a rate that T passed; a joining node is no excuse | *14.4* | | *9.3* | | | |
-| Lend less on few threads | *13.1*, *11.1*, *9.8* | *12.5*†, ***17.7*** | *6.4* | *12.1*†IDLEALL | *13.7*† (10,591), *5.2* (90) | *5.3* (253) |
+| Lend less on few threads | *13.1*, *11.1*, *9.8* | *12.5*†, ***17.7*** | *6.4* | *12.1*†, *8.0* | *13.7*† (10,591), *5.2* (90) | *5.3* (253) |
 
 - The 21.5 and 17.5 were the old recorder's delays: the second client saw at most 11.6 and 8.5 s. That recorder also broke `ANSWERS_GO_ON` in
-  both runs before, and in three after. With the mended one the longest gap in answers, in any run, was 6.6 s.
-- The 31.7, 32.7, 16.9 and 20.1 had mistakes of the new rule in them, each named in a later row: a loan renewed after a long wait, and
-  three ways to a false excuse.
+  three runs before, and in three after. With the mended one the longest gap in answers, in any run, was 6.6 s.
+- The 31.7, 32.7, 16.9 and 20.1 we put down to mistakes of the new rule, which later rows name: a loan renewed after a long wait, and
+  excuses that were false. Traces showed that for the 32.7 and the 20.1.
 - In the 18.2 and the 17.2, compiling and the protocol took nearly all of the slow machine. T stood still for over 10 s with half a million
   records in hand or fewer, and a takeover took 5.7 s. Refusing cannot cure that.
-- Five runs also broke `WATERMARK_CATCHES_UP`, besides three of those before, where our script declared a fault that ended after the last answer.
+- Eight runs, four of them before, also broke `WATERMARK_CATCHES_UP`. Our script ended its fault after the recording had ended, or so it seems: we did not look at each.
 - The TLS cluster's stall did not recur, before or after. Its longest gaps were 5.5, 6.3 and 3.3 s. So it is not diagnosed.
 
-E2E
+The fault tests, on 32 cores that other work held at a load average of 100 to 220. The second runs had the last two rows' changes, and the larger loan below.
+
+| | First run | Second run |
+|---|--:|--:|
+| `OverloadTest`, the flood | 5.3 s | |
+| `OverloadTest`, the flood with a node killed (new) | 7.3 s | 7.4 s |
+| `LinkFaultTest.ingestIsRefusedWhenNoPathIsWideEnough` | 7.6 s | **17.7 s: failed** |
 
 ## What is left
 
+- **The narrow-links test failed once in two, and is not fixed.** T stood still for about 14 s, held back by Singapore's slice, with 1 to 2M records
+  in hand. Just afterwards the same links carried over 500,000 a second, so the backlog alone does not explain it. The guess is cause 6 on
+  links into Singapore that carry no log, which the door cannot see. A reader that leaves a silent path logs it only at debug level, so the logs cannot say.
 - **Narrowing in steps.** The script caps ten links one after another. The first steps fill the horizon, and the later ones cut the speed
   under work that is already acknowledged. In the 17.7 s run T passed 15 s once, for 3 s, and was at most 6.4 s old in the next half minute.
 - **Cold nodes with under a core each still refuse at modest rates**, though less. On the slow machine the new rule took far less than
