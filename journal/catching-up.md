@@ -17,9 +17,10 @@ Each row is one run.
 | 3 | The others count on; first sights | Oregon, 200 s | 6 to 10 | 113 s | 10.0 |
 | 4 | The same | Oslo, 600 s | 3 to 6 | **about 425 s: failed** (127 s old at 300) | 9.4 |
 | 5 | Also snapshots, and the new admission (`5cd1ce7`) | Oslo, 600 s | 4 to 6.5 | **364 s: failed** (54 s old at 300) | 9.1 |
+| 6 | The same, with the ration halved | Oslo, 200 s | about 8 | 91 s | not measured |
 
-Runs 1 to 3 were not checked by `tercet verify`. In run 4 it recounted the watched subscribers at every answered T, and all 110,766
-counts were right; the global counts along the way were not recounted. Runs 4 and 5 ended with 978,378,511 edges and
+Runs 1 to 3 and 6 were not checked by `tercet verify`. In runs 4 and 5 it recounted the watched subscribers at every answered T, and all 110,766 and 102,179
+counts were right; 24,508 and 23,185 other counts, the global ones among them, were not recounted. Runs 4 and 5 ended with 978,378,511 edges and
 1,054,517,922 triangles, as did the earlier run on the same stream. Their load ended about 305 s after the return, but for
 Oslo's backlog. In run 5 the other four sites were never refused; in runs 3 and 4 each was, about 1,150 and 320 times.
 The earlier run's site was not Oslo as far as we can tell, so its 300 s cannot be set against these two.
@@ -62,3 +63,8 @@ promises 1.25 to 1.7 times, for a second way of working that only an outage woul
 about 15, and T reached the moment of the return after 163 s. From there it moved at only 1.3 to 2.4 times the clock. Those
 epochs hold Oslo's own backlog: `Ration` lets *each* of a site's two lanes take 1.25 times the *site's* rate, so Oslo took
 1M records/s where it usually takes 0.4M, and had to count them all before T could be fresh.
+
+Run 6 tried the cure, without changing code: configured with half its true `records_per_s`, a site's two lanes together get 1.25
+times its real rate. T then went through the epochs after the return at about 2.9 times the clock, and stayed within 6 s once
+the backlog was let in at 1M/s. Nobody else was refused. Those speeds would make about 200 s of a ten-minute outage, but that is
+**extrapolated** from a smaller graph. `Ration` should divide the site's rate among its lanes, and the full run be repeated.
