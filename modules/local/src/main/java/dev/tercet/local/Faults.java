@@ -1,5 +1,6 @@
 package dev.tercet.local;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,10 +32,12 @@ record Faults(Map<String, Double> capsMbitS, Set<String> parted) {
         return new Faults(caps, parted);
     }
 
-    Faults part(String node, String peer) {
+    Faults part(String node, List<String> peers) {
         Set<String> pairs = new TreeSet<>(parted);
-        pairs.add(direction(node, peer));
-        pairs.add(direction(peer, node));
+        for (String peer : peers) {
+            pairs.add(direction(node, peer));
+            pairs.add(direction(peer, node));
+        }
         return new Faults(capsMbitS, pairs);
     }
 }

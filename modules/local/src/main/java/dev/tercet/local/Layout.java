@@ -81,6 +81,17 @@ record Layout(Topology topology, boolean isolatable) {
         return topology.siteName(topology.siteOf(node));
     }
 
+    /** The other nodes among the named nodes and sites; without any names, all other nodes. */
+    List<String> peersOf(String node, String... names) {
+        Stream<String> named = names.length == 0
+                ? nodes().stream().map(Topology.Node::name)
+                : Stream.of(names)
+                        .flatMap(name -> topology.node(name).isPresent()
+                                ? Stream.of(name)
+                                : topology.nodeNames(topology.site(name)).stream());
+        return named.filter(peer -> !peer.equals(node)).toList();
+    }
+
     boolean isEmulated(Topology.Node from, Topology.Node to) {
         return !from.equals(to) && (isolatable || !siteOf(from.name()).equals(siteOf(to.name())));
     }

@@ -144,28 +144,12 @@ public final class LocalCluster implements AutoCloseable {
     /** Cuts a node off from the given nodes and sites, or else from every other node. Clients still reach it. */
     public void isolate(String node, String... from) {
         Layout layout = launcher().layout();
-        Topology topology = layout.topology();
-        List<String> peers = Stream.of(
-                        from.length > 0
-                                ? from
-                                : topology.sites().stream()
-                                        .map(Topology.Site::name)
-                                        .toArray(String[]::new))
-                .flatMap(name -> topology.node(name).isPresent()
-                        ? Stream.of(name)
-                        : topology.nodeNames(topology.site(name)).stream())
-                .filter(peer -> !peer.equals(node))
-                .toList();
+        List<String> peers = layout.peersOf(node, from);
         String site = layout.siteOf(node);
         if (!layout.isolatable() && peers.stream().map(layout::siteOf).anyMatch(site::equals)) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "to isolate a node, create the cluster with --isolatable");
         }
-        change(faults -> {
-            for (String peer : peers) {
-                faults = faults.part(node, peer);
-            }
-            return faults;
-        });
+        change(faults -> faults.part(node, peers));
     }
 
     /** Ends every cut, cap and isolation. */

@@ -163,7 +163,9 @@ class WanTest {
         Socket siblingCallee = accept();
         pass(sibling, siblingCallee);
 
-        wan.apply(layout, Faults.NONE.part("madrid-2", "madrid-1"));
+        assertThat(layout.peersOf("madrid-2")).containsExactly("oslo-1", "oslo-2", "madrid-1");
+        assertThat(layout.peersOf("madrid-2", "oslo-2", "madrid")).containsExactly("oslo-2", "madrid-1");
+        wan.apply(layout, Faults.NONE.part("madrid-2", layout.peersOf("madrid-2")));
         sibling.getOutputStream().write(1);
         assertSilent(siblingCallee);
         pass(dial("oslo-1"), accept());
