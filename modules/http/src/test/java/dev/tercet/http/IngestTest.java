@@ -135,7 +135,7 @@ class IngestTest extends Served {
             release.join();
         };
         List<Wiretap> senders = new ArrayList<>();
-        try (Wiretap wire = connect()) {
+        try (Wiretap wire = connectAndAsk()) {
             for (int records : List.of(1_000_000, 1_000_000, 65_536, 16_384, 4_096)) {
                 String head = Wiretap.head(
                         "POST /v1/edges", operator, "Content-Type: " + BINARY, "Content-Length: " + 16 * records);
