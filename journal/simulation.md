@@ -95,3 +95,14 @@ let nodes share objects.
 - Load. Computation takes no virtual time, so admission under overload is hardly exercised.
 - Races between offloaded work and tasks: the work runs at one instant, at a random point of its wait.
 - Faults outside the model: two sites' disks lost before repair, or two sites' clocks wrong at once.
+
+## The newer parts, cramped
+
+A seed is too short and too light for most of what was added last. A site is retired at most 10 s after its loss, before anybody
+stands in for it, and no node is ever short of memory. So `cramped.sed` now also shortens the waits before a stand-in, a spill of
+credits, a sieve's shortcut and a snapshot. Counters, put into the spare copy, showed that each is then reached.
+
+| Seeds | Build | Failed | Reached |
+|---|---|---|---|
+| 100 to 229 | Cramped | 0 | 67 takeovers by a stand-in, 6,611 reads of spilled credits, 746 shortcuts, 290 graphs restored from snapshots |
+| 50 retirements, 30 new plans | Cramped but with slower snapshots, and the old graph let go at once: by every node after a retirement, otherwise by each site's first | 0 | Not counted |
