@@ -18,7 +18,8 @@ import java.util.stream.Stream;
  * talking; when they do not, fencing makes the mistake cost only time.
  *
  * <p>A lane stays where it is for as long as its owner lives and is not stranded, unless a node has been back for a
- * while and has two lanes fewer. An orphan goes to the node with the fewest, and if that one does not manage, to the next.
+ * while and has two lanes fewer. An orphan goes to the node with the fewest, and if that one does not manage, to the
+ * next.
  */
 final class Assignment {
     private static final long TURN_MILLIS = 10_000;
@@ -130,7 +131,7 @@ final class Assignment {
                 .orElseThrow();
     }
 
-    /** Not before it has first been up, and not for a minority, whose attempts would succeed only as the links return. */
+    /** Not before it has first been up, nor for a minority, whose attempts would succeed only as the links return. */
     private boolean isAway(int site) {
         ClusterRecord record = membership.record();
         return membership.progress().watermark() > record.firstEpoch()

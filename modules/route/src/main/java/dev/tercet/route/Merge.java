@@ -56,8 +56,8 @@ public final class Merge implements AutoCloseable {
     }
 
     /**
-     * The next epochs, ending with the one that takes them past {@code maxBytes}, or sooner for a slow reader. If the time runs out, an empty step
-     * that has not moved.
+     * The next epochs, ending with the one that takes them past {@code maxBytes}, or sooner for a slow reader. If the
+     * time runs out, an empty step that has not moved.
      *
      * @throws TercetException TRIMMED if a feed no longer has them, or whatever a local source threw
      */

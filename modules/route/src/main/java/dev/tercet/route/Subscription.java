@@ -141,7 +141,7 @@ final class Subscription {
         }
     }
 
-    /** A stream from a dead node, or over a link known to be slow, is left as soon as there is a better one, however much patience is left. */
+    /** A stream from a dead node, or over a link known to be slow, is left as soon as there is a better one. */
     private Chunk nextUnlessReplaced(Network.Inbound<Chunk> stream, Routes.Route route, long limitMillis) {
         long deadlineMillis = scheduler.monotonicMillis() + limitMillis;
         while (true) {
