@@ -100,4 +100,30 @@ New: `aCrowdThatAsksAgainAtTheLimitMakesWayToo`, `LauncherTest` and `noBlockIsEv
 At 3M records/s on a share of 8 cores it recorded up to 39 s without an answer, while a separate client got
 [every answer that it asked for](bugs/overload-and-a-death.md). Batches are now made once, on a pool of their own, and sent by an HTTP client of their own.
 No check, limit, timeout or load setting changed. More attempts now reach the cluster: 12,000 to 16,000 refusals in that run, where
-there were 3,700 to 6,800. **Not yet checked by anyone else.**
+there were 3,700 to 6,800.
+
+## Checked by a fourth reader
+
+Every change to an existing test, the checker or the harness since `c852023`, read by someone who made none of them.
+
+| Change | Was the old one wrong? | Verdict |
+|---|---|---|
+| The recorder | Yes: it timed its own starvation. | As strict. A batch's bytes depend only on the batch, so making them once sends the same. No check is touched, and the overload tests still fail unless something is refused. |
+| `LoadTest`, `ToyCluster` | Yes: `verify` does not ask that way. | As strict. The planted miscounts must still be reported as `exact:`, so a census that gave up would not pass. |
+| `OverridesTest` | Yes. | Stricter: the node must stay unstarted for longer. |
+| `HostileClientTest`, `IngestTest` | Yes: they raced a timeout that is not their subject. | As strict. The new `lookUpsAreAnsweredWhileBatchesFillTheMemory` had the same race, and now asks first too. |
+| `Served`, `HostRuntimeTest` | Yes, for what they test. | As strict, but neither can now notice a slow first request. The tests with real processes start cold. |
+| Ports, `Broker`, the order, running side by side | Yes. | No assertion changed. The modules that run side by side have no static field that can be assigned. |
+| `Rig`, `Gossipers`, `DecoderFuzzTest`, `FakeCluster`, `Ensemble` | No. | They only follow changed interfaces. |
+| Odd seeds end with a partial partition | No. | Stricter. The act is appended and draws nothing beforehand, so every seed keeps its cluster and its earlier acts. |
+| `WanTest`: one pair is parted, where a node was isolated | No. | **Looser; restored.** Which peers an isolation covers was no longer tested, and an isolation that cut nothing would pass the fault tests. |
+| `cramped.sed` | It was not changed, and should have been. | **Looser; restored.** It shrank a buffer of credits that had been renamed. It now also [reaches the newer parts](simulation.md#the-newer-parts-cramped). |
+
+`bin/test` now reads Maven's verdict from its output, so it was tried on a copy with one trivial test in each of the 22 modules
+that have tests. Every test class of the three modules that it selects by name matches its pattern.
+
+| Planted | Modules whose test ran | Exit | Stages named as failed |
+|---|--:|--:|---|
+| Nothing | 22, each once | 0 | |
+| A failure in `checker`, `kernel`, `simulation` and `e2e` | 22 | 1 | All four |
+| A test of `lane` that does not compile | 21 | 1 | All four |
