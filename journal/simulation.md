@@ -105,4 +105,5 @@ credits, a sieve's shortcut and a snapshot. Counters, put into the spare copy, s
 | Seeds | Build | Failed | Reached |
 |---|---|---|---|
 | 100 to 229 | Cramped | 0 | 67 takeovers by a stand-in, 6,611 reads of spilled credits, 746 shortcuts, 290 graphs restored from snapshots |
+| 70 retirements, 45 outages | Cramped | 0 | 68 takeovers by a stand-in, 4,371 reads of spilled credits, 496 shortcuts, 162 graphs restored |
 | 50 retirements, 30 new plans | Cramped but with slower snapshots, and the old graph let go at once: by every node after a retirement, otherwise by each site's first | 0 | Not counted |
