@@ -26,7 +26,7 @@ final class Admission {
     private long refusingUntilMillis;
     private boolean shut;
 
-    /** @param configuredPerS the rate of the lane's site, or 0 if it is not known */
+    /** @param configuredPerS the lane's share of its site's rate, or 0 if that is not known */
     Admission(Platform platform, Outlook outlook, LaneId id, Door door, long configuredPerS) {
         this.scheduler = platform.scheduler();
         this.outlook = outlook;

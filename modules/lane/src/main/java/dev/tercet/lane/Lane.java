@@ -71,7 +71,7 @@ final class Lane {
         feed = new LaneFeed(scheduler, membership, log);
         door = new Door(scheduler, log::unconfirmedBytes, stamper::stalledMillis);
         long configuredPerS =
-                membership.record().topology().sites().get(id.site()).recordsPerS();
+                membership.record().topology().sites().get(id.site()).recordsPerS() / settings.lanesPerSite();
         admission = new Admission(platform, outlook, id, door, configuredPerS);
         mix = new Mix(scheduler, membership.record().sites());
         loaded = new Signal(scheduler);

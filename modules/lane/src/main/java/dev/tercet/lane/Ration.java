@@ -14,7 +14,7 @@ final class Ration {
     private long usualPerS;
     private boolean periodWasFresh = true;
 
-    /** @param configuredPerS the whole site's, since one producer may send it all to this lane; 0 if not known */
+    /** @param configuredPerS this lane's share of its site's rate, or 0 if that is not known */
     Ration(long configuredPerS, long nowMillis) {
         this.configuredPerS = configuredPerS;
         this.periodStartMillis = nowMillis;
