@@ -5,6 +5,7 @@ import dev.tercet.membership.Membership;
 import dev.tercet.membership.Report;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Scheduler;
@@ -150,7 +151,9 @@ final class Outlook {
         ClusterRecord record = membership.record();
         boolean siteIsOut = membership.isSettled()
                 && IntStream.range(0, record.sites())
-                        .anyMatch(site -> !record.isRetired(site) && !membership.isReachable(site));
+                        .anyMatch(site -> !record.isRetired(site)
+                                && !membership.isReachable(site)
+                                && answering().parts(site) > 0);
         // Either a twin is still on its way to T, or nobody can publish T. For a moment, it is so at every leap.
         boolean outOfStep = nowMillis - inStepMillis > STILL_MILLIS;
         boolean roleIsOut = outOfStep
@@ -167,12 +170,13 @@ final class Outlook {
         return lagMillis() >= Ration.FAR_BEHIND_MILLIS;
     }
 
-    private long counted() {
+    private Generation answering() {
         ClusterRecord record = membership.record();
-        return record.generation(membership.progress().generation()).orElse(record.newest()).allParts().stream()
-                .mapToLong(this::counted)
-                .min()
-                .orElseThrow();
+        return record.generation(membership.progress().generation()).orElse(record.newest());
+    }
+
+    private long counted() {
+        return answering().allParts().stream().mapToLong(this::counted).min().orElseThrow();
     }
 
     /** How far the part's live twins have got; 0 if none is at work. */

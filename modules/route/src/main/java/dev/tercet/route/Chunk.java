@@ -2,7 +2,6 @@ package dev.tercet.route;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.model.Sections;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -24,23 +23,6 @@ public record Chunk(long through, List<Item> items) {
 
     public long bytes() {
         return items.stream().mapToLong(item -> item.payload.length).sum();
-    }
-
-    /** The same epochs in consecutive chunks, each ending with the epoch that takes it past the size. */
-    List<Chunk> split(int pieceBytes) {
-        List<Chunk> pieces = new ArrayList<>();
-        int from = 0;
-        long size = 0;
-        for (int index = 0; index < items.size() - 1; index++) {
-            size += items.get(index).payload.length;
-            if (size >= pieceBytes) {
-                pieces.add(new Chunk(items.get(index).epoch, items.subList(from, index + 1)));
-                from = index + 1;
-                size = 0;
-            }
-        }
-        pieces.add(new Chunk(through, items.subList(from, items.size())));
-        return pieces;
     }
 
     public Chunk select(long tags) {

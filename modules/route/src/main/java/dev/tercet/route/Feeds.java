@@ -12,9 +12,6 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** A node's way to offer feeds and to read them. */
 public final class Feeds {
-    /** On a narrow link a large message looks like silence, and a reader that gives up on it has gained nothing. */
-    private static final int PIECE_BYTES = 32 << 10;
-
     private final Platform platform;
     private final Membership membership;
     private final Gateway gateway;
@@ -26,9 +23,11 @@ public final class Feeds {
         this.membership = membership;
         this.gateway = new Gateway(this, platform.scope());
         membership.network().serveStream(Pull.RPC, (pull, out) -> {
-            try (Network.Inbound<Chunk> local = new LocalStream(pull)) {
+            try (LocalStream local = new LocalStream(pull)) {
                 while (true) {
-                    local.next(Scheduler.FOREVER).split(PIECE_BYTES).forEach(out);
+                    long after = local.cursor;
+                    Pieces.split(local.next(Scheduler.FOREVER), after, pull.pieceBytes())
+                            .forEach(out);
                 }
             }
         });

@@ -3,7 +3,7 @@ package dev.tercet.route;
 import dev.tercet.runtime.Rpc;
 
 /** Asks a node to stream a feed. */
-record Pull(FeedId feed, long tags, long after, Role role, int referencesFor) {
+record Pull(FeedId feed, long tags, long after, Role role, int referencesFor, int pieceBytes) {
     static final Rpc<Pull, Chunk> RPC = new Rpc<>("pull", Pull.class, Chunk.class);
 
     /** What the asked node is to the feed. */

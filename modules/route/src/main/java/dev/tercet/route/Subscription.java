@@ -24,6 +24,9 @@ final class Subscription {
     private static final long PACE_MILLIS = 1_500;
     private static final long DRY_MILLIS = 1_500;
     private static final int MAX_PACE_DOUBLINGS = 2;
+    private static final long SLOW_LINK_SILENCE_MILLIS = 1_000;
+    private static final long LONGEST_EPOCH_MILLIS = 6_000;
+    private static final int PIECE_BYTES = 32 << 10;
     private static final long INLINE_MILLIS = 5_000;
 
     private final Feeds feeds;
@@ -77,20 +80,30 @@ final class Subscription {
         boolean crossesWan = route.site() != membership.site();
         boolean byReference =
                 crossesWan && feed.kind() == FeedId.Kind.LANE && scheduler.monotonicMillis() >= inlineUntilMillis;
-        Pull pull = new Pull(feed, tags, cursor, route.role(), byReference ? membership.site() : FeedSource.NO_SITE);
+        Pull pull = new Pull(
+                feed,
+                tags,
+                cursor,
+                route.role(),
+                byReference ? membership.site() : FeedSource.NO_SITE,
+                crossesWan ? PIECE_BYTES : Integer.MAX_VALUE);
         long reviewedMillis = scheduler.monotonicMillis();
         long movedMillis = reviewedMillis;
         Headway headway = new Headway();
+        Pieces pieces = new Pieces();
         try (Network.Inbound<Chunk> stream = feeds.connect(route.node(), pull)) {
             while (true) {
                 long askedMillis = scheduler.monotonicMillis();
-                Chunk chunk = next(stream, route, crossesWan);
+                Chunk chunk = pieces.join(next(stream, route, crossesWan));
                 long waitedMillis = scheduler.monotonicMillis() - askedMillis;
-                if (chunk.through() > cursor) {
+                boolean hasMoved = chunk.through() > cursor;
+                if (hasMoved) {
                     sink.accept(byReference ? resolve(chunk) : chunk);
                     cursor = chunk.through();
                     movedMillis = scheduler.monotonicMillis();
-                } else if (scheduler.monotonicMillis() - movedMillis > DRY_MILLIS && routes.hasRunDry(route, cursor)) {
+                } else if (!pieces.isMidEpoch()
+                        && scheduler.monotonicMillis() - movedMillis > DRY_MILLIS
+                        && routes.hasRunDry(route, cursor)) {
                     // The other twin may never get far ahead, since it may be waiting for this reader.
                     routes.shunNode(route, 2 * DRY_MILLIS);
                 }
@@ -100,7 +113,9 @@ final class Subscription {
                     slowPaths++;
                 }
                 long now = scheduler.monotonicMillis();
-                if (now - reviewedMillis >= REVIEW_MILLIS) {
+                // To move now would be to fetch a large epoch all over again, by a path that may be no wider.
+                boolean isFinishing = pieces.isMidEpoch() && !hasMoved && now - movedMillis < LONGEST_EPOCH_MILLIS;
+                if (now - reviewedMillis >= REVIEW_MILLIS && !isFinishing) {
                     reviewedMillis = now;
                     boolean mayReferAgain =
                             crossesWan && feed.kind() == FeedId.Kind.LANE && !byReference && now >= inlineUntilMillis;
@@ -143,7 +158,7 @@ final class Subscription {
 
     /** A stream from a dead node, or over a link known to be slow, is left as soon as there is a better one. */
     private Chunk nextUnlessReplaced(Network.Inbound<Chunk> stream, Routes.Route route, long limitMillis) {
-        long deadlineMillis = scheduler.monotonicMillis() + limitMillis;
+        long beganMillis = scheduler.monotonicMillis();
         while (true) {
             long askedMillis = scheduler.monotonicMillis();
             try {
@@ -151,16 +166,17 @@ final class Subscription {
             } catch (TercetException e) {
                 long now = scheduler.monotonicMillis();
                 boolean silent = e.code() == ErrorCode.NO_REPLY && now - askedMillis >= GLANCE_MILLIS / 2;
-                if (!silent || now >= deadlineMillis || isReplaced(route)) {
+                if (!silent || now - beganMillis >= limitMillis || isReplaced(route, now - beganMillis)) {
                     throw e;
                 }
             }
         }
     }
 
-    private boolean isReplaced(Routes.Route route) {
-        boolean isSuspect =
-                !membership.isAlive(route.node()) || membership.slowLinks().isSlow(membership.site(), route.site());
+    private boolean isReplaced(Routes.Route route, long silenceMillis) {
+        boolean isSuspect = !membership.isAlive(route.node())
+                || silenceMillis >= SLOW_LINK_SILENCE_MILLIS
+                        && membership.slowLinks().isSlow(membership.site(), route.site());
         return isSuspect && !routes.best().orElse(route).equals(route);
     }
 

@@ -1,9 +1,11 @@
 package dev.tercet.slice;
 
 import dev.tercet.kernel.SliceGraph;
+import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.HostedParts;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.MemoryBudget;
+import dev.tercet.membership.Progress;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
@@ -37,6 +39,8 @@ import org.slf4j.LoggerFactory;
  */
 final class Slice implements HostedParts.Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Slice.class);
+    private static final long LATE_MILLIS = 3_000;
+    private static final long GIVE_WAY_MILLIS = 2_000;
 
     private final Platform platform;
     private final Membership membership;
@@ -198,6 +202,7 @@ final class Slice implements HostedParts.Replica {
 
     /** As {@link Merge#next}, but returns edges only when the graph has room for them. */
     Merge.Step next(Merge merge, long cursor, long maxBytes, long timeoutMillis) {
+        membership.changed().await(() -> !holdsUpTheAnswers(), GIVE_WAY_MILLIS);
         MemoryBudget memory = membership.memory();
         Merge.Step step = merge.next(memory.stepBytes(cursor, maxBytes), timeoutMillis);
         if (!step.epochs().isEmpty()) {
@@ -205,6 +210,18 @@ final class Slice implements HostedParts.Replica {
             taken = Math.max(taken, step.through());
         }
         return step;
+    }
+
+    /** A recount takes all the processor time that it can get, which the generation that answers may need. */
+    private boolean holdsUpTheAnswers() {
+        ClusterRecord record = membership.record();
+        Progress progress = membership.progress();
+        return part.generation() > progress.generation()
+                && applied() < progress.watermark() - record.epochs(LATE_MILLIS)
+                && membership.clock().nowMillis() - record.settings().stampOf(progress.watermark()) > LATE_MILLIS
+                && record.generation(progress.generation()).stream()
+                        .flatMap(answering -> answering.allParts().stream())
+                        .noneMatch(other -> membership.slices(other).isEmpty());
     }
 
     long applied() {
