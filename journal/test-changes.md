@@ -127,3 +127,10 @@ that have tests. Every test class of the three modules that it selects by name m
 | Nothing | 22, each once | 0 | |
 | A failure in `checker`, `kernel`, `simulation` and `e2e` | 22 | 1 | All four |
 | A test of `lane` that does not compile | 21 | 1 | All four |
+
+## The full-memory test at full length
+
+Its first run at full length broke `INGEST_GOES_ON`, and the test was wrong twice. The two minutes of ordinary load before the
+script had already filled the 64 MB, and the half minute after it demanded acknowledgements from a cluster whose memory, as the test
+itself says, never empties. Every refusal was `memory_full`, as promised. At full length the budget is now 320 MB, and the run ends 5 s
+after the script, as the shortened one does. The shortened test is unchanged, and so are all checks.

@@ -56,6 +56,7 @@ final class Drill {
     private final List<Fault> faults = new ArrayList<>();
     private final StringBuilder waits = new StringBuilder();
     private double highestLoadAverage;
+    private boolean recovers = true;
 
     private Drill(LocalCluster cluster, Recorder recorder) {
         this.cluster = cluster;
@@ -91,7 +92,7 @@ final class Drill {
             try {
                 drill.hold(8, 120);
                 script.run(drill);
-                drill.hold(5, 30);
+                drill.hold(5, drill.recovers ? 30 : 5);
             } catch (Exception | AssertionError e) {
                 // What the clients saw up to here may tell why.
                 stopped = e;
@@ -127,6 +128,11 @@ final class Drill {
         } finally {
             faults.add(new Fault(kind, List.of(targets.split(",")), from, System.currentTimeMillis()));
         }
+    }
+
+    /** The last fault outlasts the script, so the run ends with it. */
+    void expectNoRecovery() {
+        recovers = false;
     }
 
     /** Notes a site that stays retired. */

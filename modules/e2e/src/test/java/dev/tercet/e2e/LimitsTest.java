@@ -43,7 +43,7 @@ class LimitsTest {
     /** A graph never shrinks, so only a larger budget ends this. */
     @Test
     void aFullMemoryBudgetRefusesAndStillAnswers() throws Exception {
-        ClusterOptions small = Drill.TWO_NODES_A_SITE.withMemoryMb(64);
+        ClusterOptions small = Drill.TWO_NODES_A_SITE.withMemoryMb(Drill.FULL_LENGTH ? 320 : 64);
         Drill.run(
                 "full-memory",
                 Clique.threeSites(),
@@ -53,6 +53,7 @@ class LimitsTest {
                     drill.awaitRefusal("memory_full");
                     drill.outlast();
                     assertThat(drill.status("oslo").orElseThrow().nodes()).allMatch(Status.Node::up);
+                    drill.expectNoRecovery();
                 }));
     }
 
