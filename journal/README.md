@@ -65,3 +65,6 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Idle connections could lock a node's clients out for ten minutes](bugs/crowd-that-never-left.md)
 - [Local clusters that started together could choose the same ports](bugs/two-clusters-one-block.md)
 - [While catching up, gateways fetched the same feeds again and again](bugs/gateway-fetched-again.md)
+- [One large epoch looked like a dead link](bugs/large-epoch-looks-like-silence.md)
+- [T leapt on busy machines, and was stale again after it had been fresh](bugs/leaps-of-t.md)
+- [A recount starved the generation that answers](bugs/recount-starves-the-answers.md)

@@ -38,3 +38,15 @@ The two were not compared warm, or with the same number of nodes.
 | Acknowledgement p99, ms | 3,976; 3,580; 3,912 | 208; 212; 206 |
 
 The ratio of the median p99s is 0.12. The caveat above holds here too.
+
+## After the work on faults
+
+The [mesh](mesh.md), slices' snapshots and the new rule of [admission](admission.md) must not slow the main job. So `c852023`, from before them, ran
+in turn with a commit that had them all, as above but for 30 s (60M records). Every answer was exact, and nothing was refused.
+
+| | Before | After |
+|---|--:|--:|
+| Record-to-answer p99, ms | 1,045; 1,129; 1,266 | 1,062; 1,149; 1,087 |
+| Acknowledgement p99, ms | 208; 210; 342 | 206; 198; 198 |
+| WAN bytes a record | 8.1 each time | 8.2; 8.1; 8.2 |
+| CPU-seconds, start and audit included | 1,675; 1,800; 1,772 | 1,782; 1,708; 1,731 |

@@ -59,14 +59,14 @@ The fault tests, on 32 cores that other work held at a load average of 100 to 22
 
 ## What is left
 
-- **The narrow-links test failed once in two, and is not fixed.** T stood still for about 14 s, held back by Singapore's slice, with 1 to 2M records
+- **The narrow-links test failed once in two** ([since fixed](large-epoch-looks-like-silence.md)). T stood still for about 14 s, held back by Singapore's slice, with 1 to 2M records
   in hand. Just afterwards the same links carried over 500,000 a second, so the backlog alone does not explain it. The guess is cause 6 on
   links into Singapore that carry no log, which the door cannot see. A reader that leaves a silent path logs it only at debug level, so the logs cannot say.
 - **Narrowing in steps.** The script caps ten links one after another. The first steps fill the horizon, and the later ones cut the speed
   under work that is already acknowledged. In the 17.7 s run T passed 15 s once, for 3 s, and was at most 6.4 s old in the next half minute.
 - **Cold nodes with under a core each still refuse at modest rates**, though less. On the slow machine the new rule took far less than
   the old: under `audit.py` at 300,000/s, 29,000 and 52,000 records/s with T at most 9.9 and 5.7 s old, against 85,000 and 88,000 with 11.9 and 12.5 s.
-- **2M records/s from cold on 32 cores has not been shown again.** Three tries of `audit.py` shared the machine with other work, at a load
+- **2M records/s from cold on 32 cores** was [later shown again](../baseline.md#after-the-work-on-faults) on a quiet machine. Three earlier tries of `audit.py` shared the machine with other work, at a load
   average near 100, and all refused (2,754, 1,453 and 2,508 batches). In the second, T was only 2.3 s old at the median, so the lanes were probably
   starting too slowly, and after it nodes with over two threads were lent more. In the third, other work held 12 cores and T was 4.8 s old.
   The table's last row predates that loan, which for its nodes changed only from 2 s to 4 s.
