@@ -68,3 +68,4 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [One large epoch looked like a dead link](bugs/large-epoch-looks-like-silence.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](bugs/leaps-of-t.md)
 - [A recount starved the generation that answers](bugs/recount-starves-the-answers.md)
+- [A node that started under load could hang for good](bugs/deadlock-while-starting.md)

@@ -21,7 +21,7 @@ import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 
-/** The public contract over HTTP: Jetty, with a virtual thread for each request. */
+/** The public contract over HTTP: Jetty, with a thread for each request. */
 public final class ApiServer implements AutoCloseable {
     /** Room for 1,000 numbers in a query, commas escaped. */
     private static final int HEAD_BYTES = 32 << 10;
@@ -38,9 +38,15 @@ public final class ApiServer implements AutoCloseable {
      */
     public record Options(String host, int port, SSLContext tls, Tokens tokens, Path auditFolder, Limits limits) {}
 
-    private final ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor();
-    private final ScheduledExecutorService sweeper =
-            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    /**
+     * At most one a connection. They are not virtual: those stay on their carriers while they load a class, so a crowd
+     * of first requests could take every carrier, and wait for good for a thread that needs one.
+     */
+    private final ExecutorService requests = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("request-", 0).factory());
+
+    private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("sweeper").factory());
     private final List<Route> routes = new ArrayList<>();
     private final AuditLog audit;
     private final Ticker ticker;

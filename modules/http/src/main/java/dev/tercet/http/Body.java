@@ -14,7 +14,6 @@ final class Body extends InputStream {
     /** Room for the largest batch as indented JSON. */
     static final long MAX_BYTES = 128 << 20;
 
-    private static final long YIELD_BYTES = 512 << 10;
     private static final long MIN_BYTES_PER_MS = 32;
     private static final long DISCARD_STALL_MS = 2_000;
 
@@ -55,12 +54,7 @@ final class Body extends InputStream {
         try {
             int count = in.read(into, offset, length);
             ended = count < 0;
-            long before = bytes;
             bytes += Math.max(count, 0);
-            if (before / YIELD_BYTES != bytes / YIELD_BYTES) {
-                // Virtual threads are not preempted, and the node's heartbeats run on the same carriers.
-                Thread.yield();
-            }
             return count;
         } catch (IOException | RuntimeException e) {
             throw giveUp(ErrorCode.BAD_REQUEST, "the body stalled or broke off after " + bytes + " bytes");

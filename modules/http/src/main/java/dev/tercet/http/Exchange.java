@@ -12,7 +12,7 @@ import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 
-/** One request and its reply, on one virtual thread. Writes block, and throw once the client has gone. */
+/** One request and its reply, on one thread. Writes block, and throw once the client has gone. */
 final class Exchange {
     static final String JSON = "application/json";
 

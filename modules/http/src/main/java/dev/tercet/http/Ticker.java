@@ -22,7 +22,7 @@ final class Ticker implements AutoCloseable {
 
     Ticker(Answers answers) {
         this.answers = answers;
-        this.poller = Thread.ofVirtual().name("ticker").start(this::poll);
+        this.poller = Thread.ofPlatform().daemon().name("ticker").start(this::poll);
     }
 
     /** Asks as told, and then locally if the node cannot be sure. */

@@ -69,6 +69,14 @@ class IngestTest extends Served {
     }
 
     @Test
+    void aRequestTakesNoCarrierFromTheProtocolsVirtualThreads() throws IOException {
+        CompletableFuture<Thread> serving = new CompletableFuture<>();
+        cluster.onSave = () -> serving.complete(Thread.currentThread());
+        assertThat(post("/v1/edges", "text/csv", "1,2").status()).isEqualTo(200);
+        assertThat(serving.join().isVirtual()).isFalse();
+    }
+
+    @Test
     void aBugInSavingIsUnknownAndLeaksNothing() throws IOException {
         cluster.onSave = () -> {
             throw new IllegalStateException("secret");

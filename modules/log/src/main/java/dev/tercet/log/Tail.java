@@ -13,6 +13,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fences a ledger that was left open, and finds where it ends. Each bookie is asked by a task of its own, so one that
@@ -27,6 +29,8 @@ import java.util.stream.LongStream;
  * </ul>
  */
 final class Tail {
+    private static final Logger LOG = LoggerFactory.getLogger(Tail.class);
+    private static final int TRIES_BEFORE_WARNING = 50;
     private static final int READ_AHEAD = 48;
     private static final long RETRY_MILLIS = 200;
 
@@ -62,7 +66,13 @@ final class Tail {
 
     /** Waits for as long as it takes. Returns null if the writer never used the ledger. */
     End awaitEnd() {
-        while (!learnt.await(this::hasEnded, RETRY_MILLIS)) {
+        for (int tries = 1; !learnt.await(this::hasEnded, RETRY_MILLIS); tries++) {
+            if (tries == TRIES_BEFORE_WARNING) {
+                LOG.warn(
+                        "Only {} know where ledger {} ends; its lane waits until both are running",
+                        segment.nodes(),
+                        segment.ledger());
+            }
             segment.nodes().stream().filter(bookies::isLostForGood).forEach(lost::add);
         }
         if (gap == 0) {

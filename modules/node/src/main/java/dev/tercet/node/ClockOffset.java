@@ -18,8 +18,8 @@ final class ClockOffset implements LongSupplier, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClockOffset.class);
     private static final long POLL_MS = 200;
 
-    private final ScheduledExecutorService poller =
-            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
+    private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("clock").factory());
     private volatile long millis;
 
     /** @param file null for no offset */

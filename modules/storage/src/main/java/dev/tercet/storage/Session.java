@@ -127,7 +127,7 @@ final class Session implements AutoCloseable {
         broken = true;
         outstanding.failAll(new TercetException(ErrorCode.NO_QUORUM, "the registry did not answer"));
         // Closing waits for the voter, which may be the very trouble.
-        Thread.ofVirtual().start(client::close);
+        Thread.ofPlatform().daemon().name("hang-up").start(client::close);
     }
 
     /** Being asked for an address a second time is the earliest sign that the connection has failed. */
