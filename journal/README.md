@@ -34,6 +34,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [local-links](local-links.md): distant sites on one machine.
 - [simulation](simulation.md): whole clusters under seeded faults, and what that cannot see.
 - [real-process-faults](real-process-faults.md): a sweep of every kind of fault against real processes.
+- [full-length](full-length.md): the fault tests at their full length, and what only those found.
 - [separate-machines](separate-machines.md): real power loss, a site destroyed, and half an hour of random faults.
 - [independent-check](independent-check.md): clients' histories, judged by a checker that shares no code with the system.
 - [final-check](final-check.md): the last independent check: every default seed, new histories, and the demo.

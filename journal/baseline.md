@@ -50,3 +50,6 @@ in turn with a commit that had them all, as above but for 30 s (60M records). Ev
 | Acknowledgement p99, ms | 208; 210; 342 | 206; 198; 198 |
 | WAN bytes a record | 8.1 each time | 8.2; 8.1; 8.2 |
 | CPU-seconds, start and audit included | 1,675; 1,800; 1,772 | 1,782; 1,708; 1,731 |
+
+Requests then [moved to ordinary threads](bugs/deadlock-while-starting.md), so it was repeated with `2705123`, for 12 s. Record-to-answer p99 was
+1,390, 1,323 and 1,410 ms before, and 1,307, 1,164 and 1,042 ms after, again with no refusals and the same CPU time.
