@@ -134,3 +134,15 @@ Its first run at full length broke `INGEST_GOES_ON`, and the test was wrong twic
 script had already filled the 64 MB, and the half minute after it demanded acknowledgements from a cluster whose memory, as the test
 itself says, never empties. Every refusal was `memory_full`, as promised. At full length the budget is now 320 MB, and the run ends 5 s
 after the script, as the shortened one does. The shortened test is unchanged, and so are all checks.
+
+## Checked by a fifth reader
+
+The fourth reader's own repairs and the change above, read during [the second check](second-check.md) by someone who made none
+of them. They were read, not run.
+
+| Change | Was the old one wrong? | Verdict |
+|---|---|---|
+| `WanTest` isolates a node again (`c2d6523`) | Yes: an isolation that cut nothing would have passed. | Stricter. It pins the peers, for all and for named ones, and parts them by the code that `cluster isolate` uses. |
+| `IngestTest` asks before it waits (`cd075c2`) | Yes: it raced the timeout for silent connections. | As strict. One request is added, and no assertion changes. |
+| `cramped.sed` (`9069966`) | Yes: one rule matched nothing. | Stricter. Applied to the sources, each new rule changes a constant. It also shrinks `Rehearsal`'s budget, which the simulation does not use. |
+| Full memory at full length (`fc0e92c`) | Yes: it demanded acknowledgements where the promise allows refusals. | As strict. `memory_full` must still come, and answers must stay fresh through two minutes of it. Only 25 s more of the same go unobserved. Neither version tests a recovery from it. |
