@@ -37,7 +37,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [full-length](full-length.md): the fault tests at their full length, and what only those found.
 - [separate-machines](separate-machines.md): real power loss, a site destroyed, and half an hour of random faults.
 - [independent-check](independent-check.md): clients' histories, judged by a checker that shares no code with the system.
-- [final-check](final-check.md): the last independent check: every default seed, new histories, and the demo.
+- [final-check](final-check.md): the first version's closing check: every default seed, new histories, and the demo.
+- [second-check](second-check.md): the latest independent check: half an hour of random faults again, and whole clusters short of CPU.
 - [test-changes](test-changes.md): tests that were changed after they failed, and whether they are still as strict.
 - [flaky-tests](flaky-tests.md): tests that failed only sometimes, and the length of the suite.
 
