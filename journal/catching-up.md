@@ -18,6 +18,7 @@ Each row is one run.
 | 4 | The same | Oslo, 600 s | 3 to 6 | **about 425 s: failed** (127 s old at 300) | 9.4 |
 | 5 | Also snapshots, and the new admission (`5cd1ce7`) | Oslo, 600 s | 4 to 6.5 | **364 s: failed** (54 s old at 300) | 9.1 |
 | 6 | The same, with the ration halved | Oslo, 200 s | about 8 | 91 s | not measured |
+| 7 | A lane's ration is its share of the site's (`2705123`) | Oslo, 867 s | about 5 | 264 s | not measured |
 
 Runs 1 to 3 and 6 were not checked by `tercet verify`. In runs 4 and 5 it recounted the watched subscribers at every answered T, and all 110,766 and 102,179
 counts were right; 24,508 and 23,185 other counts, the global ones among them, were not recounted. Runs 4 and 5 ended with 978,378,511 edges and
@@ -57,9 +58,9 @@ each slice needs disk for its credits, up to `backlog_mb`.
 Not tried: letting twins share the work while T is far behind, one sifting and tallying and the other closing. The profile
 promises 1.25 to 1.7 times, for a second way of working that only an outage would exercise.
 
-## What is left
+## The ration
 
-**The limit is missed when Oslo, the busiest site, is the one that was down.** In run 5 the restarts took 65 s, of which T moved in
+**The limit was missed when Oslo, the busiest site, was the one that was down.** In run 5 the restarts took 65 s, of which T moved in
 about 15, and T reached the moment of the return after 163 s. From there it moved at only 1.3 to 2.4 times the clock. Those
 epochs hold Oslo's own backlog: `Ration` lets *each* of a site's two lanes take 1.25 times the *site's* rate, so Oslo took
 1M records/s where it usually takes 0.4M, and had to count them all before T could be fresh.
@@ -67,4 +68,12 @@ epochs hold Oslo's own backlog: `Ration` lets *each* of a site's two lanes take 
 Run 6 tried the cure, without changing code: configured with half its true `records_per_s`, a site's two lanes together get 1.25
 times its real rate. T then went through the epochs after the return at about 2.9 times the clock, and stayed within 6 s once
 the backlog was let in at 1M/s. Nobody else was refused. Those speeds would make about 200 s of a ten-minute outage, but that is
-**extrapolated** from a smaller graph. `Ration` should divide the site's rate among its lanes, and the full run be repeated.
+**extrapolated** from a smaller graph. `Ration` now divides the site's rate among its lanes.
+
+Run 7, by [the second check](second-check.md), was meant to repeat run 5, but Oslo was started late, after 867 s. T was 13.2 s old 264 s after that, and
+under 4.5 s old at each 5 s sample of the next 150 s. Oslo took about 460,000 records/s until then, and 1.1 to 2.3M/s afterwards. The others were never refused.
+The outage was longer than run 5's, but its end was easier: the stream ran out 39 s after the return, and the other four sites went on at their full rate
+with another seed, whose young graph closes fewer triangles. Oslo's backlog was all in 415 s after the return.
+
+Only answers with a T before the return were recounted, from histories cut off there. None of the 73,001 counts that `tercet verify` checked was wrong, and 25,462 were
+not checked. It still exited with 1, for its one complaint that Oslo's history was unfinished.

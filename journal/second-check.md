@@ -57,6 +57,11 @@ leaked buffer, in gRPC's TLS; nobody has looked into it.
 **Watches were tested for only the first 137 s.** A power loss closes no connection, and the recorder's watcher, unlike the real client, has no
 limit on silence, so each hung at the first one that hit its node. That is not mended, and probably was so in the earlier runs too.
 
+## A long outage at full rate (`2705123`)
+
+On the same machines, without TLS, at 2M records/s, Oslo lost power for 867 s (we had meant 600), and again 35 s after its return. T was fresh 264 s after
+that return. [Catching up](catching-up.md) has the run's limits, and how far it was recounted.
+
 ## Whole clusters on one machine
 
 Five sites of two nodes, cold, with their clients, on a virtual machine of 8 cores. That is too little: in the first half minute even
