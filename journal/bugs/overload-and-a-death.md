@@ -2,7 +2,7 @@
 
 **Found by** [the final check](../final-check.md): a cold local cluster of ten nodes and `checker record --rate 3000000 --seconds 70` on one
 machine of 8 cores, with `oslo-2` killed at 36 s for 18 s. T fell 103 s behind, answers stopped for 28 s, and a look-up got a 429.
-**Its causes are fixed. Narrow links can still put T over 15 s behind, and so can a machine with no CPU to spare.**
+**Its causes are fixed. A machine with no CPU to spare can still put T over 15 s behind.**
 
 ## Causes
 
