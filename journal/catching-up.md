@@ -19,6 +19,7 @@ Each row is one run.
 | 5 | Also snapshots, and the new admission (`5cd1ce7`) | Oslo, 600 s | 4 to 6.5 | **364 s: failed** (54 s old at 300) | 9.1 |
 | 6 | The same, with the ration halved | Oslo, 200 s | about 8 | 91 s | not measured |
 | 7 | A lane's ration is its share of the site's (`2705123`) | Oslo, 867 s | about 5 | 264 s | not measured |
+| 8 | The same | Oslo, 643 s | not measured | **207 s** | not measured |
 
 Runs 1 to 3 and 6 were not checked by `tercet verify`. In runs 4 and 5 it recounted the watched subscribers at every answered T, and all 110,766 and 102,179
 counts were right; 24,508 and 23,185 other counts, the global ones among them, were not recounted. Runs 4 and 5 ended with 978,378,511 edges and
@@ -77,3 +78,7 @@ with another seed, whose young graph closes fewer triangles. Oslo's backlog was 
 
 Only answers with a T before the return were recounted, from histories cut off there. None of the 73,001 counts that `tercet verify` checked was wrong, and 25,462 were
 not checked. It still exited with 1, for its one complaint that Oslo's history was unfinished.
+
+Run 8 kept to one stream. T was 16.4 s old 202 s after the return and 7.8 s old at 207 s, with the other sites at their full rate and never refused.
+It then stayed near 3 to 4 s while Oslo's backlog came in at about 1.5M records/s. `tercet verify` passed: all 84,625 counts of watched subscribers were right, and
+22,302 other counts were not recounted.

@@ -21,3 +21,8 @@ side by side, each on a machine of 8 cores, which is less than a core a node. Th
 | A node is added; a new plan | 13.5 s, but **the second recount did not end in five minutes** | Not run again on 8 cores |
 
 The last two recount some 50M edges beside the live count, on a machine that has hardly any time to spare.
+
+**`bin/test --full` does not pass yet.** We ran those two again at `2705123`, side by side on 32 cores, at a load average near 100. The new plan's recount
+again outlasted its five minutes, with T at most 10.5 s old. The retirement got as far as its last recount, and we stopped it before the verdict.
+So a recount is too slow when it shares busy processors with full ingest. These tests run their nodes without the optimising compiler; we have not
+measured how much of it that explains.
