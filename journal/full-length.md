@@ -1,7 +1,7 @@
 # The fault tests at full length
 
 `bin/test` shortens every fault to some 20 s. With `--full` a fault lasts two to ten minutes, at 100,000 records/s. We first ran these
-side by side, each on a machine of 8 cores, which is less than a core a node. They found four things that the short ones never had.
+side by side, each on a machine of 8 cores, which is less than a core a node, started through JUnit with `-Dtercet.full=true`. They found four things that the short ones never had.
 
 | Test | Longest staleness with all sites present, at `5cd1ce7` | After the fix |
 |---|---|---|

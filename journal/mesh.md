@@ -5,7 +5,8 @@
 The protocol had two kinds of network fault: a node is gone, or a link between sites is. A bad switch port, a stale
 firewall rule or a wrong route is neither, and [froze T for as long as it lasted](bugs/partial-partitions.md). So the
 simulation got an act in which one node loses whole sites, one neighbour, or a random half of its peers, in one direction
-or both, for 20 s. **137 of 600 seeds failed**, all on freshness or progress.
+or both, for 20 s. **137 of 600 seeds failed**;
+the 42 that we looked at had all broken freshness.
 
 ## Options
 
@@ -26,6 +27,9 @@ A node with broken paths to two sites or more, and to more than one of its neigh
 it is the last choice as a gateway. Logs prefer bookies that they reach directly.
 
 ## What the simulation said
+
+The runs of a single act called `Simulation.run` with that act alone, from a throwaway main class, so no command in this repository
+repeats them. The mixed seeds are `SimulationTest`'s. Each change deals the seeds anew, so a row's failures were not all replayed after its fix.
 
 | Version | Seeds | Failed | |
 |---|--:|--:|---|
