@@ -140,15 +140,6 @@ class RestartTest {
                 return scheduler.random();
             }
         };
-        return new Platform(
-                slow,
-                real.scope(),
-                real.network(),
-                real.registry(),
-                real.ledgers(),
-                real.disk(),
-                real.threads(),
-                real.memoryBytes(),
-                real.bytesSent());
+        return real.withScheduler(slow);
     }
 }

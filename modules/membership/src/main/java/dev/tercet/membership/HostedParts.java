@@ -3,6 +3,7 @@ package dev.tercet.membership;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Counter;
 import dev.tercet.runtime.Disk;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scope;
@@ -16,7 +17,6 @@ import org.slf4j.LoggerFactory;
 /** Keeps one replica of a role running for each part that this node hosts, and deletes the files of all other parts. */
 public final class HostedParts<R extends HostedParts.Replica> {
     private static final Logger LOG = LoggerFactory.getLogger(HostedParts.class);
-    private static final long RESTART_MILLIS = 1_000;
 
     public interface Replica {
         /** The replica's main task. If it returns or throws a TercetException, a new replica is started. */
@@ -85,6 +85,7 @@ public final class HostedParts<R extends HostedParts.Replica> {
                     replica.run();
                 } catch (TercetException e) {
                     LOG.warn("Restarting {}: {}", folder(part), e.getMessage());
+                    platform.counters().increment(Counter.PART_RESTARTS);
                 }
                 scope.close();
             });
@@ -93,7 +94,7 @@ public final class HostedParts<R extends HostedParts.Replica> {
             replicas.remove(part);
             scope.close();
             platform.scheduler().await(scope.ended());
-            platform.scheduler().sleep(RESTART_MILLIS);
+            platform.scheduler().sleep(platform.tuning().cluster().partRestartMillis);
         }
         supervised.remove(folder(part));
     }

@@ -1,5 +1,6 @@
 package dev.tercet.runtime;
 
+import dev.tercet.runtime.tuning.Tuning;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -19,4 +20,51 @@ public record Platform(
         Disk disk,
         int threads,
         long memoryBytes,
-        Supplier<Map<String, Long>> bytesSent) {}
+        Supplier<Map<String, Long>> bytesSent,
+        Tuning tuning,
+        Counters counters) {
+    /** With the shipped tuning and counters of its own. */
+    public Platform(
+            Scheduler scheduler,
+            Scope scope,
+            Network network,
+            Registry registry,
+            Ledgers ledgers,
+            Disk disk,
+            int threads,
+            long memoryBytes,
+            Supplier<Map<String, Long>> bytesSent) {
+        this(
+                scheduler,
+                scope,
+                network,
+                registry,
+                ledgers,
+                disk,
+                threads,
+                memoryBytes,
+                bytesSent,
+                Tuning.SHIPPED,
+                new Counters());
+    }
+
+    public Platform withScheduler(Scheduler scheduler) {
+        return new Platform(
+                scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);
+    }
+
+    public Platform withNetwork(Network network) {
+        return new Platform(
+                scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);
+    }
+
+    public Platform withLedgers(Ledgers ledgers) {
+        return new Platform(
+                scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);
+    }
+
+    public Platform withDisk(Disk disk) {
+        return new Platform(
+                scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);
+    }
+}

@@ -140,15 +140,6 @@ final class PlantedBugs {
     }
 
     private static Platform with(Platform platform, Network network, Ledgers ledgers) {
-        return new Platform(
-                platform.scheduler(),
-                platform.scope(),
-                network,
-                platform.registry(),
-                ledgers,
-                platform.disk(),
-                platform.threads(),
-                platform.memoryBytes(),
-                platform.bytesSent());
+        return platform.withNetwork(network).withLedgers(ledgers);
     }
 }

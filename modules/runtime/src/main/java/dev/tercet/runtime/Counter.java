@@ -1,0 +1,28 @@
+package dev.tercet.runtime;
+
+/** The catalogue of corrective acts: whatever a node does to get round a fault or an overload is counted. */
+public enum Counter {
+    // Membership and clocks.
+    PART_RESTARTS("Slices and tallies that failed and were started again"),
+
+// Links and feeds.
+
+// Logs.
+
+// Ingest.
+
+// Disks and repair.
+
+// Tallies and queries.
+;
+
+    private final String description;
+
+    Counter(String description) {
+        this.description = description;
+    }
+
+    public String description() {
+        return description;
+    }
+}
