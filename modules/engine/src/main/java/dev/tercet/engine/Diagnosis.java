@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import dev.tercet.api.Status;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
+import dev.tercet.membership.Report;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.membership.TallyReport;
 import dev.tercet.model.Generation;
@@ -84,6 +85,12 @@ final class Diagnosis {
                 .filter(report -> membership.isStranded(report.node()))
                 .forEach(report ->
                         repairs.add(report.node() + " has lost several of its peers, and works through a relay"));
+        for (Report report : membership.liveReports()) {
+            report.scrubbed().stream()
+                    .filter(result -> result.problem() != null)
+                    .forEach(result -> repairs.add(
+                            result.name() + " on " + report.node() + " is not verified: " + result.problem()));
+        }
         return repairs;
     }
 

@@ -12,6 +12,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.route.Feeds;
 import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Scrubber;
 import dev.tercet.slice.Slices;
 import dev.tercet.tally.Tallies;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ public final class Engine {
     private final Topology configured;
     private final String name;
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
+    private Scrubber scrubber;
     private Lanes lanes;
     private Answerer answerer;
     private Control control;
@@ -41,6 +43,7 @@ public final class Engine {
     public void start() {
         Membership membership = new Joiner(platform, configured, name).join();
         membership.start();
+        scrubber = membership.scrubber();
         Courier courier = new Courier(platform, membership);
         Feeds feeds = new Feeds(platform, membership);
         lanes = new Lanes(platform, membership, courier, feeds);
@@ -65,6 +68,11 @@ public final class Engine {
 
     public Operations operations() {
         return onceJoined(control);
+    }
+
+    /** For what the node stores outside the engine. Register in the task that called {@link #start}, right after it. */
+    public Scrubber scrubber() {
+        return onceJoined(scrubber);
     }
 
     /** Done when this node's site has been retired. The process should then end. */

@@ -6,6 +6,7 @@ import dev.tercet.model.Topology;
 import dev.tercet.runtime.Network;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.Scrubber;
 import dev.tercet.runtime.Signal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,6 +40,7 @@ public final class Membership {
     private final int site;
     private final Homes homes;
     private final AgreedClock clock;
+    private final Scrubber scrubber;
     private final Reporter reporter;
     private final MemoryBudget memory;
     private final Signal changed;
@@ -59,7 +61,8 @@ public final class Membership {
         this.site = record.topology().siteOf(self);
         this.homes = new Homes(record.topology(), record.seed());
         this.clock = new AgreedClock(scheduler);
-        this.reporter = new Reporter(platform, self, boot);
+        this.scrubber = new Scrubber(scheduler);
+        this.reporter = new Reporter(platform, scrubber, self, boot);
         this.memory = new MemoryBudget(this, platform.memoryBytes());
         this.changed = new Signal(scheduler);
         this.record = record;
@@ -104,6 +107,11 @@ public final class Membership {
 
     public Reporter reporter() {
         return reporter;
+    }
+
+    /** Its results are part of this node's report. */
+    public Scrubber scrubber() {
+        return scrubber;
     }
 
     public MemoryBudget memory() {

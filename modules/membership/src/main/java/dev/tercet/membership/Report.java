@@ -1,12 +1,14 @@
 package dev.tercet.membership;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tercet.runtime.Scrubber;
 import java.util.List;
 
 /**
  * What a node says of itself, several times a second.
  *
  * @param boot grows with every start of the node
+ * @param scrubbed what the node stores, and whether that is verified
  * @param brokenSites at how many sites there is a node that it can reach only through a relay
  * @param slowSites those to which its feeds have lately found the link too slow
  * @param lookout only from the node that speaks for its site
@@ -19,6 +21,7 @@ public record Report(
         List<LaneReport> lanes,
         List<SliceReport> slices,
         List<TallyReport> tallies,
+        List<Scrubber.Result> scrubbed,
         long memoryBudgetBytes,
         long diskFreeBytes,
         long clockSkewMillis,

@@ -2,6 +2,7 @@ package dev.tercet.membership;
 
 import dev.tercet.model.Topology;
 import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Scrubber;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -11,6 +12,7 @@ public final class Reporter {
     private static final long DISK_CHECK_MILLIS = 500;
 
     private final Platform platform;
+    private final Scrubber scrubber;
     private final String node;
     private final int boot;
     private Supplier<List<LaneReport>> lanes = List::of;
@@ -19,7 +21,8 @@ public final class Reporter {
     private long sequence;
     private long diskFreeBytes = Long.MAX_VALUE;
 
-    Reporter(Platform platform, String node, int boot) {
+    Reporter(Platform platform, Scrubber scrubber, String node, int boot) {
+        this.scrubber = scrubber;
         this.platform = platform;
         this.node = node;
         this.boot = boot;
@@ -62,6 +65,7 @@ public final class Reporter {
                 lanes.get(),
                 slices.get(),
                 tallies.get(),
+                scrubber.results(),
                 platform.memoryBytes(),
                 diskFreeBytes,
                 clockSkewMillis,

@@ -15,6 +15,7 @@ import dev.tercet.model.Sections;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Disk;
 import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.Scrubber;
 import dev.tercet.runtime.Wire;
 import java.util.Arrays;
 import java.util.List;
@@ -58,6 +59,7 @@ class DecoderFuzzTest {
                         List.of(new LaneReport(0, 1, 2, 3, 4, 5, "b-1", true)),
                         List.of(new SliceReport(part, 1, 2, 3, false, 4, 5)),
                         List.of(),
+                        List.of(new Scrubber.Result("slices/0-0", 1, 2, null)),
                         1,
                         2,
                         3,
