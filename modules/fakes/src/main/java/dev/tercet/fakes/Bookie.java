@@ -10,6 +10,7 @@ import java.util.random.RandomGenerator;
 final class Bookie {
     private static final class Held {
         final TreeMap<Long, byte[]> entries = new TreeMap<>();
+        final Set<Long> damaged = new HashSet<>();
         long confirmed = -1;
         boolean fenced;
     }
@@ -52,8 +53,8 @@ final class Bookie {
         if (bytes != null) {
             return new Ledgers.Entry(Ledgers.Presence.FOUND, bytes.clone());
         }
-        return new Ledgers.Entry(
-                createdSinceBoot.contains(ledger) ? Ledgers.Presence.ABSENT : Ledgers.Presence.UNSURE, null);
+        boolean neverHadIt = createdSinceBoot.contains(ledger) && !held.damaged.contains(entry);
+        return new Ledgers.Entry(neverHadIt ? Ledgers.Presence.ABSENT : Ledgers.Presence.UNSURE, null);
     }
 
     void delete(long ledger) {
@@ -63,7 +64,9 @@ final class Bookie {
 
     /** An entry that fails its checksum is as good as gone. */
     void damage(RandomGenerator random) {
-        ledgers.values().forEach(held -> held.entries.keySet().removeIf(_ -> random.nextInt(8) == 0));
+        ledgers.values()
+                .forEach(held ->
+                        held.entries.keySet().removeIf(entry -> random.nextInt(8) == 0 && held.damaged.add(entry)));
     }
 
     long usedBytes() {

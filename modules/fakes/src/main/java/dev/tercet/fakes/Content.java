@@ -3,6 +3,8 @@ package dev.tercet.fakes;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 
 /** One file's bytes, and how much of them a power cut would spare. */
@@ -14,6 +16,9 @@ final class Content {
 
     /** What the disk still holds if a truncation has not reached it, or null. */
     private byte[] beforeTruncation;
+
+    /** The bytes whose sync failed. They can be read, but are not on the disk. */
+    private final BitSet dropped = new BitSet();
 
     int size() {
         return size;
@@ -40,12 +45,17 @@ final class Content {
         }
         size = (int) Math.min(size, newSize);
         syncedSize = Math.min(syncedSize, size);
+        dropped.clear(size, Math.max(size, dropped.length()));
     }
 
     void sync() {
         syncedSize = size;
         nameSynced = true;
         beforeTruncation = null;
+    }
+
+    void failSync() {
+        dropped.set(syncedSize, size);
     }
 
     /** Returns whether the file is still there. */
@@ -63,16 +73,27 @@ final class Content {
                 Arrays.fill(bytes, hole, random.nextInt(hole, size) + 1, (byte) 0);
             }
         }
+        dropped.stream().filter(offset -> offset < size).forEach(offset -> bytes[offset] = 0);
+        dropped.clear();
         sync();
         return true;
     }
 
     void damage(RandomGenerator random) {
         if (size > 0 && random.nextInt(4) == 0) {
-            size = random.nextInt(size);
+            cutShort(random.nextInt(size));
         } else if (size > 0) {
-            bytes[random.nextInt(size)] ^= (byte) (1 << random.nextInt(8));
+            flipBit(random.nextInt(size), random.nextInt(8));
         }
+        sync();
+    }
+
+    void flipBit(int offset, int bit) {
+        bytes[Objects.checkIndex(offset, size)] ^= (byte) (1 << bit);
+    }
+
+    void cutShort(int newSize) {
+        truncate(newSize);
         sync();
     }
 

@@ -4,6 +4,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -21,6 +22,14 @@ final class Drive {
     Content open(String path) {
         makeFoldersFor(path);
         return files.computeIfAbsent(path, _ -> new Content());
+    }
+
+    Content existing(String path) {
+        return Objects.requireNonNull(files.get(path), () -> "there is no file " + path);
+    }
+
+    List<String> paths() {
+        return List.copyOf(files.keySet());
     }
 
     private void makeFoldersFor(String path) {
@@ -54,6 +63,11 @@ final class Drive {
         folders.remove(path);
         startingWith(path + "/", files.navigableKeySet()).clear();
         startingWith(path + "/", folders).clear();
+    }
+
+    /** The files that {@link #delete} would remove. */
+    List<String> pathsUnder(String path) {
+        return files.containsKey(path) ? List.of(path) : List.copyOf(startingWith(path + "/", files.navigableKeySet()));
     }
 
     private static Set<String> startingWith(String prefix, NavigableSet<String> paths) {

@@ -4,6 +4,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Cancelled;
 import dev.tercet.runtime.Disk;
+import dev.tercet.runtime.DiskError;
 import java.util.List;
 
 /** One process's view of its machine's drive. A dead process changes nothing. */
@@ -21,24 +22,35 @@ final class FakeDisk implements Disk {
     @Override
     public File open(String path) {
         beforeWrite();
+        perhapsFail(DiskOperation.OPEN, path);
         return new OpenFile(path, drive.open(path));
     }
 
     @Override
     public List<String> list(String folder) {
+        perhapsFail(DiskOperation.LIST, folder);
         return drive.list(folder);
     }
 
     @Override
     public void rename(String from, String to) {
         beforeWrite();
+        perhapsFail(DiskOperation.RENAME, from);
         drive.rename(from, to);
     }
 
     @Override
     public void delete(String path) {
         beforeWrite();
+        List<String> files = drive.pathsUnder(path);
+        perhapsFail(
+                DiskOperation.DELETE,
+                path,
+                () -> files.stream().filter(_ -> process.loop.oneIn(2)).forEach(drive::delete));
         drive.delete(path);
+        if (!files.isEmpty()) {
+            machine.deleted(path);
+        }
     }
 
     @Override
@@ -55,6 +67,18 @@ final class FakeDisk implements Disk {
         }
     }
 
+    private void perhapsFail(DiskOperation operation, String path) {
+        perhapsFail(operation, path, () -> {});
+    }
+
+    private void perhapsFail(DiskOperation operation, String path, Runnable partialEffect) {
+        if (process.isAlive() && machine.disk().fails(operation)) {
+            partialEffect.run();
+            String message = path + ": input/output error in " + operation;
+            throw operation == DiskOperation.SYNC ? DiskError.syncFailed(message) : DiskError.failed(message);
+        }
+    }
+
     private final class OpenFile implements File {
         private final String path;
         private final Content content;
@@ -67,6 +91,7 @@ final class FakeDisk implements Disk {
 
         @Override
         public long size() {
+            perhapsFail(DiskOperation.READ, path);
             return content().size();
         }
 
@@ -74,6 +99,10 @@ final class FakeDisk implements Disk {
         public void append(byte[] bytes, int offset, int length) {
             beforeWrite();
             int fits = (int) Math.min(length, drive.freeBytes());
+            perhapsFail(
+                    DiskOperation.APPEND,
+                    path,
+                    () -> content().append(bytes, offset, process.loop.random.nextInt(fits + 1)));
             content().append(bytes, offset, fits);
             if (fits < length) {
                 throw new TercetException(ErrorCode.DISK_FULL, "no room for " + path);
@@ -82,18 +111,22 @@ final class FakeDisk implements Disk {
 
         @Override
         public byte[] read(long offset, int length) {
+            perhapsFail(DiskOperation.READ, path);
             return content().read(offset, length);
         }
 
         @Override
         public void truncate(long size) {
             beforeWrite();
+            perhapsFail(DiskOperation.TRUNCATE, path);
             content().truncate(size);
         }
 
         @Override
         public void sync() {
+            process.blockOffloadedWork(machine.disk().nextSyncMicros());
             beforeWrite();
+            perhapsFail(DiskOperation.SYNC, path, content()::failSync);
             content().sync();
         }
 

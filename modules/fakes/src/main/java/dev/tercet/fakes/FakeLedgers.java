@@ -56,7 +56,12 @@ final class FakeLedgers implements Ledgers {
     @Override
     public CompletableFuture<Entry> read(String node, long ledger, long entry) {
         Machine host = world.machine(node);
-        return ask(host, 0, () -> host.bookie.read(ledger, entry));
+        return ask(host, 0, () -> {
+            if (host.disk().fails(DiskOperation.OPEN) || host.disk().fails(DiskOperation.READ)) {
+                throw new TercetException(ErrorCode.NO_REPLY, "the bookie on " + host.name() + " cannot read");
+            }
+            return host.bookie.read(ledger, entry);
+        });
     }
 
     @Override
@@ -64,6 +69,7 @@ final class FakeLedgers implements Ledgers {
         return world.ensemble.agree(machine, process, () -> {
             world.ledgerAuthors.remove(ledger);
             world.machines().forEach(host -> host.bookie.delete(ledger));
+            machine.deleted("ledger " + ledger);
             return null;
         });
     }
@@ -90,8 +96,10 @@ final class FakeLedgers implements Ledgers {
         try {
             T value = operation.get();
             int bytes = value instanceof Entry entry && entry.bytes() != null ? entry.bytes().length : 0;
+            long syncMicros = value instanceof Entry ? 0 : host.disk().nextSyncMicros();
             host.process.post(
-                    world.loop.skewedMicros(FSYNC_MICROS), () -> reply(host, bytes, () -> result.complete(value)));
+                    syncMicros + world.loop.skewedMicros(FSYNC_MICROS),
+                    () -> reply(host, bytes, () -> result.complete(value)));
         } catch (TercetException refusal) {
             reply(host, 0, () -> result.completeExceptionally(refusal));
         }
@@ -147,6 +155,11 @@ final class FakeLedgers implements Ledgers {
         private Void store(Machine host, long number, byte[] bytes, long confirmedWhenSent) {
             if (host.drive.freeBytes() < bytes.length) {
                 throw new TercetException(ErrorCode.NO_REPLY, "the bookie on " + host.name() + " is full");
+            }
+            if (host.disk().fails(DiskOperation.APPEND) || host.disk().fails(DiskOperation.SYNC)) {
+                // A bookie that cannot write its journal stops, and its node starts it again.
+                host.bookie.boot();
+                throw new TercetException(ErrorCode.NO_REPLY, "the bookie on " + host.name() + " cannot write");
             }
             if (!host.bookie.append(id, number, bytes, confirmedWhenSent)) {
                 throw new TercetException(ErrorCode.FENCED, "ledger " + id + " is fenced on " + host.name());

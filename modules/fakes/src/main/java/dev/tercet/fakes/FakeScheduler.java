@@ -92,6 +92,15 @@ final class FakeScheduler implements Scheduler {
         }
     }
 
+    /** Makes offloaded work wait for its device. A test that calls the disk directly does not wait. */
+    void blockOffloadedWork(long micros) {
+        Task task = loop.running;
+        if (micros > 0 && alive && task != null && task.offloaded) {
+            post(micros, task.waker());
+            task.giveWay();
+        }
+    }
+
     private void linger(Task task) {
         if (alive) {
             post(loop.skewedMicros(slowness * OFFLOAD_MICROS), task.waker());

@@ -25,6 +25,7 @@ public final class Machine {
     private final World world;
     private final String name;
     private final int site;
+    private final DiskFaults diskFaults;
     private long memoryBytes = 256 << 20;
     private long clockOffsetMillis;
     private int writesUntilPowerLoss;
@@ -46,6 +47,7 @@ public final class Machine {
         this.world = world;
         this.name = name;
         this.site = site;
+        this.diskFaults = new DiskFaults(this, world.loop);
         this.bytesSent = new long[world.topology().sites().size()];
     }
 
@@ -55,6 +57,11 @@ public final class Machine {
 
     public int site() {
         return site;
+    }
+
+    /** The disk's faults, and its files as a test may read and change them behind the process's back. */
+    public DiskFaults disk() {
+        return diskFaults;
     }
 
     /** Starts a new process, with its bookie and its voter, on whatever the disk holds. Any old one is killed. */
@@ -148,6 +155,10 @@ public final class Machine {
         }
     }
 
+    void deleted(String what) {
+        world.deletionListener.accept(this, what);
+    }
+
     public void pause() {
         process.pause();
     }
@@ -209,11 +220,18 @@ public final class Machine {
         return new Backup(drive.copy(), bookie.copy());
     }
 
-    /** Kills the process and puts an old disk in its place. */
+    /** Kills the process and replaces the disk. The backup may be of another machine, even of another world. */
     public void rollBack(Backup backup) {
         kill();
         drive = backup.drive.copy();
         bookie = backup.bookie.copy();
+    }
+
+    /** Kills both processes, and gives each machine the other's disk. */
+    public void swapDisks(Machine other) {
+        Backup own = backUp();
+        rollBack(other.backUp());
+        other.rollBack(own);
     }
 
     /** Kills the process and empties the disk. */
@@ -224,7 +242,7 @@ public final class Machine {
     /** Kills the process, flips bits in files or cuts them short, and spoils some ledger entries. */
     public void corrupt() {
         kill();
-        drive.damage(world.loop.random);
-        bookie.damage(world.loop.random);
+        diskFaults.damageFiles();
+        diskFaults.damageLedgers();
     }
 }

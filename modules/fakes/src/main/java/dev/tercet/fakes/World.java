@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -33,6 +34,7 @@ public final class World implements AutoCloseable {
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final FakeScheduler outside;
     final Map<Long, Ledgers.Author> ledgerAuthors = new TreeMap<>();
+    BiConsumer<Machine, String> deletionListener = (_, _) -> {};
     private long nextLedgerId;
 
     public World(long seed, Topology topology) {
@@ -167,6 +169,11 @@ public final class World implements AutoCloseable {
         }
         machines.values().forEach(Machine::reconnect);
         makeFlaky(0);
+    }
+
+    /** The listener hears at once of each file, folder or ledger that a node has deleted. It may cut the power. */
+    public void onDeletion(BiConsumer<Machine, String> listener) {
+        deletionListener = listener;
     }
 
     /** What the registry holds, whether or not any node could read it now. */

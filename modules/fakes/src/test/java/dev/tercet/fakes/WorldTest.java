@@ -107,6 +107,45 @@ class WorldTest {
     }
 
     @Test
+    void theBytesOfAFailedSyncAreLostWithThePowerAlthoughALaterSyncSucceeds() {
+        Disk.File file = a.platform().disk().open("log");
+        file.append(BYTES, 0, 3);
+        a.disk().fail(100, DiskOperation.SYNC);
+        assertThatThrownBy(file::sync).hasMessageContaining("input/output error");
+        a.disk().heal();
+        file.append(BYTES, 0, 3);
+        file.sync();
+        assertThat(a.disk().read("log")).containsExactly(1, 2, 3, 1, 2, 3);
+
+        a.losePower();
+        assertThat(a.disk().read("log")).containsExactly(0, 0, 0, 1, 2, 3);
+    }
+
+    @Test
+    void otherTasksRunDuringASlowSync() {
+        a.disk().slowSyncs(4_000);
+        CompletableFuture<Boolean> synced =
+                a.start(() -> a.platform().scheduler().offload(() -> {
+                    a.platform().disk().open("log").sync();
+                    return true;
+                }));
+        world.runFor(1_000);
+        assertThat(a.call(synced::isDone)).isFalse();
+        assertThat(world.runUntil(synced::isDone, 4_000)).isTrue();
+    }
+
+    @Test
+    void aRunningBookieNeverCallsADamagedEntryAbsent() {
+        Ledgers ledgers = a.platform().ledgers();
+        Ledgers.Writer writer = world.await(ledgers.create(new Ledgers.Author("log", 1), "a-2", "b-2"));
+        world.await(writer.append(BYTES));
+        while (b.ledgerBytes() > 0) {
+            b.disk().damageLedgers();
+        }
+        assertThat(world.await(ledgers.read("b-2", writer.id(), 0)).presence()).isEqualTo(Ledgers.Presence.UNSURE);
+    }
+
+    @Test
     void theRegistryNeedsAMajorityOfSites() {
         assertThat(world.await(a.platform().registry().write("key", BYTES, Registry.ABSENT)))
                 .isTrue();

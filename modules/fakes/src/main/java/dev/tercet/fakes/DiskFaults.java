@@ -1,0 +1,95 @@
+package dev.tercet.fakes;
+
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What can go wrong with one machine's disk while its process runs or not: passing errors, slow syncs, and damage that
+ * nobody is told about. Errors and slowness outlast a restart, and end with {@link #heal}.
+ */
+public final class DiskFaults {
+    private final Machine machine;
+    private final Loop loop;
+    private Set<DiskOperation> failing = Set.of();
+    private int failingPercent;
+    private long errors;
+    private long syncMillis;
+
+    DiskFaults(Machine machine, Loop loop) {
+        this.machine = machine;
+        this.loop = loop;
+    }
+
+    /** That many calls in a hundred fail with a DiskError, the bookie's too. With no operations named, all kinds do. */
+    public void fail(int percent, DiskOperation... operations) {
+        failing = operations.length == 0 ? EnumSet.allOf(DiskOperation.class) : EnumSet.copyOf(List.of(operations));
+        failingPercent = percent;
+    }
+
+    /** Every sync, the bookie's too, takes up to that long. Other tasks run meanwhile. */
+    public void slowSyncs(long maxMillis) {
+        syncMillis = maxMillis;
+    }
+
+    /** Ends the errors and the slowness. Damage stays. */
+    public void heal() {
+        failing = Set.of();
+        syncMillis = 0;
+    }
+
+    /** How many calls have been made to fail so far. */
+    public long errors() {
+        return errors;
+    }
+
+    /** The paths of all files, sorted. */
+    public List<String> files() {
+        return machine.drive.paths();
+    }
+
+    public byte[] read(String path) {
+        Content content = machine.drive.existing(path);
+        return content.read(0, content.size());
+    }
+
+    /** Creates the file or replaces its bytes. */
+    public void write(String path, byte[] bytes) {
+        Content content = machine.drive.open(path);
+        content.truncate(0);
+        content.append(bytes, 0, bytes.length);
+        content.sync();
+    }
+
+    public void delete(String path) {
+        machine.drive.delete(path);
+    }
+
+    public void flipBit(String path, int offset) {
+        machine.drive.existing(path).flipBit(offset, loop.random.nextInt(8));
+    }
+
+    public void cutShort(String path, int size) {
+        machine.drive.existing(path).cutShort(size);
+    }
+
+    /** Flips bits in some files or cuts them short. At least one file is damaged. */
+    public void damageFiles() {
+        machine.drive.damage(loop.random);
+    }
+
+    /** About one ledger entry in eight fails its checksum from now on. */
+    public void damageLedgers() {
+        machine.bookie.damage(loop.random);
+    }
+
+    boolean fails(DiskOperation operation) {
+        boolean fails = failing.contains(operation) && loop.random.nextInt(100) < failingPercent;
+        errors += fails ? 1 : 0;
+        return fails;
+    }
+
+    long nextSyncMicros() {
+        return syncMillis == 0 ? 0 : loop.random.nextLong(500 * syncMillis, 1000 * syncMillis);
+    }
+}
