@@ -12,6 +12,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.route.Feeds;
 import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.RetryingDisk;
 import dev.tercet.runtime.Scrubber;
 import dev.tercet.slice.Slices;
 import dev.tercet.tally.Tallies;
@@ -34,7 +35,7 @@ public final class Engine {
 
     /** @param configured founds the cluster if there is none; after that the cluster's own record counts */
     public Engine(Platform platform, Topology configured, String name) {
-        this.platform = platform;
+        this.platform = platform.withDisk(new RetryingDisk(platform));
         this.configured = configured;
         this.name = name;
     }

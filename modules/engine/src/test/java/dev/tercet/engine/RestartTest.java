@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
+import dev.tercet.runtime.Cancelled;
 import dev.tercet.runtime.Disk;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
@@ -123,6 +124,16 @@ class RestartTest {
             @Override
             public void sleep(long millis) {
                 scheduler.sleep(millis);
+            }
+
+            @Override
+            public void block(long millis) {
+                scheduler.block(millis);
+            }
+
+            @Override
+            public Cancelled halt(String reason) {
+                return scheduler.halt(reason);
             }
 
             @Override

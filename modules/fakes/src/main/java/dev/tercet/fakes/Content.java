@@ -3,7 +3,6 @@ package dev.tercet.fakes;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 
@@ -17,8 +16,8 @@ final class Content {
     /** What the disk still holds if a truncation has not reached it, or null. */
     private byte[] beforeTruncation;
 
-    /** The bytes whose sync failed. They can be read, but are not on the disk. */
-    private final BitSet dropped = new BitSet();
+    /** A byte that the device cannot read, or -1. */
+    long unreadableOffset = -1;
 
     int size() {
         return size;
@@ -45,7 +44,9 @@ final class Content {
         }
         size = (int) Math.min(size, newSize);
         syncedSize = Math.min(syncedSize, size);
-        dropped.clear(size, Math.max(size, dropped.length()));
+        if (unreadableOffset >= size) {
+            unreadableOffset = -1;
+        }
     }
 
     void sync() {
@@ -54,8 +55,9 @@ final class Content {
         beforeTruncation = null;
     }
 
+    /** The unsynced bytes are lost. That shows at once, because the real disk then drops the file from the cache. */
     void failSync() {
-        dropped.set(syncedSize, size);
+        Arrays.fill(bytes, syncedSize, size, (byte) 0);
     }
 
     /** Returns whether the file is still there. */
@@ -73,8 +75,6 @@ final class Content {
                 Arrays.fill(bytes, hole, random.nextInt(hole, size) + 1, (byte) 0);
             }
         }
-        dropped.stream().filter(offset -> offset < size).forEach(offset -> bytes[offset] = 0);
-        dropped.clear();
         sync();
         return true;
     }

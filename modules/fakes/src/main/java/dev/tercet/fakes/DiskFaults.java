@@ -69,6 +69,11 @@ public final class DiskFaults {
         machine.drive.existing(path).flipBit(offset, loop.random.nextInt(8));
     }
 
+    /** Reads that include this byte of the file fail, until the file is cut off before it or replaced. */
+    public void spoilSector(String path, int offset) {
+        machine.drive.existing(path).unreadableOffset = offset;
+    }
+
     public void cutShort(String path, int size) {
         machine.drive.existing(path).cutShort(size);
     }

@@ -112,6 +112,9 @@ final class FakeDisk implements Disk {
         @Override
         public byte[] read(long offset, int length) {
             perhapsFail(DiskOperation.READ, path);
+            if (offset <= content.unreadableOffset && content.unreadableOffset < offset + length) {
+                throw DiskError.failed(path + ": a sector cannot be read");
+            }
             return content().read(offset, length);
         }
 
@@ -137,7 +140,7 @@ final class FakeDisk implements Disk {
 
         private Content content() {
             if (closed) {
-                throw new TercetException(ErrorCode.CORRUPT, path + " is closed");
+                throw new IllegalStateException(path + " is closed");
             }
             return content;
         }

@@ -7,6 +7,7 @@ import dev.tercet.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -20,6 +21,7 @@ final class FakeScheduler implements Scheduler {
     final String name;
     final FakeScope root = new FakeScope(this, null);
     private final LongSupplier wallClock;
+    private final Consumer<String> onHalt;
     private final RandomGenerator random;
     private final long monotonicOriginMillis;
     private final List<Runnable> missedWhilePaused = new ArrayList<>();
@@ -27,7 +29,8 @@ final class FakeScheduler implements Scheduler {
     private boolean alive = true;
     private boolean paused;
 
-    FakeScheduler(Loop loop, String name, LongSupplier wallClock) {
+    FakeScheduler(Loop loop, String name, LongSupplier wallClock, Consumer<String> onHalt) {
+        this.onHalt = onHalt;
         this.loop = loop;
         this.name = name;
         this.wallClock = wallClock;
@@ -99,6 +102,25 @@ final class FakeScheduler implements Scheduler {
             post(micros, task.waker());
             task.giveWay();
         }
+    }
+
+    @Override
+    public void block(long millis) {
+        if (loop.running == null || !loop.running.offloaded) {
+            throw new IllegalStateException("only offloaded work of " + name + " can block");
+        }
+        blockOffloadedWork(millis * 1000);
+        if (!alive) {
+            throw new Cancelled();
+        }
+    }
+
+    @Override
+    public Cancelled halt(String reason) {
+        if (alive) {
+            onHalt.accept(reason);
+        }
+        return new Cancelled();
     }
 
     private void linger(Task task) {

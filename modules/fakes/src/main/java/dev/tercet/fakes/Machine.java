@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -30,6 +31,7 @@ public final class Machine {
     private long clockOffsetMillis;
     private int writesUntilPowerLoss;
     private Platform platform;
+    private String haltReason;
 
     final long[] bytesSent;
     Drive drive = new Drive();
@@ -69,9 +71,10 @@ public final class Machine {
         kill();
         powered = true;
         boots++;
+        haltReason = null;
         bookie.boot();
         Arrays.fill(bytesSent, 0);
-        process = new FakeScheduler(world.loop, name, () -> world.nowMillis() + clockOffsetMillis);
+        process = new FakeScheduler(world.loop, name, () -> world.nowMillis() + clockOffsetMillis, this::halt);
         network = new FakeNetwork(world, this, process);
         platform = new Platform(
                 process,
@@ -132,6 +135,16 @@ public final class Machine {
             network.resetConnections();
             process.kill();
         }
+    }
+
+    private void halt(String reason) {
+        haltReason = reason;
+        kill();
+    }
+
+    /** Why the latest process halted itself, if it did. A supervisor would start it again. */
+    public Optional<String> haltReason() {
+        return Optional.ofNullable(haltReason);
     }
 
     /** Peers hear nothing, and whatever was not synced may be lost or torn. */

@@ -41,7 +41,7 @@ public final class World implements AutoCloseable {
         this.topology = topology;
         loop = new Loop(seed);
         links = new Links(loop, topology);
-        outside = new FakeScheduler(loop, "outside", this::nowMillis);
+        outside = new FakeScheduler(loop, "outside", this::nowMillis, reason -> loop.fail(reason, null));
         List<Machine> voters = new ArrayList<>();
         for (int site = 0; site < topology.sites().size(); site++) {
             for (String name : topology.nodeNames(site)) {

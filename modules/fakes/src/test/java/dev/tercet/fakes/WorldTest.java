@@ -107,7 +107,7 @@ class WorldTest {
     }
 
     @Test
-    void theBytesOfAFailedSyncAreLostWithThePowerAlthoughALaterSyncSucceeds() {
+    void theBytesOfAFailedSyncAreLostAlthoughALaterSyncSucceeds() {
         Disk.File file = a.platform().disk().open("log");
         file.append(BYTES, 0, 3);
         a.disk().fail(100, DiskOperation.SYNC);
@@ -115,7 +115,7 @@ class WorldTest {
         a.disk().heal();
         file.append(BYTES, 0, 3);
         file.sync();
-        assertThat(a.disk().read("log")).containsExactly(1, 2, 3, 1, 2, 3);
+        assertThat(a.disk().read("log")).containsExactly(0, 0, 0, 1, 2, 3);
 
         a.losePower();
         assertThat(a.disk().read("log")).containsExactly(0, 0, 0, 1, 2, 3);

@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -117,6 +118,24 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
             offloads.release();
         });
         return valueOf(result);
+    }
+
+    @Override
+    public void block(long millis) {
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+        if (root.isClosed()) {
+            throw new Cancelled();
+        }
+    }
+
+    @Override
+    public Cancelled halt(String reason) {
+        try {
+            LOG.error("Halting: {}", reason);
+        } finally {
+            halt.run();
+        }
+        return new Cancelled();
     }
 
     /** Lets other tasks run while the caller does something that touches no protocol state. */

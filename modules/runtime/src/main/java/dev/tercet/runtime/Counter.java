@@ -5,13 +5,15 @@ public enum Counter {
     // Membership and clocks.
     PART_RESTARTS("Slices and tallies that failed and were started again"),
 
-// Links and feeds.
+    // Links and feeds.
 
-// Logs.
+    // Logs.
 
-// Ingest.
+    // Ingest.
 
-// Disks and repair.
+    // Disks and repair.
+    DISK_RETRIES("Disk calls that were repeated after an I/O error"),
+    BAD_SECTOR_READS("Reads of a sector that stayed unreadable, and was treated as damage"),
 
 // Tallies and queries.
 ;

@@ -4,7 +4,11 @@ import java.util.List;
 
 /**
  * A node's own files, named by relative paths such as {@code parts/3-0/first-seen/17}. Calls block, so they belong
- * inside {@link Scheduler#offload}. They fail with DISK_FULL, or with CORRUPT for any other I/O error. Thread-safe.
+ * inside {@link Scheduler#offload}. They are thread-safe, but only one thread at a time may append to a file.
+ *
+ * <p>A write may fail with DISK_FULL, and an append may then have written some of its bytes. CORRUPT means only that
+ * the file, or that part of it, does not exist. Every other failure is a {@link DiskError}, which protocol code never
+ * sees, because it is given a {@link RetryingDisk}.
  */
 public interface Disk {
     /** A power cut may lose or tear whatever was appended after the last {@link #sync}. */
@@ -31,10 +35,10 @@ public interface Disk {
     /** The names of the files and folders directly in a folder, sorted; none if it does not exist. */
     List<String> list(String folder);
 
-    /** Atomic and durable. Replaces the target. */
+    /** Renames a file, atomically and durably. Replaces the target. */
     void rename(String from, String to);
 
-    /** Deletes a file, or a folder with all in it, if it exists. */
+    /** Durably deletes a file, or a folder with everything in it, if it exists. */
     void delete(String path);
 
     long freeBytes();

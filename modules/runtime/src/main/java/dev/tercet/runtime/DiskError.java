@@ -1,6 +1,9 @@
 package dev.tercet.runtime;
 
-/** An I/O error. It says nothing about the stored data, so it must never be taken for damage. */
+/**
+ * An I/O error, such as EIO or EMFILE. It says nothing about the stored bytes, so it is deliberately not a
+ * TercetException: no handler of damage can catch it by accident. Only {@link RetryingDisk} handles it.
+ */
 public final class DiskError extends RuntimeException {
     private final boolean repeatable;
 
@@ -9,12 +12,12 @@ public final class DiskError extends RuntimeException {
         this.repeatable = repeatable;
     }
 
-    /** The call may be repeated. */
+    /** The call may be repeated. An append may have written some of its bytes. A rename has not happened. */
     public static DiskError failed(String message) {
         return new DiskError(message, true);
     }
 
-    /** Whatever was not yet durable may be gone, even if a later sync succeeds. */
+    /** The operating system may have dropped the unsynced data, and would report a second sync as a success. Later reads show what the device really holds. */
     public static DiskError syncFailed(String message) {
         return new DiskError(message, false);
     }

@@ -37,6 +37,15 @@ public interface Scheduler {
     /** Runs computation or disk I/O while other tasks go on. Cancellation waits for the work to end. */
     <T> T offload(Supplier<T> work);
 
+    /** Pauses offloaded work, which cannot use {@link #sleep}. */
+    void block(long millis);
+
+    /**
+     * Ends the process at once, as a crash would, so that its supervisor restarts it. Any thread may call this. Write
+     * {@code throw scheduler.halt(reason)}: a simulated process unwinds through the error that is returned.
+     */
+    Cancelled halt(String reason);
+
     default void offload(Runnable work) {
         offload(() -> {
             work.run();

@@ -6,6 +6,7 @@ package dev.tercet.runtime.tuning;
  */
 public record Tuning(
         Deadlines deadlines,
+        DiskTuning disk,
         ClusterTuning cluster,
         LinkTuning links,
         LogTuning log,
@@ -22,6 +23,7 @@ public record Tuning(
         Deadlines deadlines = new Deadlines(draw);
         return new Tuning(
                 deadlines,
+                new DiskTuning(draw, deadlines),
                 new ClusterTuning(draw, deadlines),
                 new LinkTuning(draw, deadlines),
                 new LogTuning(draw, deadlines),
