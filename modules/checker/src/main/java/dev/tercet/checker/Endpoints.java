@@ -24,11 +24,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes in a cluster.json, and single HTTP requests to them. */
 final class Endpoints implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
-    private static final long SHUN_MS = 2_000;
+    private static final long BACKOFF_MS = 2_000;
 
     record Node(String name, String site, String url) {}
 
@@ -36,10 +37,10 @@ final class Endpoints implements AutoCloseable {
     private final String token;
     private final HttpClient http;
 
-    /** A client has one thread for its sockets, where a question would wait behind megabytes of batches. */
+    /** Batches get an HTTP client of their own, so that questions do not wait behind megabytes on its one thread. */
     private final HttpClient batchHttp;
 
-    private final Map<String, Long> shunnedUntil = new ConcurrentHashMap<>();
+    private final Map<String, Long> backoffUntil = new ConcurrentHashMap<>();
     private volatile List<Node> nodes;
 
     Endpoints(Path file) throws IOException {
@@ -96,7 +97,7 @@ final class Endpoints implements AutoCloseable {
         List<Node> all = nodes.stream().filter(node -> node.site().equals(site)).toList();
         long now = System.currentTimeMillis();
         List<Node> sound = all.stream()
-                .filter(node -> shunnedUntil.getOrDefault(node.name(), 0L) < now)
+                .filter(node -> backoffUntil.getOrDefault(node.name(), 0L) < now)
                 .toList();
         return anyOf(sound.isEmpty() || ThreadLocalRandom.current().nextInt(10) == 0 ? all : sound);
     }
@@ -144,7 +145,7 @@ final class Endpoints implements AutoCloseable {
             String retryAfter = response.headers().firstValue("Retry-After").orElse(null);
             return reply(node, sent, response.statusCode(), retryAfter, response.body());
         } catch (ExecutionException | TimeoutException e) {
-            shunnedUntil.put(node.name(), System.currentTimeMillis() + SHUN_MS);
+            backoffUntil.put(node.name(), System.currentTimeMillis() + BACKOFF_MS);
             int status = e.getCause() instanceof ConnectException ? Reply.NOT_SENT : Reply.NO_REPLY;
             return reply(node, sent, status, null, e.toString());
         } finally {
@@ -152,7 +153,7 @@ final class Endpoints implements AutoCloseable {
         }
     }
 
-    static Reply reply(Node node, long sent, int status, String retryAfter, String body) {
+    static Reply reply(Node node, long sent, int status, @Nullable String retryAfter, String body) {
         return new Reply(node.name(), node.site(), sent, System.currentTimeMillis(), status, retryAfter, body);
     }
 

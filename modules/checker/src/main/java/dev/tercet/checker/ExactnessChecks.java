@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Replays the saved batches in order of stamp, and compares every answer with the recount at its watermark. */
 final class ExactnessChecks {
@@ -73,7 +74,7 @@ final class ExactnessChecks {
         }
     }
 
-    /** Skipping the others changes nothing, and saves minutes after a long run of repeats. */
+    /** Records that were replayed before are skipped. That changes no count, and saves minutes after many repeats. */
     private Stream<Traffic.Edge> unreplayedRecords(Batch batch) {
         BitSet done = replayed.computeIfAbsent(batch.stream(), _ -> new BitSet());
         int end = Math.toIntExact(batch.first() + batch.size());
@@ -84,7 +85,7 @@ final class ExactnessChecks {
         return IntStream.of(indexes).mapToObj(index -> traffic.edge(batch.stream(), index));
     }
 
-    private void checkEnd(Answer last) {
+    private void checkEnd(@Nullable Answer last) {
         verdict.check(
                 Promise.WATERMARK_CATCHES_UP, last != null, () -> "no count was given at or after the last stamp");
         if (last != null) {

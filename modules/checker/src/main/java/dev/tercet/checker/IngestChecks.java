@@ -1,5 +1,7 @@
 package dev.tercet.checker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tercet.checker.Event.Attempt;
 import dev.tercet.checker.Event.Batch;
 import dev.tercet.checker.Event.LookUp;
@@ -59,14 +61,14 @@ final class IngestChecks {
             verdict.check(
                     Promise.RESENDS_KEEP_THEIR_STAMP,
                     attempt.purpose() != Purpose.CONFLICT
-                            && stamp == stamps.get(attempt.batch())
+                            && stamp == requireNonNull(stamps.get(attempt.batch()))
                             && reply.number("records") == attempt.batch().size(),
                     seen);
         }
     }
 
     private boolean isRemembered(Batch batch, Reply reply) {
-        return reply.received() < stamps.get(batch) + RECEIPTS_KEPT_MS;
+        return reply.received() < requireNonNull(stamps.get(batch)) + RECEIPTS_KEPT_MS;
     }
 
     private void checkError(Attempt attempt) {
@@ -91,7 +93,7 @@ final class IngestChecks {
     /** Some attempt that was not refused must explain the stamp. One without a reply may be admitted much later. */
     private void checkStamp(Batch batch, long stamp) {
         long slackMs = Judge.STAMP_TOLERANCE_MS + clockErrorMs;
-        List<Attempt> attempts = saves.get(batch);
+        List<Attempt> attempts = requireNonNull(saves.get(batch));
         List<Attempt> possible =
                 attempts.stream().filter(attempt -> !attempt.refused()).toList();
         long known =
@@ -133,7 +135,7 @@ final class IngestChecks {
     /** It had been acknowledged, or its site had been retired since its stamp, which makes every reply final. */
     private boolean wasSurelySaved(LookUp lookUp, long stamp) {
         long asked = lookUp.reply().sent();
-        return saves.get(lookUp.batch()).stream()
+        return requireNonNull(saves.get(lookUp.batch())).stream()
                         .anyMatch(attempt ->
                                 attempt.acknowledged() && attempt.reply().received() <= asked)
                 || faults.stream()
@@ -153,7 +155,7 @@ final class IngestChecks {
             verdict.check(
                     Promise.LOOK_UPS_TELL_THE_TRUTH,
                     stamps.containsKey(batch)
-                            || saves.get(batch).stream()
+                            || requireNonNull(saves.get(batch)).stream()
                                     .allMatch(attempt ->
                                             attempt.refused() || attempt.reply().received() <= absent),
                     () -> "nobody would say what became of " + batch);

@@ -4,9 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Holds histories to every {@link Promise}. */
+/** Checks histories against every {@link Promise}. */
 public final class Judge {
-    /** How far the contract lets a stamp be from true time. */
+    /** How far a stamp may be from true time. */
     static final long STAMP_TOLERANCE_MS = 2_000;
 
     private Judge() {}

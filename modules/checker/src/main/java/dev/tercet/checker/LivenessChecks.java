@@ -1,5 +1,7 @@
 package dev.tercet.checker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tercet.checker.Event.Answer;
 import dev.tercet.checker.Event.Attempt;
 import dev.tercet.checker.Event.Purpose;
@@ -90,7 +92,7 @@ final class LivenessChecks {
     private List<Span> excused(Predicate<Fault> excuses) {
         return faults.stream()
                 .filter(excuses)
-                .map(fault -> new Span(fault.from(), recovered.get(fault) + SETTLE_MS))
+                .map(fault -> new Span(fault.from(), requireNonNull(recovered.get(fault)) + SETTLE_MS))
                 .toList();
     }
 

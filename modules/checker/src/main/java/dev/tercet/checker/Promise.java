@@ -1,6 +1,6 @@
 package dev.tercet.checker;
 
-/** What the contract and the README promise. docs/guarantees.md explains each. */
+/** The promises that the checker judges. docs/guarantees.md explains each. */
 public enum Promise {
     ACKNOWLEDGED_EDGES_SURVIVE,
     ANSWERS_ARE_EXACT,

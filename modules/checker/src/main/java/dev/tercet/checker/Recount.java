@@ -26,7 +26,7 @@ final class Recount {
 
     private final List<Vertex> vertices = new ArrayList<>();
     private final Deque<Closed> recent = new ArrayDeque<>();
-    private IntStream.Builder credited;
+    private IntStream.Builder credited = IntStream.builder();
     private long triangles;
     private long edges;
 

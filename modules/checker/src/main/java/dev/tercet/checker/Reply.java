@@ -4,9 +4,17 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** What one HTTP request got from one node. */
-record Reply(String node, String site, long sent, long received, int status, String retryAfter, String body) {
+record Reply(
+        String node,
+        String site,
+        long sent,
+        long received,
+        int status,
+        @Nullable String retryAfter,
+        String body) {
     /** The node could not be connected to. */
     static final int NOT_SENT = -1;
 

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Three sites in one object. It ingests, counts and looks batches up, and keeps the contract but for its bug. */
+/** Three sites in one object. It ingests, counts and looks batches up, and keeps every promise except for its bug. */
 final class FakeCluster implements AutoCloseable {
     static final String WEAK_SITE = "c";
 

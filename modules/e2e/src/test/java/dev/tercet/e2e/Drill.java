@@ -26,7 +26,7 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * A cluster of real processes, under load and with 40 analysts, to which a script does harm. The checker then judges
+ * A cluster of real processes, under load and with 40 analysts, into which a script injects faults. The checker then judges
  * all that the clients saw. The history, the faults, the verdict and the logs stay in target/drills.
  */
 final class Drill {

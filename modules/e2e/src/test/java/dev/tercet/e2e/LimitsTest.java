@@ -98,7 +98,7 @@ class LimitsTest {
         }
     }
 
-    /** Whatever followed the records would be twice as large after the second half as after the first. */
+    /** Anything that grew with the number of records would be twice as large at the end as it was halfway. */
     @Test
     void aLongRunOfRepeatsTakesNoRoomAndLosesNothing() throws Exception {
         Drill.onThreeSites("repeats", drill -> {

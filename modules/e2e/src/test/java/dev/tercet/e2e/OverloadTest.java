@@ -30,7 +30,7 @@ class OverloadTest {
                 .isPositive();
     }
 
-    /** The node's lane goes to an heir that has no history, and its parts are left to twins that may be behind. */
+    /** The node's lane fails over to a leader with no measured rate, and its parts to replicas that may be behind. */
     @Test
     void aNodeMayDieInTheMiddleOfAnOverload() throws Exception {
         Verdict verdict = Drill.onThreeSites("overload-and-kill", drill -> {

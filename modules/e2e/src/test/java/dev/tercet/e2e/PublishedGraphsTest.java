@@ -6,70 +6,100 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.client.Producer;
 import dev.tercet.client.TercetClient;
 import dev.tercet.local.LocalCluster;
 import dev.tercet.model.Json;
 import dev.tercet.model.Topology;
+import dev.tercet.workload.Census;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Real graphs with published counts, replayed by an outside audit. Both are in a folder beside the checkout. */
+/**
+ * Real graphs with published counts. A folder of them has an {@code expected.json}, as in {@code resources/graphs}.
+ * Larger ones are not ours to distribute, so they are tested only if {@code TERCET_GRAPHS} names such a folder.
+ */
 @Execution(ExecutionMode.CONCURRENT)
 class PublishedGraphsTest {
-    private static final Path SHARED = Path.of(System.getProperty("tercet.shared", "../../../shared"));
+    /** Each graph gets its own range of numbers, so that one cluster can count them all. */
+    private static final long NUMBERS_PER_GRAPH = 1_000_000_000;
 
-    @ParameterizedTest
-    @ValueSource(strings = {"collegemsg.csv.gz", "ego-facebook.csv.gz", "ca-grqc.csv.gz"})
-    void theAuditPassesAndEndsOnThePublishedCount(String graph, @TempDir Path folder) throws Exception {
-        Path audit = SHARED.resolve("audit/audit.py");
-        Path records = SHARED.resolve("graphs").resolve(graph);
-        assumeTrue(
-                Files.exists(audit) && Files.exists(records),
-                "there is no " + SHARED.toAbsolutePath().normalize());
-        assumeTrue(
-                new ProcessBuilder("sh", "-c", "python3 -c 'import numpy' && command -v g++")
-                                .start()
-                                .waitFor()
-                        == 0,
-                "the audit needs Python, numpy and g++");
-        JsonNode expected = Json.MAPPER
-                .readTree(records.resolveSibling("expected.json").toFile())
-                .get(graph);
+    private static final long PATIENCE_MS = 60_000;
 
-        try (LocalCluster cluster = LocalCluster.up(folder, Topology.halvard(), Drill.TWO_NODES_A_SITE)) {
-            Process process = new ProcessBuilder(
-                            "python3",
-                            audit.toString(),
-                            folder.toString(),
-                            records.toString(),
-                            "--rate=10000",
-                            "--surges")
-                    .redirectErrorStream(true)
-                    .start();
-            String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-            assertThat(process.waitFor()).as(output).isZero();
+    @Test
+    @Tag("quick")
+    void theKarateClubHasItsPublishedCount(@TempDir Path folder) throws IOException {
+        countAll(Path.of("src/test/resources/graphs"), Clique.threeSites(), folder);
+    }
 
+    @Test
+    void largerGraphsHaveTheirPublishedCounts(@TempDir Path folder) throws IOException {
+        String graphs = System.getenv("TERCET_GRAPHS");
+        assumeTrue(graphs != null, "TERCET_GRAPHS is not set");
+        countAll(Path.of(graphs), Topology.halvard(), folder);
+    }
+
+    private static void countAll(Path graphs, Topology topology, Path folder) throws IOException {
+        JsonNode expected = Json.MAPPER.readTree(graphs.resolve("expected.json").toFile());
+        try (LocalCluster cluster = LocalCluster.up(folder, topology, Drill.TWO_NODES_A_SITE)) {
             TercetClient client = cluster.client();
-            assertThat(client.count(Moment.LATEST).triangles())
-                    .isEqualTo(expected.get("triangles").asLong());
-            List<Long> numbers = expected.get("top")
-                    .valueStream()
-                    .map(row -> row.get(0).asLong())
-                    .toList();
-            List<Long> counts = expected.get("top")
-                    .valueStream()
-                    .map(row -> row.get(1).asLong())
-                    .toList();
-            assertThat(client.subscribers(numbers, Moment.LATEST).subscribers())
-                    .extracting(Answers.Subscriber::triangles)
-                    .isEqualTo(counts);
+            List<long[]> sent = new ArrayList<>();
+            long triangles = 0;
+            for (Map.Entry<String, JsonNode> graph : expected.properties()) {
+                long offset = sent.size() * NUMBERS_PER_GRAPH;
+                sent.add(read(graphs.resolve(graph.getKey()), offset));
+                Moment counted = new Moment(false, send(sent.getLast(), client, topology), null, PATIENCE_MS);
+
+                triangles += graph.getValue().get("triangles").asLong();
+                assertThat(client.count(counted).triangles()).as(graph.getKey()).isEqualTo(triangles);
+                List<JsonNode> top = graph.getValue().get("top").valueStream().toList();
+                List<Long> numbers =
+                        top.stream().map(row -> offset + row.get(0).asLong()).toList();
+                assertThat(client.subscribers(numbers, counted).subscribers())
+                        .extracting(Answers.Subscriber::triangles)
+                        .isEqualTo(top.stream().map(row -> row.get(1).asLong()).toList());
+            }
+            assertThat(Census.check(sent, client).problems()).isEmpty();
+        }
+    }
+
+    private static long[] read(Path file, long offset) throws IOException {
+        try (InputStream bytes = Files.newInputStream(file);
+                InputStream text = file.toString().endsWith(".gz") ? new GZIPInputStream(bytes) : bytes) {
+            return Stream.of(new String(text.readAllBytes(), StandardCharsets.US_ASCII).split("[,\n]"))
+                    .mapToLong(number -> offset + Long.parseLong(number))
+                    .toArray();
+        }
+    }
+
+    /** Deals the records out to all sites, and returns the last stamp. */
+    private static long send(long[] ends, TercetClient client, Topology topology) {
+        List<Producer> producers = topology.sites().stream()
+                .map(site -> new Producer(client.atSite(site.name()), Producer.Options.DEFAULT))
+                .toList();
+        try {
+            for (int record = 0; record < ends.length / 2; record++) {
+                producers.get(record % producers.size()).add(ends[2 * record], ends[2 * record + 1]);
+            }
+            return producers.stream()
+                    .mapToLong(producer -> producer.flush().stamp())
+                    .max()
+                    .orElseThrow();
+        } finally {
+            producers.forEach(Producer::close);
         }
     }
 }

@@ -126,10 +126,10 @@ final class BigRows {
                 int group = homeGroup(entry, groups) + step;
                 group -= groups & groups - 1 - group >> 31;
                 long slot = first + (long) group * GROUP_SLOTS * width;
-                long last = Raw.getLong(slot + 3 * width) & mask;
+                long last = Raw.getLong(slot + 3L * width) & mask;
                 long difference = Math.min(
                         Math.min(Raw.getLong(slot) & mask ^ entry, Raw.getLong(slot + width) & mask ^ entry),
-                        Math.min(Raw.getLong(slot + 2 * width) & mask ^ entry, last ^ entry));
+                        Math.min(Raw.getLong(slot + 2L * width) & mask ^ entry, last ^ entry));
                 outcomes[i] = 2 * difference + Long.signum(last);
             }
             // A loop of its own: a store whose address depends on a load can hold up the loads after it.
@@ -194,14 +194,14 @@ final class BigRows {
             if (stop < GROUP_SLOTS) {
                 return group + stop * width;
             }
-            group += GROUP_SLOTS * width;
+            group += (long) GROUP_SLOTS * width;
             group = group == end ? first : group;
         }
     }
 
     /** The slot's place in its group if it is empty or has the entry's number, or else more than any place. */
     private static long stop(long group, int place, int width, long entry) {
-        long found = Raw.get(group + place * width, width);
+        long found = Raw.get(group + (long) place * width, width);
         return Math.min(found, Entry.number(found ^ entry)) * GROUP_SLOTS + place;
     }
 

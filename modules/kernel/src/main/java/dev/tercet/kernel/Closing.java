@@ -72,7 +72,7 @@ final class Closing {
         }
         workers.forEach(
                 heavies.size(), (worker, heavy) -> heavies.get(heavy).aside.sort());
-        int most = Math.clamp(edges / (SHARES_PER_THREAD * all.threads()), 1, Heavy.MAX_SHARE_EDGES);
+        int most = Math.clamp(edges / ((long) SHARES_PER_THREAD * all.threads()), 1, Heavy.MAX_SHARE_EDGES);
         List<Heavy.Share> shares = new ArrayList<>();
         for (int shard = 0; shard < Keys.SHARDS; shard++) {
             int count = 0;

@@ -4,6 +4,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The common pool's threads that help one caller with the steps of its batches.
@@ -21,7 +22,7 @@ final class Crew {
     /** Running or queued. One may be about to leave, which only makes a step slower. */
     private final AtomicInteger helpers = new AtomicInteger();
 
-    private volatile Step current;
+    private volatile @Nullable Step current;
 
     /**
      * Returns once every item is over, even on failure, so the caller may then free what they used. It never waits for

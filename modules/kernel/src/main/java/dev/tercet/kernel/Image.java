@@ -113,7 +113,7 @@ final class Image {
     }
 
     private static void copy(ByteBuffer in, long address, int bytes) {
-        Raw.write(in.array(), in.position(), address, bytes);
+        Raw.write(in.array(), in.arrayOffset() + in.position(), address, bytes);
         in.position(in.position() + bytes);
     }
 

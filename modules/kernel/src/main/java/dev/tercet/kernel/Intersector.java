@@ -34,6 +34,7 @@ final class Intersector {
     private final long[] endKeys = new long[Table.GROUP];
     private final long[] rows = new long[Table.GROUP];
 
+    @SuppressWarnings("NullAway.Init")
     private BusyRows busy;
 
     record Piece(long uKey, long vKey, int fromCell) {}

@@ -1,5 +1,7 @@
 package dev.tercet.kernel;
 
+import static java.util.Objects.requireNonNull;
+
 import java.lang.foreign.MemorySegment;
 import java.lang.ref.Cleaner;
 import java.util.Map;
@@ -37,7 +39,7 @@ public final class NativePool implements AutoCloseable {
     }
 
     public void free(MemorySegment segment) {
-        MEMORY.free(segment.address(), sizeByAddress.remove(segment.address()));
+        MEMORY.free(segment.address(), requireNonNull(sizeByAddress.remove(segment.address())));
     }
 
     /** A segment much smaller than a huge page, which shares one with others and lasts as long as the pool. */

@@ -109,10 +109,10 @@ final class Shard {
         Raw.put(row, Row.HEADER_BYTES, grown);
         if (newWidth > width) {
             for (int i = count - 1; i >= 0; i--) {
-                Raw.put(cells + i * newWidth, newWidth, Raw.get(cells + i * width, width));
+                Raw.put(cells + (long) i * newWidth, newWidth, Raw.get(cells + (long) i * width, width));
             }
         }
-        Raw.put(cells + count * newWidth, newWidth, entry);
+        Raw.put(cells + (long) count * newWidth, newWidth, entry);
         return Entry.ABSENT;
     }
 

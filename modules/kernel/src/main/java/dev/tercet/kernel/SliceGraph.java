@@ -42,9 +42,12 @@ public final class SliceGraph implements AutoCloseable {
     private final Cleaner.Cleanable cleanable;
     private final LongAdder work = new LongAdder();
     /** These two are made on first use, so that an idle slice costs next to nothing. */
+    @SuppressWarnings("NullAway.Init")
     private Writing writing;
 
+    @SuppressWarnings("NullAway.Init")
     private Closing closing;
+
     private boolean closed;
 
     /** @param threads one works on the caller's thread alone; more also use the common pool */

@@ -21,6 +21,8 @@ final class Writing {
     private final List<Bins> bins;
 
     private final LongAdder puts;
+
+    @SuppressWarnings("NullAway.Init")
     private Workers workers;
 
     /** Turns an edge into (key, entry) pairs. */

@@ -16,7 +16,7 @@ import java.net.InetSocketAddress;
  * leaves before a round trip has passed, and the far node hears of nothing while the way there is cut.
  */
 final class Connection {
-    /** Left to itself the kernel would queue many megabytes ahead of a slow link. */
+    /** With its default buffers, the kernel would queue many megabytes ahead of a slow link. */
     static final int RECEIVE_BUFFER_BYTES = 256 << 10;
 
     private enum State {
@@ -29,7 +29,10 @@ final class Connection {
     private final InetSocketAddress target;
     private final Flow there;
     private final Flow back;
+
+    @SuppressWarnings("NullAway.Init")
     private Channel callee;
+
     private State state = State.OPENING;
 
     Connection(Channel caller, InetSocketAddress target, Flow there, Flow back) {

@@ -1,5 +1,7 @@
 package dev.tercet.local;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.File;
@@ -14,8 +16,9 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A JVM in the background, known by its pid file. It outlives its starter, and holds none of that one's streams. */
+/** A JVM in the background, known by its pid file. It outlives the process that started it, and shares no streams with it. */
 record Daemon(Folder folder, String name) {
     private static final List<String> FLAGS = List.of(
             "--enable-native-access=ALL-UNNAMED",
@@ -61,7 +64,7 @@ record Daemon(Folder folder, String name) {
                 .collect(Collectors.joining(File.pathSeparator));
     }
 
-    /** Tells our process from a stranger that has been given its id since. */
+    /** A JVM argument that tells our process from another one that has since been given the same process id. */
     private String marker() throws IOException {
         return marker(folder.root().toRealPath()) + name;
     }
@@ -78,7 +81,8 @@ record Daemon(Folder folder, String name) {
                 .forEach(ProcessHandle::destroyForcibly);
     }
 
-    /** Of the latest process, or null if there has been none. */
+    /** The id of the latest process, or null if none was ever started. */
+    @Nullable
     Long pid() throws IOException {
         return Files.exists(folder.pid(name)) ? Long.valueOf(Files.readString(folder.pid(name))) : null;
     }
@@ -88,18 +92,18 @@ record Daemon(Folder folder, String name) {
     }
 
     static boolean isMarked(String marker, CommandLine commandLine, Waiting.Condition hasEnded) throws IOException {
-        // A reading that meets an exec, or the process's death, is empty or cut short. Only a whole command line, read
-        // twice, shows a stranger.
+        // The command line is empty or cut short while the process starts or dies. So we conclude that the id belongs
+        // to another process only after reading the same complete command line twice.
         AtomicReference<String> command = new AtomicReference<>("");
         Waiting.atMost(DEATH_TIMEOUT, () -> {
             String now = commandLine.read();
             String before = command.getAndSet(now);
             return now.contains(marker) || now.endsWith("\0") && now.equals(before) || hasEnded.holds();
         });
-        return command.get().contains(marker);
+        return requireNonNull(command.get()).contains(marker);
     }
 
-    /** A zombie counts once its last thread has gone, and its ports and file locks with that. */
+    /** A zombie counts as ended once its last thread has gone, because only then are its ports and file locks free. */
     private boolean hasEnded() throws IOException {
         String status = proc("status");
         return status.isEmpty() || status.contains("State:\tZ") && status.contains("Threads:\t1\n");

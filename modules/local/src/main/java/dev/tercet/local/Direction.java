@@ -8,6 +8,8 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One direction of one link: a transmitter of limited rate, which its flows take turns at, followed by a fixed delay.
@@ -32,9 +34,9 @@ final class Direction {
     private double bytesPerNano;
     private Set<String> parted = Set.of();
     private long freeAtNanos = System.nanoTime();
-    private Future<?> alarm;
+    private @Nullable Future<?> alarm;
     private long alarmNanos;
-    private volatile long bytes;
+    private final AtomicLong bytes = new AtomicLong();
 
     Direction(EventLoop loop, double delayMs) {
         this.loop = loop;
@@ -46,7 +48,7 @@ final class Direction {
     }
 
     long bytes() {
-        return bytes;
+        return bytes.get();
     }
 
     /** At a rate of 0 nothing passes, not even a close. What waits goes on after the heal, as TCP would resend it. */
@@ -105,7 +107,7 @@ final class Direction {
             for (int left = turnBytes; left > 0 && flow.canSend(); ) {
                 Flow.Packet packet = flow.take(left);
                 left -= packet.bytes();
-                bytes += packet.bytes();
+                bytes.addAndGet(packet.bytes());
                 freeAtNanos += (long) (packet.bytes() / bytesPerNano);
                 travelling.add(new Travelling(Math.max(freeAtNanos, now) + delayNanos, flow, packet));
             }

@@ -36,8 +36,13 @@ final class Flow {
     private final String from;
     private final String to;
     private final Deque<Packet> queue = new ArrayDeque<>();
+
+    @SuppressWarnings("NullAway.Init")
     private Channel sender;
+
+    @SuppressWarnings("NullAway.Init")
     private Channel receiver;
+
     private int queuedBytes;
     private int windowBytes;
 

@@ -65,7 +65,7 @@ record Folder(Path root) {
         return run().resolve("orders.json");
     }
 
-    /** A copy of the orders that the emulator has last carried out. */
+    /** A copy of the orders that the emulator last applied. A command waits until the two files are equal. */
     Path obeyed() {
         return run().resolve("obeyed.json");
     }

@@ -14,10 +14,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Starts a cluster's processes, and keeps the files that they and their clients read in step with a layout. */
 record Launcher(Folder folder, ClusterOptions options, Layout layout) {
-    /** By name, because the command depends on this module. */
+    /** Named in a string, because the cli module depends on this one and cannot be imported. */
     private static final String NODE_MAIN = "dev.tercet.cli.Main";
 
     private static final String HTTP_HOST = "127.0.0.1";
@@ -53,10 +54,10 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
     }
 
     /**
-     * Has the emulator run without faults. A block is held only once the emulator's JVM is up, so another cluster may
-     * get there first, and then this one moves.
+     * Starts the link emulator, with no faults. Its addresses are reserved only once its JVM is up, so another cluster
+     * may take them first. This cluster then moves to other addresses.
      */
-    Launcher claim(Long ownerPid) throws IOException {
+    Launcher claim(@Nullable Long ownerPid) throws IOException {
         Launcher launcher = this;
         for (int attempt = 1; ; attempt++) {
             launcher.writeConfiguration();
@@ -106,7 +107,7 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
         Folder.write(folder.options(), options);
     }
 
-    /** Libraries look it up, and a node's hosts file must know it. */
+    /** Libraries resolve the machine's name, so each node's hosts file must list it. */
     private static String machineName() throws IOException {
         return Files.readString(Path.of("/proc/sys/kernel/hostname")).strip();
     }
@@ -126,7 +127,7 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
         order(faults, orders().ownerPid());
     }
 
-    private void order(Faults faults, Long ownerPid) throws IOException {
+    private void order(Faults faults, @Nullable Long ownerPid) throws IOException {
         Folder.write(folder.orders(), new Orders(layout, faults, ownerPid));
         if (!emulator().isRunning()) {
             Files.deleteIfExists(folder.obeyed());

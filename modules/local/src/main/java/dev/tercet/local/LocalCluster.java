@@ -1,5 +1,7 @@
 package dev.tercet.local;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tercet.client.ClusterFile;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
@@ -168,15 +170,17 @@ public final class LocalCluster implements AutoCloseable {
         AtomicReference<String> added = new AtomicReference<>();
         act(launcher -> {
             launcher.emulator().requireRunning();
-            added.set(launcher.layout().nextName(site));
-            Launcher grown = launcher.with(launcher.layout().withNode(site, added.get()));
+            String name = launcher.layout().nextName(site);
+            added.set(name);
+            Launcher grown = launcher.with(launcher.layout().withNode(site, name));
             grown.writeConfiguration();
             grown.order(launcher.orders().faults());
-            grown.start(List.of(grown.node(added.get())));
+            grown.start(List.of(grown.node(name)));
         });
-        unchecked(() -> new Readiness(launcher()).awaitListening(added.get()));
+        String node = requireNonNull(added.get());
+        unchecked(() -> new Readiness(launcher()).awaitListening(node));
         client().replan(topology());
-        return added.get();
+        return node;
     }
 
     /** Until every node outside retired sites is ready and T is fresh. */

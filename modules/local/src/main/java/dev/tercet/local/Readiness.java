@@ -1,5 +1,7 @@
 package dev.tercet.local;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.client.ClusterFile;
@@ -38,11 +40,11 @@ final class Readiness {
     }
 
     void awaitListening(String node) throws IOException {
-        await(node + " does not listen", List.of(node), clients.get(node)::isLive);
+        await(node + " does not listen", List.of(node), client(node)::isLive);
     }
 
     void awaitReady(String node) throws IOException {
-        await(node + " is not ready", List.of(node), clients.get(node)::isReady);
+        await(node + " is not ready", List.of(node), client(node)::isReady);
     }
 
     /** Until every node outside retired sites is ready, and T is fresh and has moved. */
@@ -50,7 +52,7 @@ final class Readiness {
         Set<String> needed = new LinkedHashSet<>(clients.keySet());
         for (String node : clients.keySet()) {
             await(node + " is not ready", needed, () -> {
-                if (!needed.contains(node) || clients.get(node).isReady()) {
+                if (!needed.contains(node) || client(node).isReady()) {
                     return true;
                 }
                 needed.removeAll(retiredNodes(needed));
@@ -66,10 +68,14 @@ final class Readiness {
         }
     }
 
+    private NodeClient client(String node) {
+        return requireNonNull(clients.get(node), node);
+    }
+
     private long watermark(String node) {
         try {
             // A local answer is quick, where twenty default answers in a row would each wait for the quorum.
-            return clients.get(node)
+            return client(node)
                     .count(new Moment(true, 0, null, Moment.DEFAULT_TIMEOUT_MS))
                     .watermark();
         } catch (TercetException e) {
@@ -89,7 +95,7 @@ final class Readiness {
     /** From one node chosen at random, since asking all of them at every poll would slow their start. */
     private Optional<Status> status(Collection<String> nodes) {
         try {
-            return Optional.of(clients.get(List.copyOf(nodes).get(new Random().nextInt(nodes.size())))
+            return Optional.of(client(List.copyOf(nodes).get(new Random().nextInt(nodes.size())))
                     .status());
         } catch (TercetException e) {
             return Optional.empty();

@@ -8,7 +8,7 @@ import java.util.List;
 
 /** Shares one machine among many JVMs, each of which would otherwise size itself as if it had all of it. */
 record Sizing(int cores, long machineMb, int nodes) {
-    /** Enough to survive the loss of one. Every further JVM must compile the same code again, on the same cores. */
+    /** Two nodes survive the loss of one. More would only compile the same code again, on the same cores. */
     static final int DEFAULT_NODES_PER_SITE = 2;
 
     private static final int LARGE_MACHINE_CORES = 16;
@@ -16,7 +16,7 @@ record Sizing(int cores, long machineMb, int nodes) {
     private static final int SMALL_MACHINE_CORES = 4;
 
     private static final int SMALL_MACHINE_EPOCH_MS = 500;
-    /** There, starting ten JVMs is most of the work. They run only our own jars, which need no verifying. */
+    /** On a small machine, starting ten JVMs is most of the work. They run only our own jars, which need no verifying. */
     private static final List<String> SMALL_MACHINE_FLAGS = List.of(
             "-XX:+UseSerialGC",
             "-XX:TieredStopAtLevel=1",
@@ -28,7 +28,7 @@ record Sizing(int cores, long machineMb, int nodes) {
         return new Sizing(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, nodes);
     }
 
-    /** A smaller machine cannot be given a load for which it would matter. */
+    /** A smaller machine cannot take the load at which warming up would matter. */
     static int defaultRehearseS() {
         return Runtime.getRuntime().availableProcessors() >= LARGE_MACHINE_CORES ? REHEARSE_S : 0;
     }
@@ -37,7 +37,7 @@ record Sizing(int cores, long machineMb, int nodes) {
         return Runtime.getRuntime().availableProcessors() <= SMALL_MACHINE_CORES;
     }
 
-    /** Every lane's every epoch costs messages, even when empty. A small machine gets fewer, unless told otherwise. */
+    /** Even an empty epoch costs messages, so by default a small machine gets fewer lanes and longer epochs. */
     static Settings affordable(Settings given) {
         boolean chosen = !given.epochMs().equals(Settings.DEFAULT.epochMs())
                 || !given.lanesPerSite().equals(Settings.DEFAULT.lanesPerSite());
@@ -60,7 +60,7 @@ record Sizing(int cores, long machineMb, int nodes) {
                 "-Xms" + heapMb / 2 + "m",
                 "-Xmx" + heapMb + "m",
                 "-XX:+UseTransparentHugePages",
-                // Or loading the libraries would bring on several full collections.
+                // Otherwise, loading the libraries would cause several full collections.
                 "-XX:MetaspaceSize=160m",
                 "-XX:MaxDirectMemorySize=" + (budgetMb + 1024) + "m",
                 // Sizes the threads of the collector, the compiler, the common pool and Netty.

@@ -19,9 +19,9 @@ final class CostModel {
     private static final double NEW_EDGE_SHARE = 0.5;
     /** The memory and work of a class that is only kept, beside one that is counted. */
     private static final double KEPT_WEIGHT = 1.0 / 3;
-    /** The other half of a link is for catching up after an outage, and for relaying. */
+    /** A plan may use half of a link. The rest is for catching up after an outage, and for relaying. */
     private static final double USABLE_BANDWIDTH = 0.5;
-    /** How many WAN copies of every record it is worth to need machines for one copy of the graph less. */
+    /** The price of the machines for one more copy of the graph, in WAN copies of every record. */
     private static final double MACHINE_WEIGHT = 1;
 
     private static final double EXCESS_PENALTY = 100;

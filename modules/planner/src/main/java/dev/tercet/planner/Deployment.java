@@ -3,9 +3,10 @@ package dev.tercet.planner;
 import dev.tercet.model.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What a plan needs to run. Every figure includes the standby twins.
+ * What a plan needs to run. Every figure includes the standby replicas.
  *
  * @param daysUntilFull until memory is full, if edges keep coming at the given rate; null if none do
  */
@@ -16,7 +17,7 @@ public record Deployment(
         long memoryBytes,
         long diskBytes,
         long edgesWhenFull,
-        Double daysUntilFull) {
+        @Nullable Double daysUntilFull) {
     /** @param limit what decides the number of machines: memory, cores, or twins, which need two */
     public record Site(String name, int machines, String limit, double busyCores, long memoryBytes, long diskBytes) {}
 
@@ -35,9 +36,9 @@ public record Deployment(
     private static final double COUNTED_RECORDS_PER_CORE_S = 600_000;
 
     private static final int TWINS = 2;
-    /** The rest is for the heap, the page cache, and a second generation while the plan changes. */
+    /** The graph may use this share of memory. The rest is for the heap, the page cache, and a second generation while the plan changes. */
     private static final double USABLE_MEMORY = 0.6;
-    /** The rest is for catching up. */
+    /** The share of the cores that normal load may use. The rest is for catching up. */
     private static final double USABLE_CORES = 0.5;
 
     public static Deployment of(Topology topology, Forecast forecast, Goal goal) {

@@ -54,7 +54,7 @@ public final class Planner {
                 .toList();
     }
 
-    /** Deals the twins out in turn, so no node has two more than another. */
+    /** Assigns replicas to nodes in turn, so that their numbers differ by at most one. */
     private static List<List<String>> hosts(List<String> nodes, int slices) {
         int count = nodes.size();
         int parts = slices > 0 && count > 0 ? slices : count % 2 == 0 ? count / 2 : count;

@@ -14,7 +14,7 @@ final class Search {
     private static final double FIRST_TEMPERATURE = 0.05;
     private static final double LAST_TEMPERATURE = 0.0002;
 
-    /** What a WAN copy of traffic without locality weighs, beside one of the expected traffic. */
+    /** The weight of a WAN copy of traffic without locality, relative to a copy of the expected traffic. */
     private static final double HEDGE = 0.5;
 
     private final CostModel model;

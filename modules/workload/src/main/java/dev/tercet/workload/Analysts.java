@@ -14,6 +14,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** Each analyst asks a random node a random question about twice a second, and adds no watermark to help it. */
 final class Analysts {
@@ -26,7 +27,12 @@ final class Analysts {
     /** Rings are the costliest question, and change slowly. */
     private static final int QUESTIONS_PER_RINGS = 100;
 
-    private record Reply(Kind kind, long watermark, long since, List<Row> rows, List<List<Long>> rings) {}
+    private record Reply(
+            Kind kind,
+            long watermark,
+            long since,
+            List<Row> rows,
+            @Nullable List<List<Long>> rings) {}
 
     private interface Question extends BiFunction<NodeClient, Moment, Reply> {}
 

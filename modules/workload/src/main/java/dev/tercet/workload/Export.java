@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stream written to a folder: one SITE.bin of little-endian pairs for each site, and this record as workload.json.
@@ -21,7 +22,7 @@ public record Export(
         long fromRecord,
         long untilRecord,
         Mix mix,
-        GraphShape shape,
+        @Nullable GraphShape shape,
         List<Long> watch,
         List<Workload.Ring> rings) {
     private static final long MAX_RECOUNTED_RECORDS = 100_000_000;

@@ -2,6 +2,7 @@ package dev.tercet.workload;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a run went. A figure is null if the run gives no way to measure it.
@@ -22,22 +23,22 @@ public record Figures(
         long answers,
         long unanswered,
         int warmUpS,
-        Spread visibleMs,
-        Spread ackMs,
-        Spread answerMs,
-        Spread staleMs,
-        Double wanBytesPerRecord,
-        Double wanCopiesAtMost,
+        @Nullable Spread visibleMs,
+        @Nullable Spread ackMs,
+        @Nullable Spread answerMs,
+        @Nullable Spread staleMs,
+        @Nullable Double wanBytesPerRecord,
+        @Nullable Double wanCopiesAtMost,
         long triangles,
         long edges,
         long memoryBytes,
-        Double repeats,
+        @Nullable Double repeats,
         long largestDegree,
         double trianglesPerEdge,
         Mix mix,
         List<String> problems) {
     public record Spread(long p50, long p99, long max) {
-        static Spread of(LongStream values) {
+        static @Nullable Spread of(LongStream values) {
             long[] sorted = values.sorted().toArray();
             return sorted.length == 0
                     ? null

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Collects what the checks find. Thread-safe. */
 final class Findings {
@@ -51,7 +52,7 @@ final class Findings {
         unchecked++;
     }
 
-    synchronized Verdict verdict(GraphShape shape, RingScore rings) {
+    synchronized Verdict verdict(@Nullable GraphShape shape, @Nullable RingScore rings) {
         if (checked == 0) {
             problem("liveness: there was no answer to check");
         }

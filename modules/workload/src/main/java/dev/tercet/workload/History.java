@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one load driver sent and was told. Records are not stored, since the run's spec gives them again. The file is
@@ -27,7 +28,12 @@ import java.util.zip.ZipException;
  * @param end null if the driver did not finish
  */
 public record History(
-        Run run, List<Batch> batches, List<Answer> answers, List<Sample> samples, List<String> problems, End end) {
+        Run run,
+        List<Batch> batches,
+        List<Answer> answers,
+        List<Sample> samples,
+        List<String> problems,
+        @Nullable End end) {
     public static final String SUFFIX = ".jsonl.gz";
     static final int VERSION = 1;
 
@@ -75,7 +81,7 @@ public record History(
             long watermark,
             long since,
             List<Row> rows,
-            List<List<Long>> rings) {}
+            @Nullable List<List<Long>> rings) {}
 
     /** The cluster's totals, from its status. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -85,7 +91,13 @@ public record History(
     public record End(long atMs, long nextRecord) {}
 
     /** Exactly one field is set. */
-    record Line(Run run, Batch batch, Answer answer, Sample sample, String problem, End end) {}
+    record Line(
+            @Nullable Run run,
+            @Nullable Batch batch,
+            @Nullable Answer answer,
+            @Nullable Sample sample,
+            @Nullable String problem,
+            @Nullable End end) {}
 
     /** Keeps what it can of a file that is cut short. */
     public static History read(Path file) throws IOException {
@@ -142,7 +154,7 @@ public record History(
         }
     }
 
-    private static <T> List<T> all(List<Line> lines, Function<Line, T> field) {
+    private static <T> List<T> all(List<Line> lines, Function<Line, @Nullable T> field) {
         return lines.stream().map(field).filter(Objects::nonNull).toList();
     }
 }

@@ -17,7 +17,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Holds what clients recorded to the promises. The histories must cover every record that the cluster ever saved. */
+/** Checks what clients recorded against the promises. The histories must cover every record that the cluster ever saved. */
 public final class HistoryCheck {
     private static final long STAMP_TOLERANCE_MS = 2_000;
     private static final long WINDOW_TOLERANCE_MS = 1_000;
@@ -29,7 +29,7 @@ public final class HistoryCheck {
         FULL,
         /** Every answer about a watched subscriber, by recounting their neighbourhoods. */
         SAMPLE,
-        /** The first if it fits in memory. */
+        /** A full recount if it fits in memory, and otherwise a sample. */
         AUTO
     }
 

@@ -42,7 +42,7 @@ public record Mix(double acrossHomes, double outside, double awayFromHome, doubl
         return new Mix(share(across, sampled), share(outside, sampled), share(away, sampled), share(bytes, sampled));
     }
 
-    /** To four decimals; 0 of nothing. */
+    /** Rounded to four decimals. A share of nothing is 0. */
     static double share(double part, double whole) {
         return whole == 0 ? 0 : Math.round(part / whole * 1e4) / 1e4;
     }

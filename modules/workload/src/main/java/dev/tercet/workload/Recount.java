@@ -1,5 +1,7 @@
 package dev.tercet.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -137,14 +139,14 @@ final class Recount {
         private void addContact(int vertex, int time) {
             degrees.incrementAndGet(vertex);
             if (isAsked.get(vertex)) {
-                Series series = asked.get(vertex);
+                Series series = requireNonNull(asked.get(vertex));
                 series.edges.incrementAndGet(series.cellOf(time));
             }
         }
 
         private void addTriangle(int vertex, int time) {
             if (isAsked.get(vertex)) {
-                Series series = asked.get(vertex);
+                Series series = requireNonNull(asked.get(vertex));
                 series.triangles.incrementAndGet(series.cellOf(time));
             }
         }

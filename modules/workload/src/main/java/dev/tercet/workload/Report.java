@@ -14,6 +14,7 @@ import java.util.OptionalLong;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Works out the figures of one run from the histories of all its drivers. */
 public final class Report {
@@ -125,7 +126,7 @@ public final class Report {
                 .toList();
     }
 
-    private Spread staleness(List<Answer> asked, long fromMs) {
+    private @Nullable Spread staleness(List<Answer> asked, long fromMs) {
         Spread spread = Spread.of(asked.stream().mapToLong(answer -> answer.receivedMs() - answer.watermark()));
         return spread == null
                 ? null
@@ -158,7 +159,7 @@ public final class Report {
     }
 
     /** Between the first count and the last, since the cluster may have held edges before the run. */
-    private Double repeats(long lastEdges) {
+    private @Nullable Double repeats(long lastEdges) {
         Optional<Answer> first =
                 answers.stream().filter(Report::isOfGraph).min(Comparator.comparingLong(Answer::watermark));
         long records = first.stream()

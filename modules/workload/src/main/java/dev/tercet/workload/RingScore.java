@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How well the answers about rings match the planted ones, counted over all such answers. A match has exactly the
@@ -24,7 +25,7 @@ public record RingScore(long expected, long returned, long matched, double preci
     }
 
     /** Null if nobody asked. */
-    static RingScore of(List<History> histories) {
+    static @Nullable RingScore of(List<History> histories) {
         List<History.Answer> answers = histories.stream()
                 .flatMap(History::answered)
                 .filter(answer -> answer.kind() == History.Kind.RINGS)

@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
  * dealt out among all sites. They take only odd places in a site's stream; the even ones are left for {@link Hubs}.
  */
 final class Rings {
-    /** The extras before this one are hubs. */
+    /** The first of a home's extra subscribers that rings may use. The earlier ones are hubs. */
     private static final int FIRST_EXTRA = Hubs.HUBS;
 
     private static final int MIN_MEMBERS = 12;
@@ -79,7 +79,7 @@ final class Rings {
         }
     }
 
-    /** The first comes early, so that a short run has one. */
+    /** The first ring comes early, so that even a short run has one. */
     private long start(long index) {
         return index * everyRecords + 2 * spanRecords;
     }

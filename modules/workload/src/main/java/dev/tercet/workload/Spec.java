@@ -3,6 +3,7 @@ package dev.tercet.workload;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Homes;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.util.List;
@@ -89,8 +90,8 @@ public record Spec(
     /** Numbers without a prefix get other homes than in a cluster, whose seed differs. */
     Homes homes() {
         List<Topology.Site> regions = sites.stream()
-                .map(site -> new Topology.Site(site.name(), site.prefix(), 0, 0, 0, null))
+                .map(site -> new Topology.Site(site.name(), site.prefix(), 0, 0, 0, List.of()))
                 .toList();
-        return new Homes(new Topology(regions, List.of(), null), seed);
+        return new Homes(new Topology(regions, List.of(), Settings.DEFAULT), seed);
     }
 }

@@ -1,6 +1,7 @@
 package dev.tercet.workload;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a check.
@@ -18,5 +19,5 @@ public record Verdict(
         long unchecked,
         long problemCount,
         List<String> problems,
-        GraphShape shape,
-        RingScore rings) {}
+        @Nullable GraphShape shape,
+        @Nullable RingScore rings) {}

@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The contract over a {@link NaiveGraph}. It refuses some batches, hangs up on some requests, and can be given a bug. */
+/** The HTTP API over a {@link NaiveGraph}. It refuses some batches, hangs up on some requests, and can be given a bug. */
 final class ToyCluster implements AutoCloseable {
     enum Bug {
         NONE,
@@ -28,7 +28,7 @@ final class ToyCluster implements AutoCloseable {
         REFUSES_EVERYTHING
     }
 
-    /** On each question of a census. The JDK's client hides the first by asking again. */
+    /** How often it hangs up on each question of a census. The JDK's client hides the first time by asking again. */
     private static final int HANG_UPS = 2;
 
     private final HttpServer server;
