@@ -11,7 +11,7 @@ public sealed interface Attempt {
     /**
      * This attempt stored nothing and never will.
      *
-     * @param status the HTTP status, or 0 if no connection could be made
+     * @param status the HTTP status, or 0 if nothing was sent
      */
     record Refused(int status, ErrorCode code, String detail, Duration retryAfter) implements Attempt {
         /** Whether the same batch may be accepted later. */

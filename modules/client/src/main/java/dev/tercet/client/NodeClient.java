@@ -35,12 +35,14 @@ public final class NodeClient extends Requests {
     private final Transport transport;
     private final URI url;
     private final String site;
+    private final PauseDetector pauses;
 
     /** @param site null if not known */
     public NodeClient(Transport transport, URI url, String site) {
         this.transport = transport;
         this.url = url;
         this.site = site;
+        this.pauses = new PauseDetector(transport, url);
     }
 
     public URI url() {
@@ -60,15 +62,22 @@ public final class NodeClient extends Requests {
         return out.array();
     }
 
-    /** @param producer null for a batch that is simply saved */
+    /**
+     * Gives up on a paused node within 5 s, and sends it nothing more until it answers again.
+     *
+     * @param producer null for a batch that is simply saved
+     */
     public Attempt send(String producer, long sequence, byte[] packed) {
+        if (pauses.isPaused()) {
+            return new Attempt.Refused(0, ErrorCode.NO_REPLY, url + " seems to be paused", Duration.ZERO);
+        }
         String target =
                 "/v1/edges" + (producer == null ? "" : "?producer=" + encoded(producer) + "&sequence=" + sequence);
         HttpRequest.Builder request = request(target, SEND_TIMEOUT)
                 .header("Content-Type", "application/octet-stream")
                 .POST(BodyPublishers.ofByteArray(packed));
         try {
-            return outcome(transport.send(request, BodyHandlers.ofByteArray()));
+            return outcome(pauses.await(transport.sendAsync(request, BodyHandlers.ofByteArray())));
         } catch (ConnectException | HttpConnectTimeoutException e) {
             return new Attempt.Refused(0, ErrorCode.NO_REPLY, describe(e), Duration.ZERO);
         } catch (IOException e) {

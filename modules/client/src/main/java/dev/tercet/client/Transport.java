@@ -15,6 +15,7 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -39,15 +40,25 @@ public final class Transport {
     }
 
     <T> HttpResponse<T> send(HttpRequest.Builder request, HttpResponse.BodyHandler<T> handler) throws IOException {
-        if (token != null) {
-            request.setHeader("Authorization", "Bearer " + token);
-        }
-        HttpRequest built = request.build();
+        HttpRequest built = authorized(request);
         try {
-            return byScheme.computeIfAbsent(built.uri().getScheme(), this::open).send(built, handler);
+            return clientFor(built).send(built, handler);
         } catch (InterruptedException e) {
             throw Backoff.interrupted();
         }
+    }
+
+    <T> CompletableFuture<HttpResponse<T>> sendAsync(HttpRequest.Builder request, HttpResponse.BodyHandler<T> handler) {
+        HttpRequest built = authorized(request);
+        return clientFor(built).sendAsync(built, handler);
+    }
+
+    private HttpRequest authorized(HttpRequest.Builder request) {
+        return (token == null ? request : request.setHeader("Authorization", "Bearer " + token)).build();
+    }
+
+    private HttpClient clientFor(HttpRequest request) {
+        return byScheme.computeIfAbsent(request.uri().getScheme(), this::open);
     }
 
     private HttpClient open(String scheme) {

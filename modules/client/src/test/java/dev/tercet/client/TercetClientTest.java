@@ -11,6 +11,8 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -72,6 +74,21 @@ class TercetClientTest {
         assertThat(madrid.requests).isEmpty();
         assertThat(oslo.targets()).hasSize(3).containsOnly("/v1/edges?producer=a%20b&sequence=9");
         assertThat(oslo.requests.get(1).nanos() - oslo.requests.get(0).nanos()).isGreaterThanOrEqualTo(1_000_000_000);
+    }
+
+    /** A socket that nobody accepts from behaves as a paused process does. */
+    @Test
+    void aPausedNodeIsLeftForAnotherAndThenPassedOver() throws IOException {
+        try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            NodeClient paused = new NodeClient(
+                    new Transport(null, null), URI.create("http://127.0.0.1:" + frozen.getLocalPort()), "oslo");
+            List<String> setbacks = new ArrayList<>();
+            TercetClient client = client(paused, node(SAVED).at("oslo")).withPatience(Duration.ofMinutes(1));
+
+            assertThat(client.save("p", 1, BATCH, setbacks::add).stamp()).isEqualTo(700);
+            assertThat(setbacks.getFirst()).contains(paused.url().toString(), "seems to be paused");
+            assertThat(paused.send("p", 2, NodeClient.pack(BATCH))).isInstanceOf(Attempt.Refused.class);
+        }
     }
 
     @Test

@@ -4,9 +4,7 @@ import dev.tercet.api.Ingest;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 
 /** Batches in, and what became of them. */
 final class IngestEndpoints {
@@ -15,23 +13,6 @@ final class IngestEndpoints {
     private static final long REQUEST_BYTES = 32 << 10;
     /** Reading a smaller body costs no more than asking whether it is wanted. */
     private static final long SMALL_BODY_BYTES = 32 << 10;
-
-    /** "Refused" is a promise, so it is kept for the failures that are known to store nothing. */
-    private static final Set<ErrorCode> REFUSALS = EnumSet.of(
-            ErrorCode.BAD_REQUEST,
-            ErrorCode.BAD_RECORD,
-            ErrorCode.FORBIDDEN,
-            ErrorCode.NOT_FOUND,
-            ErrorCode.CONFLICT,
-            ErrorCode.TOO_LARGE,
-            ErrorCode.BUFFERS_FULL,
-            ErrorCode.FALLING_BEHIND,
-            ErrorCode.MEMORY_FULL,
-            ErrorCode.DISK_FULL,
-            ErrorCode.NO_SECOND_SITE,
-            ErrorCode.NOT_READY,
-            ErrorCode.NO_QUORUM,
-            ErrorCode.SITE_UNREACHABLE);
 
     private record Saved(long stamp) {}
 
@@ -73,7 +54,7 @@ final class IngestEndpoints {
                 metrics.acknowledged(receipt.records());
                 return receipt;
             } catch (TercetException e) {
-                exchange.mayBeSaved(!REFUSALS.contains(e.code()));
+                exchange.mayBeSaved(e.code().mayHaveLanded());
                 throw e;
             }
         }

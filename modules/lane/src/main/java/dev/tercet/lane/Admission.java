@@ -13,7 +13,6 @@ import dev.tercet.runtime.Signal;
  * Once one has waited in vain, the next ones are refused at once.
  */
 final class Admission {
-    private static final long HOLD_MILLIS = 5_000;
     private static final long REFUSING_MILLIS = 3_000;
 
     private final Scheduler scheduler;
@@ -54,17 +53,16 @@ final class Admission {
      * Returns when the batch may be stamped, or the lane is shut. Those who queue at the door are not yet work in hand,
      * so the pace is looked at again behind it.
      */
-    void awaitTurn(int bytes) {
+    void awaitTurn(int bytes, Deadline deadline) {
         if (refusesAtOnce()) {
             throw refusal(outlook);
         }
-        long deadlineMillis = scheduler.monotonicMillis() + HOLD_MILLIS;
         do {
-            if (!observed.await(this::allowsMore, deadlineMillis - scheduler.monotonicMillis())) {
+            if (!observed.await(this::allowsMore, deadline.remainingMillis())) {
                 noteRefusal();
                 throw refusal(outlook);
             }
-            door.pass(bytes);
+            door.pass(bytes, deadline);
         } while (!allowsMore());
     }
 

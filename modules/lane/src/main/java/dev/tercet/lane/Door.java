@@ -22,7 +22,6 @@ final class Door {
     private static final int MAX_WAITING = 4_096;
     private static final long PROMPT_MILLIS = 700;
     private static final long STALLED_MILLIS = 1_000;
-    private static final long PATIENCE_MILLIS = 5_000;
 
     private final Scheduler scheduler;
     private final LongSupplier inFlightBytes;
@@ -43,7 +42,7 @@ final class Door {
      * Returns, first come first served, when there is room or the door is shut. The caller must not wait again before
      * it appends.
      */
-    void pass(int bytes) {
+    void pass(int bytes, Deadline deadline) {
         if (queue.size() >= MAX_WAITING || waitingBytes + bytes > MAX_WAITING_BYTES) {
             throw full();
         }
@@ -51,7 +50,7 @@ final class Door {
         queue.add(turn);
         waitingBytes += bytes;
         try {
-            if (!turn.await(() -> shut || (queue.getFirst() == turn && hasRoom()), PATIENCE_MILLIS)) {
+            if (!turn.await(() -> shut || (queue.getFirst() == turn && hasRoom()), deadline.remainingMillis())) {
                 throw full();
             }
         } finally {

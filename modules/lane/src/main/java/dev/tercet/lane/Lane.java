@@ -13,6 +13,7 @@ import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
 import dev.tercet.runtime.Scope;
 import dev.tercet.runtime.Signal;
+import dev.tercet.runtime.tuning.IngestTuning;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,8 +26,6 @@ import java.util.stream.Stream;
  * callers' tasks, which outlive it.
  */
 final class Lane {
-    private static final long CONFIRM_MILLIS = 8_000;
-    private static final long LOAD_MILLIS = 3_000;
     private static final long STALLED_MILLIS = 6_000;
     private static final long UPKEEP_MILLIS = 250;
     private static final long OBSERVE_MILLIS = 100;
@@ -35,6 +34,7 @@ final class Lane {
     private final Scheduler scheduler;
     private final Membership membership;
     private final Settings settings;
+    private final IngestTuning tuning;
     private final Outlook outlook;
     private final LaneId id;
     private final Scope scope;
@@ -49,6 +49,7 @@ final class Lane {
     private final Map<BatchId, Stamper.Append> inFlight = new HashMap<>();
     private Receipts receipts;
     private long records;
+    private long lastConfirmMillis;
 
     /** @param permitted done once this node is known not to have been retired before it took the log over */
     Lane(
@@ -63,6 +64,7 @@ final class Lane {
         this.scheduler = platform.scheduler();
         this.membership = membership;
         this.settings = membership.record().settings();
+        this.tuning = platform.tuning().ingest();
         this.outlook = outlook;
         this.id = id;
         this.scope = scope;
@@ -116,15 +118,18 @@ final class Lane {
     }
 
     /** Returns the stamp. Any failure but IN_DOUBT means that this call stored nothing. */
-    long save(StoredBatch batch) {
+    long save(StoredBatch batch, Deadline deadline) {
+        // A batch that is stamped too late to be confirmed would end in doubt, where it could have been refused.
+        Deadline stampBy = deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.confirmMillis));
         if (batch.id() != null) {
-            awaitReceipts();
+            awaitReceipts(stampBy);
         }
         if (!isKnown(batch.id())) {
             checkRoom();
-            admission.awaitTurn(batch.bytes().length);
+            admission.awaitTurn(batch.bytes().length, stampBy);
         }
-        return settings.stampOf(isKnown(batch.id()) ? originalEpoch(batch) : awaitSaved(append(batch)));
+        return settings.stampOf(
+                isKnown(batch.id()) ? originalEpoch(batch, deadline) : awaitSaved(append(batch), deadline));
     }
 
     /** @param batch null for one without a producer */
@@ -133,10 +138,10 @@ final class Lane {
     }
 
     /** Null if the batch is not saved, and this lane was still the writer after the question came. */
-    Long stampOf(BatchId batch) {
-        awaitReceipts();
+    Long stampOf(BatchId batch, Deadline deadline) {
+        awaitReceipts(deadline);
         if (receipts.find(batch) == null) {
-            scheduler.await(stamper.barrier(), CONFIRM_MILLIS);
+            scheduler.await(stamper.barrier(), deadline.remainingMillis());
         }
         RetryTable.Receipt receipt = receipts.find(batch);
         return receipt == null ? null : settings.stampOf(receipt.epoch());
@@ -146,19 +151,21 @@ final class Lane {
         return batch != null && (inFlight.containsKey(batch) || receipts.find(batch) != null);
     }
 
-    private long originalEpoch(StoredBatch batch) {
+    private long originalEpoch(StoredBatch batch, Deadline deadline) {
         Stamper.Append first = inFlight.get(batch.id());
         RetryTable.Receipt receipt = receipts.find(batch.id());
         if (batch.contentHash() != (first != null ? first.batch().contentHash() : receipt.contentHash())) {
             throw new TercetException(ErrorCode.CONFLICT, "this producer has used this sequence for other records");
         }
-        return first != null ? awaitSaved(first) : receipt.epoch();
+        return first != null ? awaitSaved(first, deadline) : receipt.epoch();
     }
 
     private void checkRoom() {
         outlook.checkRoom();
         if (stamper.stalledMillis() > STALLED_MILLIS) {
-            throw new TercetException(ErrorCode.NO_SECOND_SITE, "no other site is taking a second copy");
+            throw new TercetException(
+                    ErrorCode.NO_SECOND_SITE,
+                    log.partner() + " is not taking the second copy, and no other site has taken its place");
         }
         if (log.storedBytes() >= settings.backlogMb() << 20) {
             throw new TercetException(
@@ -183,19 +190,23 @@ final class Lane {
         return append;
     }
 
-    private long awaitSaved(Stamper.Append append) {
+    private long awaitSaved(Stamper.Append append, Deadline deadline) {
         try {
-            scheduler.await(append.done(), CONFIRM_MILLIS);
+            scheduler.await(append.done(), deadline.remainingMillis());
             return append.epoch();
         } catch (TercetException unconfirmed) {
-            throw new TercetException(ErrorCode.IN_DOUBT, "not confirmed by two sites: " + unconfirmed.getMessage());
+            throw new TercetException(
+                    ErrorCode.IN_DOUBT,
+                    "not confirmed by " + membership.self() + " and " + log.partner() + ": "
+                            + unconfirmed.getMessage());
         }
     }
 
-    private void awaitReceipts() {
-        loaded.await(() -> receipts != null || log.isClosed(), LOAD_MILLIS);
+    private void awaitReceipts(Deadline deadline) {
+        loaded.await(() -> receipts != null || log.isClosed(), deadline.remainingMillis());
         if (receipts == null) {
-            throw new TercetException(ErrorCode.NOT_READY, "lane " + id + " is reading its receipts");
+            throw new TercetException(
+                    ErrorCode.NOT_READY, membership.self() + " is reading the receipts of lane " + id);
         }
     }
 
@@ -203,7 +214,8 @@ final class Lane {
         StoredBatch batch = append.batch();
         byte[] edges = batch == null ? StoredBatch.SEAL : batch.edges();
         feed.confirmed(record, edges);
-        door.confirmed(append.inFlightBytes(), scheduler.monotonicMillis() - append.atMillis());
+        lastConfirmMillis = scheduler.monotonicMillis() - append.atMillis();
+        door.confirmed(append.inFlightBytes(), lastConfirmMillis);
         if (batch != null) {
             records += batch.records();
             mix.add(edges);

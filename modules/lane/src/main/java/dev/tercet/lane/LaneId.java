@@ -1,6 +1,7 @@
 package dev.tercet.lane;
 
 import dev.tercet.membership.ClusterRecord;
+import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -17,6 +18,11 @@ record LaneId(int site, int index) implements Comparable<LaneId> {
         return IntStream.range(0, record.settings().lanesPerSite())
                 .mapToObj(index -> new LaneId(site, index))
                 .toList();
+    }
+
+    /** As status and errors call it, such as oslo/1. */
+    String name(Topology topology) {
+        return topology.siteName(site) + "/" + index;
     }
 
     String logKey() {

@@ -3,6 +3,7 @@ package dev.tercet.lane;
 import dev.tercet.api.Ingest;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Courier;
+import dev.tercet.membership.LaneWait;
 import dev.tercet.membership.Membership;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.ErrorCode;
@@ -12,6 +13,7 @@ import dev.tercet.route.Feeds;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Rpc;
 import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.tuning.IngestTuning;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -21,13 +23,12 @@ import java.util.concurrent.CompletableFuture;
 
 /** The way in at any node: encodes a batch and hands it to the node that runs its lane. */
 public final class Lanes implements Ingest {
-    private static final long RIDE_OUT_MILLIS = 8_000;
-    private static final long CALL_MILLIS = 16_000;
     private static final long ASK_MILLIS = 5_000;
     private static final long POLL_MILLIS = 100;
     private static final long GLANCE_MILLIS = 1_000;
 
-    record Delivery(LaneId lane, byte[] batch) {}
+    /** @param remainingMillis what is left of the batch's time */
+    record Delivery(LaneId lane, byte[] batch, long remainingMillis) {}
 
     record Question(LaneId lane, BatchId batch) {}
 
@@ -43,6 +44,7 @@ public final class Lanes implements Ingest {
     private final Scheduler scheduler;
     private final Membership membership;
     private final Courier courier;
+    private final IngestTuning tuning;
     private final Feeds feeds;
     private final EdgeCodec codec;
     private final Outlook outlook;
@@ -54,6 +56,7 @@ public final class Lanes implements Ingest {
         this.scheduler = platform.scheduler();
         this.membership = membership;
         this.courier = courier;
+        this.tuning = platform.tuning().ingest();
         this.feeds = feeds;
         codec = new EdgeCodec(membership.homes());
         outlook = new Outlook(scheduler, membership);
@@ -62,9 +65,7 @@ public final class Lanes implements Ingest {
 
     public void start() {
         feeds.resolveWith(new LocalCopies(platform));
-        membership
-                .network()
-                .serve(SAVE, delivery -> new Fate(owner.lane(delivery.lane).save(StoredBatch.decode(delivery.batch))));
+        membership.network().serve(SAVE, this::receive);
         membership.network().serve(REFUSES, this::refuses);
         membership.network().serve(STAMP_OF, this::answer);
         membership.network().serve(MIX, id -> owner.lane(id).mix().perHour());
@@ -72,36 +73,50 @@ public final class Lanes implements Ingest {
     }
 
     /**
-     * Rides out a takeover by trying again. After an attempt that may have been saved, only a batch with a producer is
-     * tried again, since another could be saved twice and told the later stamp; and nothing is then called a refusal.
+     * Retries through a failover until the batch's deadline. After an attempt that may have been saved, only a batch
+     * with a producer is retried, since another could be saved twice and told the later stamp; and no later failure is
+     * reported as a refusal.
      */
     @Override
     public Receipt save(Batch batch) {
         long seed = membership.record().seed();
         StoredBatch stored = scheduler.offload(() -> StoredBatch.encode(batch, codec, seed));
-        long deadlineMillis = scheduler.monotonicMillis() + RIDE_OUT_MILLIS;
+        Deadline deadline = Deadline.after(scheduler, tuning.replyMillis);
         TercetException doubt = null;
         while (true) {
+            LaneId lane = laneFor(batch.producer());
             try {
-                return new Receipt(deliver(laneFor(batch.producer()), stored), stored.records());
+                return new Receipt(deliver(lane, stored, deadline), stored.records());
             } catch (TercetException failure) {
                 if (failure.code() == ErrorCode.FALLING_BEHIND) {
                     outlook.noteOverload();
                 }
-                boolean unknown = switch (failure.code()) {
-                    case IN_DOUBT, NO_REPLY, INTERNAL, CORRUPT -> true;
-                    default -> false;
-                };
+                boolean unknown = failure.code().mayHaveLanded();
                 if (unknown) {
                     doubt = new TercetException(ErrorCode.IN_DOUBT, failure.getMessage());
                 }
                 boolean again = unknown ? stored.id() != null : failure.code() == ErrorCode.NOT_READY;
-                if (!again || scheduler.monotonicMillis() >= deadlineMillis) {
+                if (!again || deadline.remainingMillis() < tuning.confirmMillis) {
                     throw doubt != null ? doubt : failure;
+                }
+                Optional<LaneWait> wait = membership.laneWait(lane.site(), lane.index());
+                if (wait.isPresent()) {
+                    throw doubt != null ? doubt : stuck(lane, wait.get());
                 }
             }
             scheduler.sleep(POLL_MILLIS);
         }
+    }
+
+    private TercetException stuck(LaneId lane, LaneWait wait) {
+        return new TercetException(
+                ErrorCode.NOT_READY,
+                "lane " + name(lane) + " waits for " + String.join(" and ", wait.nodes())
+                        + ", which may hold its last batches; status says what to do");
+    }
+
+    private String name(LaneId lane) {
+        return lane.name(membership.record().topology());
     }
 
     /** Asks only for a while after a refusal. It is the lane that is asked, since a resend must still get its stamp. */
@@ -172,9 +187,21 @@ public final class Lanes implements Ingest {
         if (producer != null) {
             return lanes.get(BatchId.laneOf(producer, lanes.size()));
         }
-        List<LaneId> open =
+        // Any lane will do, so those that have no leader or have stopped sealing are passed over.
+        List<LaneId> led =
                 lanes.stream().filter(id -> localOwner(id).isPresent()).toList();
+        long newest = led.stream().mapToLong(this::sealed).max().orElse(0);
+        long slack = membership.record().epochs(tuning.confirmMillis);
+        List<LaneId> open =
+                led.stream().filter(id -> sealed(id) >= newest - slack).toList();
         return open.isEmpty() ? lanes.getFirst() : open.get(Math.floorMod(nextLane++, open.size()));
+    }
+
+    private long sealed(LaneId id) {
+        return membership
+                .lane(id.site(), id.index())
+                .map(lane -> lane.report().sealed())
+                .orElse(0L);
     }
 
     private Optional<String> localOwner(LaneId id) {
@@ -184,27 +211,39 @@ public final class Lanes implements Ingest {
                         .filter(membership.record().topology().nodeNames(membership.site())::contains);
     }
 
-    private long deliver(LaneId id, StoredBatch batch) {
+    private long deliver(LaneId id, StoredBatch batch, Deadline deadline) {
         String node = localOwner(id).orElse(null);
         if (node == null) {
             if (membership.isSettled()) {
                 outlook.checkRoom();
             }
-            throw new TercetException(ErrorCode.NOT_READY, "lane " + id + " is between owners");
+            String from = membership
+                    .lane(id.site(), id.index())
+                    .map(last -> " is failing over from " + last.node())
+                    .orElse(" has no leader yet");
+            throw new TercetException(ErrorCode.NOT_READY, "lane " + name(id) + from);
         }
         if (node.equals(membership.self())) {
-            return owner.lane(id).save(batch);
+            return owner.lane(id).save(batch, deadline);
         }
-        CompletableFuture<Fate> reply =
-                membership.network().call(node, SAVE, new Delivery(id, batch.bytes()), CALL_MILLIS);
+        long timeoutMillis = deadline.remainingMillis() + tuning.hopMillis;
+        CompletableFuture<Fate> reply = membership
+                .network()
+                .call(node, SAVE, new Delivery(id, batch.bytes(), deadline.remainingMillis()), timeoutMillis);
         CompletableFuture<Boolean> ended = reply.handle((_, _) -> true);
         while (!reply.isDone() && membership.isAlive(node)) {
             awaitBriefly(ended);
         }
         if (!reply.isDone()) {
-            throw new TercetException(ErrorCode.NO_REPLY, node + " has fallen silent");
+            throw new TercetException(
+                    ErrorCode.NO_REPLY, node + ", the leader of lane " + name(id) + ", has fallen silent");
         }
         return scheduler.await(reply).stamp;
+    }
+
+    private Fate receive(Delivery delivery) {
+        Deadline deadline = Deadline.after(scheduler, delivery.remainingMillis);
+        return new Fate(owner.lane(delivery.lane).save(StoredBatch.decode(delivery.batch), deadline));
     }
 
     private void awaitBriefly(CompletableFuture<?> future) {
@@ -217,19 +256,23 @@ public final class Lanes implements Ingest {
 
     private Fate ask(Question question) {
         int site = question.lane.site();
-        long deadlineMillis = scheduler.monotonicMillis() + ASK_MILLIS;
+        Deadline deadline = Deadline.after(scheduler, ASK_MILLIS);
         String trouble = "no node runs its lane";
         do {
             Optional<String> node = Assignment.owner(membership, question.lane).filter(_ -> canTell(site));
             try {
                 if (node.isPresent()) {
-                    return scheduler.await(courier.call(node.get(), STAMP_OF, question, ASK_MILLIS));
+                    return scheduler.await(courier.call(node.get(), STAMP_OF, question, deadline.remainingMillis()));
                 }
             } catch (TercetException failure) {
                 trouble = failure.getMessage();
             }
             scheduler.sleep(POLL_MILLIS);
-        } while (scheduler.monotonicMillis() < deadlineMillis && canTell(site));
+        } while (deadline.remainingMillis() > 0 && canTell(site));
+        trouble = membership
+                .laneWait(site, question.lane.index())
+                .map(wait -> stuck(question.lane, wait).getMessage())
+                .orElse(trouble);
         throw new TercetException(
                 ErrorCode.SITE_UNREACHABLE,
                 "site " + membership.record().topology().siteName(site) + " cannot tell: " + trouble);
@@ -242,7 +285,7 @@ public final class Lanes implements Ingest {
 
     /** Once a site is retired a no must be final, so it may come only from the survivor that has fenced the lane. */
     private Fate answer(Question question) {
-        Long stamp = owner.lane(question.lane).stampOf(question.batch);
+        Long stamp = owner.lane(question.lane).stampOf(question.batch, Deadline.after(scheduler, tuning.replyMillis));
         if (stamp == null && question.lane.site() == membership.site()) {
             owner.confirmNotRetired();
         }

@@ -2,6 +2,7 @@ package dev.tercet.lane;
 
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.membership.ClusterRecord;
+import dev.tercet.membership.LaneWait;
 import dev.tercet.membership.Membership;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -39,6 +40,7 @@ final class Owner {
     private final Assignment assignment;
     private final int life;
     private final Set<LaneId> attempted = new TreeSet<>();
+    private final Map<String, LaneWait> waitsByLog = new TreeMap<>();
     private final Map<LaneId, Lane> running = new TreeMap<>();
 
     Owner(Platform platform, Membership membership, Feeds feeds, Outlook outlook) {
@@ -55,6 +57,7 @@ final class Owner {
         membership
                 .reporter()
                 .lanes(() -> running.values().stream().map(Lane::report).toList());
+        membership.reporter().laneWaits(() -> List.copyOf(waitsByLog.values()));
         platform.scope().spawn("lane owner", () -> {
             while (true) {
                 outlook.refresh();
@@ -125,8 +128,7 @@ final class Owner {
         long startMillis = scheduler.monotonicMillis();
         CompletableFuture<Receipts> receipts = scope.async(() -> new Receipts(scheduler, takeOverReceipts(id, scope)));
         long rollBytes = Math.min((membership.record().settings().backlogMb() << 20) / 8, MAX_ROLL_BYTES);
-        ReplicatedLog log = ReplicatedLog.takeOver(
-                platform, membership, scope, id.logKey(), new ReplicatedLog.Rolling(ROLL_MILLIS, rollBytes));
+        ReplicatedLog log = takeOver(id, scope, id.logKey(), new ReplicatedLog.Rolling(ROLL_MILLIS, rollBytes));
         // If the site is retired after this, the survivors' takeover comes after ours, and fences it.
         CompletableFuture<Void> permitted = scope.async(this::awaitPermission);
         Lane lane = new Lane(platform, membership, outlook, id, scope, log, permitted);
@@ -140,11 +142,27 @@ final class Owner {
         lane.run(receipts);
     }
 
+    /** Tells the cluster whenever the takeover is waiting for a node that is down. */
+    private ReplicatedLog takeOver(LaneId id, Scope scope, String key, ReplicatedLog.Rolling rolling) {
+        try {
+            return ReplicatedLog.takeOver(
+                    platform,
+                    membership,
+                    scope,
+                    key,
+                    rolling,
+                    nodes -> waitsByLog.compute(
+                            key, (_, _) -> nodes.isEmpty() ? null : new LaneWait(id.site(), id.index(), nodes)));
+        } finally {
+            waitsByLog.remove(key);
+        }
+    }
+
     /** Losing this log to a passing failure would cost the lane a second takeover. */
     private ReplicatedLog takeOverReceipts(LaneId id, Scope scope) {
         while (true) {
             try {
-                return ReplicatedLog.takeOver(platform, membership, scope, id.receiptsKey(), Receipts.ROLLING);
+                return takeOver(id, scope, id.receiptsKey(), Receipts.ROLLING);
             } catch (TercetException failed) {
                 scheduler.sleep(RETRY_MILLIS);
             }

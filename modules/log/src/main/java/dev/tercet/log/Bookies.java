@@ -100,6 +100,10 @@ final class Bookies {
                 .toList();
     }
 
+    boolean isDown(String node) {
+        return !membership.isAlive(node);
+    }
+
     boolean areSound(List<Copy> copies) {
         return copies.stream()
                 .allMatch(copy ->

@@ -9,6 +9,7 @@ import dev.tercet.runtime.Scheduler;
 import dev.tercet.runtime.Scope;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,11 +77,17 @@ public final class ReplicatedLog implements AutoCloseable {
      * Fails with FENCED if another node does the same, and with NO_QUORUM if the document cannot be read.
      *
      * @param scope the log's tasks run in it, and the log is closed with it
+     * @param waitingFor is told which absent nodes the takeover cannot end without, and when there are none
      */
     public static ReplicatedLog takeOver(
-            Platform platform, Membership membership, Scope scope, String key, Rolling rolling) {
+            Platform platform,
+            Membership membership,
+            Scope scope,
+            String key,
+            Rolling rolling,
+            Consumer<List<String>> waitingFor) {
         Bookies bookies = new Bookies(platform, membership);
-        Takeover.Result taken = new Takeover(platform, bookies).run(scope, key);
+        Takeover.Result taken = new Takeover(platform, bookies, waitingFor).run(scope, key);
         return new ReplicatedLog(platform, scope.child(), key, rolling, bookies, taken);
     }
 

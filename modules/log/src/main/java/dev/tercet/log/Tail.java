@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,8 +65,12 @@ final class Tail {
      */
     record End(Segment confirmed, List<Entry> rest) {}
 
-    /** Waits for as long as it takes. Returns null if the writer never used the ledger. */
-    End awaitEnd() {
+    /**
+     * Waits for as long as it takes. Returns null if the writer never used the ledger.
+     *
+     * @param waitingFor is told, again and again, which absent nodes the wait cannot end without
+     */
+    End awaitEnd(Consumer<List<String>> waitingFor) {
         for (int tries = 1; !learnt.await(this::hasEnded, RETRY_MILLIS); tries++) {
             if (tries == TRIES_BEFORE_WARNING) {
                 LOG.warn(
@@ -74,7 +79,9 @@ final class Tail {
                         segment.ledger());
             }
             segment.nodes().stream().filter(bookies::isLostForGood).forEach(lost::add);
+            waitingFor.accept(neededNodes());
         }
+        waitingFor.accept(List.of());
         if (gap == 0) {
             return null;
         }
@@ -88,6 +95,14 @@ final class Tail {
     Entry awaitOpening() {
         learnt.await(() -> found.containsKey(0L));
         return found.get(0L);
+    }
+
+    /** The nodes that are down, once no running bookie has anything left to say. */
+    private List<String> neededNodes() {
+        List<String> silent = segment.nodes().stream()
+                .filter(node -> !missing.get(node).containsKey(gap) && !lost.contains(node))
+                .toList();
+        return silent.stream().allMatch(bookies::isDown) ? silent : List.of();
     }
 
     private boolean hasEnded() {

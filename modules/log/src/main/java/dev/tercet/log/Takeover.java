@@ -9,6 +9,7 @@ import dev.tercet.runtime.Scheduler;
 import dev.tercet.runtime.Scope;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * Makes this node a log's writer, in five round trips: read the document; claim it and fence its open ledgers; read
@@ -24,9 +25,11 @@ final class Takeover {
     private final Platform platform;
     private final Scheduler scheduler;
     private final Bookies bookies;
+    private final Consumer<List<String>> waitingFor;
     private Draft unlisted;
 
-    Takeover(Platform platform, Bookies bookies) {
+    Takeover(Platform platform, Bookies bookies, Consumer<List<String>> waitingFor) {
+        this.waitingFor = waitingFor;
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.bookies = bookies;
@@ -81,7 +84,7 @@ final class Takeover {
     private Tail.End settle(Catalog catalog, List<Tail> tails) {
         List<Segment> open = catalog.open();
         for (int index = open.size() - 1; index >= 0; index--) {
-            Tail.End end = tails.get(index).awaitEnd();
+            Tail.End end = tails.get(index).awaitEnd(waitingFor);
             if (end == null) {
                 catalog.discard(open.get(index).ledger());
                 continue;

@@ -70,7 +70,9 @@ final class Writers implements AutoCloseable {
         Platform platform = machine.platform();
         Membership membership = memberships.get(node);
         return machine.start(() -> new Writer(
-                machine, platform, ReplicatedLog.takeOver(platform, membership, platform.scope(), KEY, rolling)));
+                machine,
+                platform,
+                ReplicatedLog.takeOver(platform, membership, platform.scope(), KEY, rolling, _ -> {})));
     }
 
     Writer takeOver(String node) {

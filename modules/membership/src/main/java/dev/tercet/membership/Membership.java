@@ -264,6 +264,14 @@ public final class Membership {
         return Optional.ofNullable(best);
     }
 
+    /** The absent nodes without which the lane cannot fail over, if a live node has found that there are any. */
+    public Optional<LaneWait> laneWait(int laneSite, int index) {
+        return liveReports().stream()
+                .flatMap(report -> report.laneWaits().stream())
+                .filter(wait -> wait.site() == laneSite && wait.index() == index)
+                .findFirst();
+    }
+
     /** From the part's live twins. */
     public List<From<SliceReport>> slices(Part part) {
         return fromTwins(part, Report::slices, SliceReport::part);

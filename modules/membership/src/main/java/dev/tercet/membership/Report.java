@@ -19,6 +19,7 @@ public record Report(
         int boot,
         long sequence,
         List<LaneReport> lanes,
+        List<LaneWait> laneWaits,
         List<SliceReport> slices,
         List<TallyReport> tallies,
         List<Scrubber.Result> scrubbed,

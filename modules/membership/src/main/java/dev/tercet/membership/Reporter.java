@@ -16,6 +16,7 @@ public final class Reporter {
     private final String node;
     private final int boot;
     private Supplier<List<LaneReport>> lanes = List::of;
+    private Supplier<List<LaneWait>> laneWaits = List::of;
     private Supplier<List<SliceReport>> slices = List::of;
     private Supplier<List<TallyReport>> tallies = List::of;
     private long sequence;
@@ -28,9 +29,13 @@ public final class Reporter {
         this.boot = boot;
     }
 
-    /** The supplier, like the other two, must not wait. */
+    /** The supplier, like the others, must not wait. */
     public void lanes(Supplier<List<LaneReport>> supplier) {
         lanes = supplier;
+    }
+
+    public void laneWaits(Supplier<List<LaneWait>> supplier) {
+        laneWaits = supplier;
     }
 
     public void slices(Supplier<List<SliceReport>> supplier) {
@@ -63,6 +68,7 @@ public final class Reporter {
                 boot,
                 ++sequence,
                 lanes.get(),
+                laneWaits.get(),
                 slices.get(),
                 tallies.get(),
                 scrubber.results(),

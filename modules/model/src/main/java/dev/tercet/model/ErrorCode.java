@@ -44,6 +44,31 @@ public enum ErrorCode {
         return httpStatus;
     }
 
+    /** Whether a batch that failed with this code may have been saved. If not, it never will be: it was refused. */
+    public boolean mayHaveLanded() {
+        return switch (this) {
+            case IN_DOUBT, NO_REPLY, INTERNAL, CORRUPT, FENCED -> true;
+            case BAD_REQUEST,
+                    BAD_RECORD,
+                    UNAUTHENTICATED,
+                    FORBIDDEN,
+                    NOT_FOUND,
+                    CONFLICT,
+                    HISTORY_GONE,
+                    TOO_LARGE,
+                    BUFFERS_FULL,
+                    FALLING_BEHIND,
+                    MEMORY_FULL,
+                    DISK_FULL,
+                    NO_SECOND_SITE,
+                    NOT_READY,
+                    NO_QUORUM,
+                    WATERMARK_BEHIND,
+                    SITE_UNREACHABLE,
+                    TRIMMED -> false;
+        };
+    }
+
     public String id() {
         return name().toLowerCase(Locale.ROOT);
     }

@@ -6,6 +6,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.membership.LaneReport;
+import dev.tercet.membership.LaneWait;
 import dev.tercet.membership.Progress;
 import dev.tercet.membership.Report;
 import dev.tercet.membership.SliceReport;
@@ -57,6 +58,7 @@ class DecoderFuzzTest {
                         1,
                         2,
                         List.of(new LaneReport(0, 1, 2, 3, 4, 5, "b-1", true)),
+                        List.of(new LaneWait(0, 1, List.of("b-2"))),
                         List.of(new SliceReport(part, 1, 2, 3, false, 4, 5)),
                         List.of(),
                         List.of(new Scrubber.Result("slices/0-0", 1, 2, null)),

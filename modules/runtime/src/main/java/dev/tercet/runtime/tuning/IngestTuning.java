@@ -2,7 +2,20 @@ package dev.tercet.runtime.tuning;
 
 /** Lanes: stamping, saving and failing over. */
 public final class IngestTuning extends DerivedSection {
+    /** The time for a request or its reply to pass between two nodes of a site, or between a node and a producer. */
+    public final long hopMillis = deadlines.refusalMillis / 50;
+
+    /** A batch's whole time, two hops short of the promise. Every wait draws on it, so the waits cannot add up to more. */
+    public final long replyMillis = deadlines.refusalMillis - 2 * hopMillis;
+
+    /** The longest that a healthy log takes to confirm a batch. No new attempt is started with less time left. */
+    public final long confirmMillis = deadlines.refusalMillis / 5;
+
     IngestTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
+        requireOrder(
+                "a batch can outwait the failover of its lane",
+                deadlines.nodeSilenceMillis + 2 * confirmMillis,
+                replyMillis);
     }
 }
