@@ -19,6 +19,17 @@
       <groupId>dev.tercet</groupId>
       <artifactId>tercet-fakes</artifactId>
     </dependency>
+    <!-- Only for the voters' rule at a cold start, which is a pure function. -->
+    <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-storage</artifactId>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>

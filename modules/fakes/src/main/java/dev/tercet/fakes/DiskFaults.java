@@ -15,6 +15,7 @@ public final class DiskFaults {
     private int failingPercent;
     private long errors;
     private long syncMillis;
+    private long journalSyncMillis;
 
     DiskFaults(Machine machine, Loop loop) {
         this.machine = machine;
@@ -30,12 +31,18 @@ public final class DiskFaults {
     /** Every sync, the bookie's too, takes up to that long. Other tasks run meanwhile. */
     public void slowSyncs(long maxMillis) {
         syncMillis = maxMillis;
+        journalSyncMillis = maxMillis;
+    }
+
+    /** Like {@link #slowSyncs}, but spares the bookie, so that the files fall far behind what is acknowledged. */
+    public void slowFileSyncs(long maxMillis) {
+        syncMillis = maxMillis;
     }
 
     /** Ends the errors and the slowness. Damage stays. */
     public void heal() {
         failing = Set.of();
-        syncMillis = 0;
+        slowSyncs(0);
     }
 
     /** How many calls have been made to fail so far. */
@@ -95,6 +102,14 @@ public final class DiskFaults {
     }
 
     long nextSyncMicros() {
-        return syncMillis == 0 ? 0 : loop.random.nextLong(500 * syncMillis, 1000 * syncMillis);
+        return microsUpTo(syncMillis);
+    }
+
+    long nextJournalSyncMicros() {
+        return microsUpTo(journalSyncMillis);
+    }
+
+    private long microsUpTo(long maxMillis) {
+        return maxMillis == 0 ? 0 : loop.random.nextLong(500 * maxMillis, 1000 * maxMillis);
     }
 }

@@ -23,6 +23,7 @@ final class Ensemble {
     private final Links links;
     private final List<Machine> voters;
     private final Map<String, Registry.Document> documents = new TreeMap<>();
+    private Voting voting = Voting.PERFECT;
     private Machine leader;
     private int leaderBoots;
     private long electedMicros;
@@ -31,6 +32,10 @@ final class Ensemble {
         this.loop = loop;
         this.links = links;
         this.voters = voters;
+    }
+
+    void makeFallible(long seed, VoterRule rule) {
+        voting = new FallibleVoting(seed, loop, links, voters, rule);
     }
 
     Registry client(Machine machine, FakeScheduler process) {
@@ -47,6 +52,7 @@ final class Ensemble {
                     boolean expected = document(key).version() == expectedVersion;
                     if (expected) {
                         documents.put(key, next);
+                        voting.committed(followersOf(leader));
                     }
                     return expected;
                 });
@@ -89,14 +95,19 @@ final class Ensemble {
                     }
                 });
             } else if (loop.oneIn(2)) {
-                loop.after(loop.random.nextLong(MAX_LATENESS_MICROS), operation::get);
+                loop.after(loop.random.nextLong(MAX_LATENESS_MICROS), () -> {
+                    if (voting.commitsWithoutALeader() || isLed()) {
+                        operation.get();
+                    }
+                });
             }
         });
     }
 
     /** The nearest voter that the client can reach and that follows the leader. */
     private Machine serverFor(Machine client) {
-        if (leader == null || leader.boots != leaderBoots || !hasMajority(leader)) {
+        voting.admit(isLed() ? leader : null);
+        if (!isLed()) {
             elect();
         }
         if (leader == null || loop.nowMicros() < electedMicros) {
@@ -111,14 +122,31 @@ final class Ensemble {
         return null;
     }
 
+    private boolean isLed() {
+        return leader != null && leader.boots == leaderBoots && hasMajority(leader);
+    }
+
     private void elect() {
-        List<Machine> candidates = voters.stream().filter(this::hasMajority).toList();
+        List<Machine> candidates = voters.stream().filter(this::couldWin).toList();
         leader = candidates.isEmpty() ? null : candidates.get(loop.random.nextInt(candidates.size()));
         if (leader != null) {
             leaderBoots = leader.boots;
+            voting.elected(leader, followersOf(leader));
             boolean coldStart = documents.isEmpty();
             electedMicros = loop.nowMicros() + (coldStart ? 0 : loop.random.nextLong(MAX_ELECTION_MICROS));
         }
+    }
+
+    private boolean couldWin(Machine candidate) {
+        return hasMajority(candidate)
+                && followersOf(candidate).stream()
+                                .filter(voter -> voting.supports(voter, candidate))
+                                .count()
+                        > voters.size() / 2;
+    }
+
+    private List<Machine> followersOf(Machine candidate) {
+        return voters.stream().filter(voter -> follows(voter, candidate)).toList();
     }
 
     private boolean hasMajority(Machine candidate) {
@@ -126,11 +154,11 @@ final class Ensemble {
         for (Machine voter : voters) {
             followers += follows(voter, candidate) ? 1 : 0;
         }
-        return candidate.isRunning() && followers > voters.size() / 2;
+        return candidate.isRunning() && voting.mayVote(candidate) && followers > voters.size() / 2;
     }
 
     private boolean follows(Machine voter, Machine candidate) {
-        return voter.isRunning() && links.isOpenBothWays(voter, candidate);
+        return voter.isRunning() && voting.mayVote(voter) && links.isOpenBothWays(voter, candidate);
     }
 
     private long majorityRoundMicros() {

@@ -96,7 +96,7 @@ final class FakeLedgers implements Ledgers {
         try {
             T value = operation.get();
             int bytes = value instanceof Entry entry && entry.bytes() != null ? entry.bytes().length : 0;
-            long syncMicros = value instanceof Entry ? 0 : host.disk().nextSyncMicros();
+            long syncMicros = value instanceof Entry ? 0 : host.disk().nextJournalSyncMicros();
             host.process.post(
                     syncMicros + world.loop.skewedMicros(FSYNC_MICROS),
                     () -> reply(host, bytes, () -> result.complete(value)));

@@ -1,6 +1,8 @@
 package dev.tercet.fakes;
 
+import dev.tercet.runtime.Counters;
 import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,12 +14,15 @@ import java.util.function.Supplier;
 
 /** One node's computer: a disk, a clock, and at most one process at a time. Its faults are its methods. */
 public final class Machine {
-    /** The files and the ledger entries as they once were. */
+    /** The files, the ledger entries and the copy of the registry as they once were. */
     public static final class Backup {
         private final Drive drive;
         private final Bookie bookie;
 
-        private Backup(Drive drive, Bookie bookie) {
+        private final VoterDisk voterDisk;
+
+        private Backup(Drive drive, Bookie bookie, VoterDisk voterDisk) {
+            this.voterDisk = voterDisk;
             this.drive = drive;
             this.bookie = bookie;
         }
@@ -36,6 +41,7 @@ public final class Machine {
     final long[] bytesSent;
     Drive drive = new Drive();
     Bookie bookie = new Bookie();
+    VoterDisk voterDisk = VoterDisk.EMPTY;
     FakeScheduler process;
     FakeNetwork network;
     int boots;
@@ -68,6 +74,10 @@ public final class Machine {
 
     /** Starts a new process, with its bookie and its voter, on whatever the disk holds. Any old one is killed. */
     public Platform boot() {
+        return boot(Tuning.SHIPPED);
+    }
+
+    public Platform boot(Tuning tuning) {
         kill();
         powered = true;
         boots++;
@@ -85,7 +95,9 @@ public final class Machine {
                 new FakeDisk(this, process),
                 1,
                 memoryBytes,
-                this::bytesSentBySite);
+                this::bytesSentBySite,
+                tuning,
+                new Counters());
         return platform;
     }
 
@@ -230,7 +242,7 @@ public final class Machine {
     }
 
     public Backup backUp() {
-        return new Backup(drive.copy(), bookie.copy());
+        return new Backup(drive.copy(), bookie.copy(), voterDisk);
     }
 
     /** Kills the process and replaces the disk. The backup may be of another machine, even of another world. */
@@ -238,6 +250,7 @@ public final class Machine {
         kill();
         drive = backup.drive.copy();
         bookie = backup.bookie.copy();
+        voterDisk = backup.voterDisk;
     }
 
     /** Kills both processes, and gives each machine the other's disk. */
@@ -249,7 +262,7 @@ public final class Machine {
 
     /** Kills the process and empties the disk. */
     public void wipe() {
-        rollBack(new Backup(new Drive(), new Bookie()));
+        rollBack(new Backup(new Drive(), new Bookie(), VoterDisk.EMPTY));
     }
 
     /** Kills the process, flips bits in files or cuts them short, and spoils some ledger entries. */
@@ -257,5 +270,7 @@ public final class Machine {
         kill();
         diskFaults.damageFiles();
         diskFaults.damageLedgers();
+        // A voter that cannot load its newest state counts as empty.
+        voterDisk = VoterDisk.EMPTY;
     }
 }

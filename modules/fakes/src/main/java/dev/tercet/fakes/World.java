@@ -30,6 +30,7 @@ public final class World implements AutoCloseable {
     final Loop loop;
     final Links links;
     final Ensemble ensemble;
+    private final long seed;
     private final Topology topology;
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final FakeScheduler outside;
@@ -38,6 +39,7 @@ public final class World implements AutoCloseable {
     private long nextLedgerId;
 
     public World(long seed, Topology topology) {
+        this.seed = seed;
         this.topology = topology;
         loop = new Loop(seed);
         links = new Links(loop, topology);
@@ -50,6 +52,14 @@ public final class World implements AutoCloseable {
             voters.add(machine(topology.nodeNames(site).getFirst()));
         }
         ensemble = new Ensemble(loop, links, voters);
+    }
+
+    /**
+     * Gives each voter a copy of the registry that shares the fate of its machine's disk. Without this, the registry
+     * cannot be harmed. Must come before the first boot.
+     */
+    public void makeVotersFallible(VoterRule rule) {
+        ensemble.makeFallible(seed, rule);
     }
 
     /** The one that the world began with. */

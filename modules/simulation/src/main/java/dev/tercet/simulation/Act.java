@@ -4,7 +4,7 @@ import java.util.Collections;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** One stretch of a run. Each begins with a whole cluster, and destroys at most one copy of anything. */
+/** One stretch of a run. Each begins with a whole cluster, and leaves a good copy of every record. */
 enum Act {
     /** Any one node stops, and may come back with a bad disk. */
     NODE_FAULT(4),
@@ -23,18 +23,42 @@ enum Act {
     /** A site is lost and retired. It may reappear, and may be restored. */
     RETIRE(3),
     /** One node loses some of its peers, perhaps in a storm. It is not drawn, but ends every other run. */
-    PARTIAL_PARTITION(0);
+    PARTIAL_PARTITION(0),
 
+    /** Disk calls fail for a while, perhaps on every machine. Then the power may fail, or a site be destroyed. */
+    IO_ERRORS(Family.COMBINED, 3),
+    /** All power fails, perhaps during a split, and one site comes back with empty, old or damaged disks. */
+    BAD_DISKS_AT_A_COLD_START(Family.COMBINED, 3),
+    /** One site's files and ledgers are damaged while it runs. Once status says redundant, another is destroyed. */
+    DAMAGE_THEN_LOSS(Family.COMBINED, 2),
+    /** All replicas at one site are damaged, in different records, and another site is destroyed at once. */
+    DAMAGE_IN_EVERY_REPLICA(Family.COMBINED, 2),
+    /** A node starts on the disk of another node or cluster, perhaps damaged, and perhaps at a cold start. */
+    WRONG_DISK(Family.COMBINED, 3),
+    /** A minority of sites agree on a wrong time while the sites are split, and nodes may restart. */
+    WRONG_CLOCKS_IN_A_SPLIT(Family.COMBINED, 3),
+    /** A storm that includes the faults of running disks, during a repair or a change of plan. */
+    STORM_DURING_REPAIR(Family.COMBINED, 4),
+    /** All power fails and a site is destroyed at the instant when some node deletes something. */
+    LOSS_AT_A_DELETION(Family.COMBINED, 2);
+
+    final Family family;
     private final int weight;
 
     Act(int weight) {
+        this(Family.BASIC, weight);
+    }
+
+    Act(Family family, int weight) {
+        this.family = family;
         this.weight = weight;
     }
 
-    static Act draw(RandomGenerator random) {
+    static Act draw(RandomGenerator random, Family family) {
         return Shapes.pick(
                 random,
                 Stream.of(values())
+                        .filter(act -> act.family == family)
                         .flatMap(act -> Collections.nCopies(act.weight, act).stream())
                         .toList());
     }

@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.api.Operations;
 import dev.tercet.engine.Engine;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -40,17 +42,22 @@ final class Cluster {
     private static final int MAX_CLIENT_DELAY_MILLIS = 10;
 
     final World world;
+    final Scenario scenario;
     final RandomGenerator random;
     private final UnaryOperator<Platform> sabotage;
     private final Map<String, Engine> engines = new HashMap<>();
     private final Set<Integer> lostSites = new TreeSet<>();
     private Topology topology;
 
-    Cluster(World world, UnaryOperator<Platform> sabotage) {
+    Cluster(World world, Scenario scenario, UnaryOperator<Platform> sabotage) {
+        this.scenario = scenario;
         this.world = world;
         this.random = world.random();
         this.topology = world.topology();
         this.sabotage = sabotage;
+        if (scenario.hasFallibleVoters()) {
+            world.makeVotersFallible(new ProductVoterRule(this));
+        }
     }
 
     Topology topology() {
@@ -94,8 +101,14 @@ final class Cluster {
     }
 
     void boot(Machine machine) {
+        if (machine.haltReason().isPresent() && machine.disk().errors() == 0) {
+            throw new Violation(
+                    Simulation.NO_HALT,
+                    machine.name() + " had no I/O error: "
+                            + machine.haltReason().get());
+        }
         LOG.info("Booting {}", machine.name());
-        Platform platform = machine.boot();
+        Platform platform = machine.boot(scenario.tuning());
         Engine engine = new Engine(sabotage.apply(platform), topology, machine.name());
         engines.put(machine.name(), engine);
         platform.scope().spawn("main", () -> {
@@ -116,6 +129,7 @@ final class Cluster {
         world.heal();
         for (Machine machine : liveMachines()) {
             machine.freeDisk();
+            machine.disk().heal();
             machine.setClockOffset(0);
             machine.setSlowness(1);
             machine.losePowerAtWrite(0);
@@ -162,6 +176,14 @@ final class Cluster {
             }
             sleep(200);
         }
+    }
+
+    /** Gives an operator's order, which some node must accept in time. */
+    void order(String promise, Consumer<Operations> order) {
+        insist(promise, OPERATOR_PATIENCE_MILLIS, engine -> {
+            order.accept(engine.operations());
+            return true;
+        });
     }
 
     long now() {

@@ -25,6 +25,7 @@ final class Director {
     private final History history;
     private final Faults faults;
     private final Recovery recovery;
+    private final CombinedActs combined;
 
     Director(Cluster cluster, History history) {
         this.cluster = cluster;
@@ -32,6 +33,7 @@ final class Director {
         this.history = history;
         this.faults = new Faults(cluster);
         this.recovery = new Recovery(cluster);
+        this.combined = new CombinedActs(cluster, faults);
     }
 
     /** Now and then the faults do not wait for the cluster to be founded. */
@@ -44,6 +46,7 @@ final class Director {
     }
 
     void play(Act act) {
+        combined.awaitScrub();
         faults.backUp();
         cluster.sleep(cluster.random.nextLong(3_000));
         awaitFreshAnswer();
@@ -66,8 +69,33 @@ final class Director {
                     new Storm(cluster, faults, true).blow();
                 }
             }
+            case IO_ERRORS -> combined.ioErrors();
+            case BAD_DISKS_AT_A_COLD_START -> combined.badDisksAtAColdStart();
+            case DAMAGE_THEN_LOSS -> combined.damageThenLoss();
+            case DAMAGE_IN_EVERY_REPLICA -> combined.damageInEveryReplica();
+            case WRONG_DISK -> combined.wrongDisk();
+            case WRONG_CLOCKS_IN_A_SPLIT -> combined.wrongClocksInASplit();
+            case STORM_DURING_REPAIR -> combined.stormDuringRepair();
+            case LOSS_AT_A_DELETION -> combined.lossAtADeletion();
         }
         recovery.healAndAwait();
+        if (act.family == Family.COMBINED) {
+            awaitAcknowledgements();
+        }
+    }
+
+    /** A fresh T does not show that batches are taken again. */
+    private void awaitAcknowledgements() {
+        long sinceMillis = cluster.now();
+        for (int site : cluster.liveSites()) {
+            while (ServiceChecks.acknowledgements(history, site).noneMatch(millis -> millis >= sinceMillis)) {
+                if (cluster.now() - sinceMillis > ServiceChecks.FRESH_MILLIS) {
+                    throw new Violation(
+                            Recovery.PROMISE, "site " + site + " acknowledges nothing, although it is whole");
+                }
+                cluster.sleep(200);
+            }
+        }
     }
 
     /** Freshness during an act is judged by the analysts' answers, so each site needs a fresh one to begin with. */

@@ -2,10 +2,8 @@ package dev.tercet.simulation;
 
 import static dev.tercet.simulation.Faults.tell;
 
-import dev.tercet.api.Operations;
 import dev.tercet.fakes.Machine;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** A site is lost, perhaps at a bad moment, and retired. It may reappear, and may be restored. */
 final class Retirement {
@@ -27,7 +25,7 @@ final class Retirement {
 
     void play() {
         lose();
-        order("retires", operations -> operations.retire(name));
+        cluster.order("retires", operations -> operations.retire(name));
         long retiredMillis = cluster.now();
         tell("site " + name + " is retired");
         if (cluster.oneIn(2)) {
@@ -45,7 +43,7 @@ final class Retirement {
                 new History.Span(name, retiredMillis, restores ? cluster.now() : Long.MAX_VALUE, List.of(site)));
         if (restores) {
             machines.forEach(cluster.oneIn(3) ? Machine::kill : Machine::wipe);
-            order("restores", operations -> operations.restore(name));
+            cluster.order("restores", operations -> operations.restore(name));
             tell("site " + name + " is restored");
             cluster.takeBack(site);
         }
@@ -71,12 +69,5 @@ final class Retirement {
         tell("site " + name + " reappears");
         cluster.world.heal();
         machines.forEach(faults::reviveNode);
-    }
-
-    private void order(String promise, Consumer<Operations> order) {
-        cluster.insist(promise, Cluster.OPERATOR_PATIENCE_MILLIS, engine -> {
-            order.accept(engine.operations());
-            return true;
-        });
     }
 }

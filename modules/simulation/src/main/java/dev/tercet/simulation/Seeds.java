@@ -18,7 +18,7 @@ public final class Seeds {
         long first = Long.parseLong(arguments[0]);
         List<Simulation.Outcome> outcomes = arguments.length == 1
                 ? List.of(replay(first))
-                : run(first, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]));
+                : run(LongStream.range(first, first + Long.parseLong(arguments[1])), Integer.parseInt(arguments[2]));
 
         System.out.println(summary(outcomes));
     }
@@ -32,9 +32,9 @@ public final class Seeds {
         }
     }
 
-    static List<Simulation.Outcome> run(long first, int count, int threads) {
+    static List<Simulation.Outcome> run(LongStream seeds, int threads) {
         try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-            return LongStream.range(first, first + count)
+            return seeds
                     .mapToObj(seed -> CompletableFuture.supplyAsync(() -> reported(Simulation.run(seed)), pool))
                     .toList()
                     .stream()
@@ -61,7 +61,7 @@ public final class Seeds {
                                 .filter(outcome -> !outcome.violations().isEmpty())
                                 .count(),
                         outcomes.stream()
-                                .mapToLong(outcome -> outcome.acts().size())
+                                .mapToLong(outcome -> outcome.scenario().acts().size())
                                 .sum(),
                         outcomes.stream()
                                         .mapToLong(Simulation.Outcome::virtualMillis)
@@ -70,6 +70,6 @@ public final class Seeds {
                         outcomes.stream().mapToLong(Simulation.Outcome::batches).sum(),
                         outcomes.stream().mapToLong(Simulation.Outcome::answers).sum(),
                         stalest.worstAgeMillis(),
-                        stalest.seed());
+                        stalest.scenario().seed());
     }
 }

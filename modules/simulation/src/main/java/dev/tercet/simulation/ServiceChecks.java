@@ -60,7 +60,7 @@ final class ServiceChecks {
         return Stream.concat(cutOff, others);
     }
 
-    private static LongStream acknowledgements(History history, int site) {
+    static LongStream acknowledgements(History history, int site) {
         return history.batches.stream()
                 .filter(batch -> batch.site == site)
                 .flatMap(batch -> batch.acknowledgement().stream())

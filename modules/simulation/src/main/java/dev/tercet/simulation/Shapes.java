@@ -19,8 +19,8 @@ final class Shapes {
         return topology.settings().historyS() == SHORT_HISTORY_S;
     }
 
-    static Topology draw(RandomGenerator random) {
-        int sites = pick(random, List.of(2, 3, 3, 3, 3, 3, 4, 5));
+    static Topology draw(RandomGenerator random, List<Integer> siteCounts) {
+        int sites = pick(random, siteCounts);
         List<Integer> nodes = IntStream.range(0, sites)
                 .mapToObj(_ -> pick(random, List.of(2, 2, 2, 2, 2, 2, 3, 3, 4)))
                 .toList();

@@ -1,15 +1,11 @@
 package dev.tercet.simulation;
 
 import dev.tercet.fakes.World;
-import dev.tercet.model.Topology;
 import dev.tercet.runtime.Platform;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
-import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -22,8 +18,7 @@ final class Simulation {
      * @param worstAgeMillis of T at any site, while only one node or link was at fault
      */
     record Outcome(
-            long seed,
-            List<Act> acts,
+            Scenario scenario,
             List<Violation> violations,
             long trace,
             long virtualMillis,
@@ -32,12 +27,14 @@ final class Simulation {
             long worstAgeMillis) {
         @Override
         public String toString() {
-            return "seed " + seed + " " + acts + ": "
+            return scenario + ": "
                     + (violations.isEmpty()
                             ? "every promise held"
                             : violations.stream().map(Violation::getMessage).collect(Collectors.joining("\n  ")));
         }
     }
+
+    static final String NO_HALT = "no node halts";
 
     private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
     private static final long MAX_VIRTUAL_MILLIS = 900_000;
@@ -50,29 +47,21 @@ final class Simulation {
     }
 
     static Outcome run(long seed) {
-        RandomGenerator random = new SplittableRandom(~seed);
-        List<Act> acts = Stream.generate(() -> Act.draw(random))
-                .limit(Shapes.pick(random, List.of(1, 1, 2, 2, 3)))
-                .collect(Collectors.toCollection(ArrayList::new));
-        if (seed % 2 == 1) {
-            acts.add(Act.PARTIAL_PARTITION);
-        }
-        return run(seed, Shapes.draw(random), acts, UnaryOperator.identity());
+        return run(Scenario.of(seed), UnaryOperator.identity());
     }
 
     /** @param sabotage stands between each engine and its platform */
-    static Outcome run(long seed, Topology topology, List<Act> acts, UnaryOperator<Platform> sabotage) {
-        try (World world = new World(seed, topology)) {
+    static Outcome run(Scenario scenario, UnaryOperator<Platform> sabotage) {
+        try (World world = new World(scenario.seed(), scenario.topology())) {
             VirtualLog.follow(world);
-            LOG.info("Seed {} plays {} on {}", seed, acts, topology);
-            Simulation simulation = new Simulation(new Cluster(world, sabotage));
+            LOG.info("Playing {} on {}", scenario, scenario.topology());
+            Simulation simulation = new Simulation(new Cluster(world, scenario, sabotage));
             History history = simulation.history;
             List<Violation> violations = Stream.concat(
-                            simulation.perform(acts).stream(), Checker.judge(history).stream())
+                            simulation.perform(scenario.acts()).stream(), Checker.judge(history).stream())
                     .toList();
             return new Outcome(
-                    seed,
-                    acts,
+                    scenario,
                     violations,
                     world.trace(),
                     world.elapsedMillis(),
@@ -98,7 +87,7 @@ final class Simulation {
             LOG.error("An invariant broke", broken);
             Throwable cause = Objects.requireNonNullElse(broken.getCause(), broken);
             return List.of(new Violation(
-                    "no node halts",
+                    NO_HALT,
                     broken + " at "
                             + Stream.of(cause.getStackTrace())
                                     .filter(frame -> frame.getClassName().startsWith("dev.tercet"))

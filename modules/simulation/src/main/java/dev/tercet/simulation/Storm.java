@@ -55,10 +55,12 @@ final class Storm {
         }
     }
 
-    private void perhaps(int oneIn, Function<Machine, String> harm) {
+    /** Adds a kind of fault to one storm in that many. */
+    Storm perhaps(int oneIn, Function<Machine, String> harm) {
         if (cluster.oneIn(oneIn)) {
             harms.add(harm);
         }
+        return this;
     }
 
     void blow() {

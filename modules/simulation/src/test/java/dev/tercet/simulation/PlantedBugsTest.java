@@ -37,12 +37,12 @@ class PlantedBugsTest {
     private static void assertCaught(UnaryOperator<Platform> bug, Act act, Checker checker) {
 
         OptionalLong caught = LongStream.range(0, SEEDS)
-                .filter(seed -> Simulation.run(seed, TOPOLOGY, List.of(act), bug).violations().stream()
+                .filter(seed -> Simulation.run(new Scenario(seed, TOPOLOGY, List.of(act)), bug).violations().stream()
                         .anyMatch(violation -> violation.promise().equals(checker.name())))
                 .findFirst();
         assertThat(caught).as("a seed in which %s catches the bug", checker).isPresent();
         System.out.println(checker + " caught the bug with seed " + caught.getAsLong());
-        assertThat(Simulation.run(caught.getAsLong(), TOPOLOGY, List.of(act), UnaryOperator.identity())
+        assertThat(Simulation.run(new Scenario(caught.getAsLong(), TOPOLOGY, List.of(act)), UnaryOperator.identity())
                         .violations())
                 .as("without the bug")
                 .isEmpty();

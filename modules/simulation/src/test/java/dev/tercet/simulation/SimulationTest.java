@@ -3,20 +3,30 @@ package dev.tercet.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.DisabledIfSystemProperty;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 
-/** {@code -Dseeds=N} and {@code -DfirstSeed=N} choose the seeds; {@code -Dseed=N} replays one with its logs. */
+/**
+ * Runs a fixed set of seeds from each {@link Family}, or a small one with {@code -Dtercet.quick=true}.
+ *
+ * <p>{@code -Dseeds=N -DfirstSeed=M} runs any other range, and {@code -Dseed=N} replays one seed with its logs.
+ */
 class SimulationTest {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
-    private static final int SEEDS_PER_CORE = 64;
+    private static final boolean QUICK = Boolean.getBoolean("tercet.quick");
 
     @Test
     @DisabledIfSystemProperty(named = "seed", matches = ".+")
     void everyPromiseHoldsUnderEverySeed() {
-        List<Simulation.Outcome> outcomes =
-                Seeds.run(Long.getLong("firstSeed", 0), Integer.getInteger("seeds", SEEDS_PER_CORE * CORES), CORES);
+        long first = Long.getLong("firstSeed", 0);
+        Long count = Long.getLong("seeds");
+        LongStream seeds = count == null
+                ? Stream.of(Family.values()).flatMapToLong(family -> family.seeds(QUICK))
+                : LongStream.range(first, first + count);
+        List<Simulation.Outcome> outcomes = Seeds.run(seeds, CORES);
         System.out.println(Seeds.summary(outcomes));
         assertThat(outcomes.stream().filter(outcome -> !outcome.violations().isEmpty()))
                 .as("failing seeds; replay one with -Dseed=N")
@@ -26,15 +36,13 @@ class SimulationTest {
     @Test
     @DisabledIfSystemProperty(named = "seed", matches = ".+")
     void aSeedRunTwiceLeavesTheSameTrace() {
-        int seeds = Math.max(8, CORES);
-        List<Long> first = Seeds.run(0, seeds, CORES).stream()
-                .map(Simulation.Outcome::trace)
-                .toList();
-        assertThat(Seeds.run(0, seeds, CORES).stream()
-                        .map(Simulation.Outcome::trace)
-                        .toList())
-                .isEqualTo(first)
-                .doesNotHaveDuplicates();
+        assertThat(traces()).isEqualTo(traces()).doesNotHaveDuplicates();
+    }
+
+    private static List<Long> traces() {
+        LongStream seeds = Stream.of(Family.values())
+                .flatMapToLong(family -> family.seeds(QUICK).limit(QUICK ? 2 : 12));
+        return Seeds.run(seeds, CORES).stream().map(Simulation.Outcome::trace).toList();
     }
 
     @Test

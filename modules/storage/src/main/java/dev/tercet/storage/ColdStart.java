@@ -12,15 +12,15 @@ import java.util.List;
  * behind it is waiting. The last of the three to be waiting then has no reason to start, and stays out until there is a
  * leader. This holds even when the voters have heard from different peers.
  */
-final class ColdStart {
-    enum State {
+public final class ColdStart {
+    public enum State {
         WAITING,
         LEADERLESS,
         LED
     }
 
     /** The epoch and the zxid mean nothing in state LED. */
-    record Report(long voter, State state, long epoch, long zxid, long acceptedEpoch) {}
+    public record Report(long voter, State state, long epoch, long zxid, long acceptedEpoch) {}
 
     private static final Comparator<Report> PROGRESS =
             Comparator.comparingLong(Report::epoch).thenComparingLong(Report::zxid);
@@ -29,7 +29,7 @@ final class ColdStart {
     private ColdStart() {}
 
     /** @param others fresh reports from those of the other voters that answered */
-    static boolean mayStart(int voters, Report self, List<Report> others) {
+    public static boolean mayStart(int voters, Report self, List<Report> others) {
         int quorum = voters / 2 + 1;
         int silent = voters - 1 - others.size();
         if (others.size() + 1 < Math.min(voters, voters - quorum + 2)

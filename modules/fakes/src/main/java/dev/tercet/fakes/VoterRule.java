@@ -1,0 +1,17 @@
+package dev.tercet.fakes;
+
+import java.util.List;
+
+/** Decides whether a voter that has just started may vote although there is no leader to catch up from. */
+public interface VoterRule {
+    /**
+     * What one voter says about itself.
+     *
+     * @param waiting whether it is still waiting to be allowed to vote
+     * @param writes how many committed writes its disk holds
+     */
+    record Report(Machine voter, boolean waiting, long epoch, long writes) {}
+
+    /** @param others the reports of those other voters that it can reach */
+    boolean mayStart(int voters, Report self, List<Report> others);
+}

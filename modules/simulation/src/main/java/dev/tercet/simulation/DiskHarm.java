@@ -1,0 +1,104 @@
+package dev.tercet.simulation;
+
+import dev.tercet.fakes.DiskOperation;
+import dev.tercet.fakes.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Single faults of the disks of running nodes, each of which returns what it did. None knows the layout of any file. */
+final class DiskHarm {
+    private final Cluster cluster;
+
+    DiskHarm(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /** The machines fail alike, as they would if all ran out of file descriptors or shared a storage network. */
+    String failCalls(List<Machine> machines) {
+        int percent = cluster.pick(List.of(1, 10, 50, 100, 100));
+        DiskOperation[] operations = switch (cluster.random.nextInt(4)) {
+            case 0 -> DiskOperation.values();
+            case 1 -> new DiskOperation[] {DiskOperation.OPEN, DiskOperation.LIST};
+            default ->
+                Stream.generate(() -> cluster.pick(List.of(DiskOperation.values())))
+                        .limit(2)
+                        .toArray(DiskOperation[]::new);
+        };
+        machines.forEach(machine -> machine.disk().fail(percent, operations));
+        return percent + "% of " + List.of(operations) + " fail on " + names(machines);
+    }
+
+    String slowSyncs(List<Machine> machines) {
+        if (cluster.oneIn(2)) {
+            long millis = cluster.pick(List.of(300L, 2_000L, 8_000L));
+            machines.forEach(machine -> machine.disk().slowSyncs(millis));
+            return "syncs take up to " + millis + " ms on " + names(machines);
+        }
+        return slowFileSyncs(machines, cluster.pick(List.of(3_000L, 20_000L)));
+    }
+
+    String slowFileSyncs(List<Machine> machines, long millis) {
+        machines.forEach(machine -> machine.disk().slowFileSyncs(millis));
+        return "syncs of files take up to " + millis + " ms on " + names(machines);
+    }
+
+    String heal(List<Machine> machines) {
+        machines.forEach(machine -> machine.disk().heal());
+        return "the disks of " + names(machines) + " work again";
+    }
+
+    /** The process runs on, and is not told. */
+    String damage(Machine machine) {
+        List<String> files = machine.disk().files();
+        switch (files.isEmpty() ? 0 : cluster.random.nextInt(6)) {
+            case 0 -> {
+                machine.disk().damageLedgers();
+                return "ledger entries on " + machine.name() + " are damaged";
+            }
+            case 1 -> {
+                String path = cluster.pick(files);
+                machine.disk().delete(path);
+                return path + " vanishes from " + machine.name();
+            }
+            case 2 -> {
+                machine.disk().damageFiles();
+                return "some files on " + machine.name() + " are damaged";
+            }
+            case 3 -> {
+                String path = cluster.pick(files);
+                int offset = cluster.random.nextInt(1 + machine.disk().read(path).length);
+                machine.disk().spoilSector(path, offset);
+                return "byte " + offset + " of " + path + " on " + machine.name() + " cannot be read";
+            }
+            default -> {
+                return flipBits(machine, Map.of(), sizes(machine));
+            }
+        }
+    }
+
+    Map<String, Integer> sizes(Machine machine) {
+        Map<String, Integer> sizes = new TreeMap<>();
+        machine.disk().files().forEach(path -> sizes.put(path, machine.disk().read(path).length));
+        return sizes;
+    }
+
+    /** Flips one bit in every file, among the bytes that it gained between two calls of {@link #sizes}. */
+    String flipBits(Machine machine, Map<String, Integer> before, Map<String, Integer> after) {
+        Map<String, Integer> flipped = new TreeMap<>();
+        sizes(machine).forEach((path, size) -> {
+            int from = before.getOrDefault(path, 0);
+            int to = Math.min(size, after.getOrDefault(path, 0));
+            if (from < to) {
+                flipped.put(path, cluster.random.nextInt(from, to));
+            }
+        });
+        flipped.forEach(machine.disk()::flipBit);
+        return "bits flip on " + machine.name() + " at " + flipped;
+    }
+
+    static List<String> names(List<Machine> machines) {
+        return machines.stream().map(Machine::name).toList();
+    }
+}

@@ -1,0 +1,32 @@
+package dev.tercet.simulation;
+
+import java.util.stream.LongStream;
+
+/** The kinds of run. Each has a range of seeds of its own, so that a new kind leaves the runs of the others as they are. */
+enum Family {
+    /** Faults that destroy at most one copy of anything, with the shipped tuning. */
+    BASIC(0, 512, 24),
+    /** Two or three faults of disks, voters and clocks at once. Every other seed draws its tuning. */
+    COMBINED(1_000_000, 0, 0),
+    /** The basic faults, with a tuning that is drawn from the seed. */
+    TUNED(2_000_000, 0, 0);
+
+    private final long firstSeed;
+    private final int defaultSeeds;
+    private final int quickSeeds;
+
+    Family(long firstSeed, int defaultSeeds, int quickSeeds) {
+        this.firstSeed = firstSeed;
+        this.defaultSeeds = defaultSeeds;
+        this.quickSeeds = quickSeeds;
+    }
+
+    /** The seeds that the tests run, which are the same on every machine. */
+    LongStream seeds(boolean quick) {
+        return LongStream.range(firstSeed, firstSeed + (quick ? quickSeeds : defaultSeeds));
+    }
+
+    static Family of(long seed) {
+        return seed >= TUNED.firstSeed ? TUNED : seed >= COMBINED.firstSeed ? COMBINED : BASIC;
+    }
+}
