@@ -20,8 +20,19 @@
       <includes>
         <include>README.md</include>
         <include>LICENSE</include>
+        <include>NOTICE</include>
+        <include>CONTRIBUTING.md</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>${project.build.directory}</directory>
+      <outputDirectory>.</outputDirectory>
+      <includes>
+        <include>sbom.cdx.json</include>
+        <include>THIRD-PARTY.txt</include>
       </includes>
     </fileSet>
   </fileSets>
