@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class Engine {
     private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
 
-    private final Platform platform;
+    private final Platform unlabelled;
     private final Topology configured;
     private final String name;
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
@@ -35,14 +35,16 @@ public final class Engine {
 
     /** @param configured founds the cluster if there is none; after that the cluster's own record counts */
     public Engine(Platform platform, Topology configured, String name) {
-        this.platform = platform.withDisk(new RetryingDisk(platform));
+        this.unlabelled = platform.withDisk(new RetryingDisk(platform));
         this.configured = configured;
         this.name = name;
     }
 
     /** Returns once the node has joined. Fails with CONFLICT if the disk belongs elsewhere. */
     public void start() {
-        Membership membership = new Joiner(platform, configured, name).join();
+        Joiner.Joined joined = new Joiner(unlabelled, configured, name).join();
+        Platform platform = joined.platform();
+        Membership membership = joined.membership();
         membership.start();
         scrubber = membership.scrubber();
         Courier courier = new Courier(platform, membership);

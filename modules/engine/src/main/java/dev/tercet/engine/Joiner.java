@@ -12,10 +12,12 @@ import dev.tercet.model.Topology;
 import dev.tercet.planner.Planner;
 import dev.tercet.planner.Traffic;
 import dev.tercet.runtime.Disk;
+import dev.tercet.runtime.FolderCheck;
+import dev.tercet.runtime.LabelledDisk;
+import dev.tercet.runtime.Owner;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Registry;
 import dev.tercet.runtime.Scheduler;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.Set;
@@ -29,7 +31,8 @@ final class Joiner {
     private static final String IDENTITY = "identity";
     private static final long RETRY_MILLIS = 300;
 
-    private record Identity(long cluster, String node) {}
+    /** @param platform with a disk that labels its files for this node */
+    record Joined(Platform platform, Membership membership) {}
 
     private final Platform platform;
     private final Scheduler scheduler;
@@ -45,10 +48,11 @@ final class Joiner {
     }
 
     /** Waits for as long as it takes. Fails only with CONFLICT, if the disk is another cluster's or another node's. */
-    Membership join() {
+    Joined join() {
+        Optional<Owner> onDisk = scheduler.offload(() -> FolderCheck.ownerOf(platform.disk(), name));
         while (true) {
             try {
-                return tryToJoin();
+                return tryToJoin(onDisk);
             } catch (TercetException e) {
                 if (e.code() == ErrorCode.CONFLICT) {
                     throw e;
@@ -62,36 +66,35 @@ final class Joiner {
         }
     }
 
-    private Membership tryToJoin() {
+    private Joined tryToJoin(Optional<Owner> onDisk) {
         Registry registry = platform.registry();
         String bootKey = "boot-" + name;
         var reads = Stream.of(ClusterRecord.KEY, Progress.KEY, bootKey)
                 .map(registry::read)
                 .toList();
-        Optional<Identity> onDisk = scheduler.offload(this::readIdentity);
         Registry.Document document = scheduler.await(reads.get(0));
         if (document.version() == Registry.ABSENT) {
             found(onDisk);
-            return tryToJoin();
+            return tryToJoin(onDisk);
         }
         ClusterRecord record = Json.read(document.bytes(), ClusterRecord.class);
         check(record, onDisk);
-        if (onDisk.isEmpty()) {
-            scheduler.offload(() -> writeIdentity(identity(record)));
-        }
+        Platform labelled = platform.withDisk(new LabelledDisk(platform, owner(record)));
+        scheduler.offload(() -> claim(labelled.disk()));
         Progress progress = Progress.of(scheduler.await(reads.get(1)), record);
         int lastBoot = scheduler.await(reads.get(2)).version();
         if (!scheduler.await(registry.write(bootKey, new byte[0], lastBoot))) {
             throw new TercetException(ErrorCode.NOT_READY, "an earlier start of this node was still being recorded");
         }
-        return new Membership(platform, name, lastBoot + 1, record, progress);
+        return new Joined(labelled, new Membership(labelled, name, lastBoot + 1, record, progress));
     }
 
     /** Feeds start at epoch 0, since empty epochs cost nothing and the founder's clock may be wrong. */
-    private void found(Optional<Identity> onDisk) {
+    private void found(Optional<Owner> onDisk) {
         if (onDisk.isPresent()) {
             throw new TercetException(
-                    ErrorCode.CONFLICT, "the data folder belongs to a cluster that the registry does not know");
+                    ErrorCode.CONFLICT,
+                    "the data folder belongs to " + onDisk.get() + ", which the registry does not know");
         }
         Generation first =
                 scheduler.offload(() -> Planner.generation(0, configured, Set.of(), Traffic.expected(configured)));
@@ -101,16 +104,12 @@ final class Joiner {
         }
     }
 
-    private void check(ClusterRecord record, Optional<Identity> onDisk) {
+    private void check(ClusterRecord record, Optional<Owner> onDisk) {
         if (record.format() > ClusterRecord.FORMAT) {
             throw new TercetException(
                     ErrorCode.CONFLICT, "the cluster has format " + record.format() + "; upgrade this node");
         }
-        if (onDisk.isPresent() && !onDisk.get().equals(identity(record))) {
-            throw new TercetException(
-                    ErrorCode.CONFLICT,
-                    "the data folder belongs to another cluster or node (" + onDisk.get().node + ")");
-        }
+        FolderCheck.require(onDisk, owner(record));
         if (record.topology().node(name).isEmpty()) {
             throw new TercetException(ErrorCode.NOT_READY, "this node is new; add it with `tercet replan`");
         }
@@ -120,32 +119,19 @@ final class Joiner {
         }
     }
 
-    /** A hash, so that the disk does not give the cluster's seed away. */
-    private Identity identity(ClusterRecord record) {
-        return new Identity(Numbers.hash(1, record.seed()) >>> 16, name);
+    /** The cluster is named by a hash, so that the disk does not give its seed away. */
+    private Owner owner(ClusterRecord record) {
+        return new Owner(Numbers.hash(1, record.seed()) >>> 16, name);
     }
 
-    /** A damaged file counts as none: it must not keep the node from starting. */
-    private Optional<Identity> readIdentity() {
-        try (Disk.File file = platform.disk().open(IDENTITY)) {
-            String[] lines =
-                    new String(file.read(0, (int) Math.min(file.size(), 1024)), StandardCharsets.UTF_8).split("\n");
-            return lines.length == 2 && lines[0].equals(lines[1])
-                    ? Optional.of(Json.read(lines[0].getBytes(StandardCharsets.UTF_8), Identity.class))
-                    : Optional.empty();
-        } catch (UncheckedIOException | TercetException damaged) {
-            return Optional.empty();
-        }
-    }
-
-    /** The line is written twice, which tells damage from another identity. */
-    private void writeIdentity(Identity identity) {
-        String line = new String(Json.write(identity), StandardCharsets.UTF_8) + "\n";
-        byte[] bytes = line.repeat(2).getBytes(StandardCharsets.UTF_8);
-        try (Disk.File file = platform.disk().open(IDENTITY)) {
-            file.truncate(0);
-            file.append(bytes, 0, bytes.length);
-            file.sync();
+    /** Gives the folder a label even if the node never stores anything else. */
+    private static void claim(Disk disk) {
+        try (Disk.File file = disk.open(IDENTITY)) {
+            if (file.size() == 0) {
+                byte[] text = "Every file in this folder starts with such a label.\n".getBytes(StandardCharsets.UTF_8);
+                file.append(text, 0, text.length);
+                file.sync();
+            }
         }
     }
 }

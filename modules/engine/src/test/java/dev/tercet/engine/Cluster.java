@@ -1,6 +1,7 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Ingest;
@@ -11,6 +12,8 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.runtime.Platform;
 import java.util.Arrays;
@@ -30,7 +33,7 @@ final class Cluster implements AutoCloseable {
     private static final int BATCH_RECORDS = 1_000;
 
     final Topology topology = Topologies.of(4, 2);
-    final World world = new World(5, topology);
+    final World world;
     private final Map<String, Engine> engines = new TreeMap<>();
     private final List<BitSet> neighbours =
             Stream.generate(BitSet::new).limit(SUBSCRIBERS).toList();
@@ -38,6 +41,14 @@ final class Cluster implements AutoCloseable {
     private long triangles;
     private long edges;
     private long lastStamp;
+
+    Cluster() {
+        this(5);
+    }
+
+    Cluster(long seed) {
+        world = new World(seed, topology);
+    }
 
     Cluster startAll() {
         world.machines().forEach(this::start);
@@ -58,6 +69,16 @@ final class Cluster implements AutoCloseable {
         Engine engine = new Engine(platform, configured, name);
         engines.put(name, engine);
         platform.scope().spawn("start", engine::start);
+    }
+
+    /** Starts a node that must refuse to start, and returns its reason. */
+    String refusalOf(Machine machine) {
+        Engine engine = new Engine(machine.boot(), topology, machine.name());
+        TercetException refusal = catchThrowableOfType(TercetException.class, () -> machine.run(engine::start));
+        assertThat(refusal).as("the refusal of %s", machine.name()).isNotNull();
+        assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT);
+        machine.kill();
+        return refusal.getMessage();
     }
 
     /** Saves one batch in each epoch, at site a. */

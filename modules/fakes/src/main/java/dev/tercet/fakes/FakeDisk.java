@@ -33,6 +33,12 @@ final class FakeDisk implements Disk {
     }
 
     @Override
+    public List<String> paths() {
+        perhapsFail(DiskOperation.LIST, "the data folder");
+        return drive.paths();
+    }
+
+    @Override
     public void rename(String from, String to) {
         beforeWrite();
         perhapsFail(DiskOperation.RENAME, from);

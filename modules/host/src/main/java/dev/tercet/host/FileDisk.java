@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -75,6 +76,21 @@ public final class FileDisk implements Disk {
             } catch (NoSuchFileException | NotDirectoryException absent) {
                 requireRoot();
                 return List.of();
+            }
+        });
+    }
+
+    @Override
+    public List<String> paths() {
+        return attempt(root, () -> {
+            try (Stream<Path> files = Files.find(
+                    root,
+                    Integer.MAX_VALUE,
+                    (_, attributes) -> attributes.isRegularFile(),
+                    FileVisitOption.FOLLOW_LINKS)) {
+                return files.map(file -> root.relativize(file).toString())
+                        .sorted()
+                        .toList();
             }
         });
     }

@@ -259,6 +259,7 @@ abstract class RuntimeContract {
             disk.rename("part/log/new", "part/log/17");
             assertThat(disk.list("part")).containsExactly("a", "log");
             assertThat(disk.list("part/log")).containsExactly("17");
+            assertThat(disk.paths()).containsExactly("part/a", "part/log/17");
             try (Disk.File renamed = disk.open("part/log/17")) {
                 assertThat(renamed.size()).isEqualTo(3);
             }

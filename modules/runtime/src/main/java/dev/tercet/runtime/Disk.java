@@ -8,7 +8,7 @@ import java.util.List;
  *
  * <p>A write may fail with DISK_FULL, and an append may then have written some of its bytes. CORRUPT means only that
  * the file, or that part of it, does not exist. Every other failure is a {@link DiskError}, which protocol code never
- * sees, because it is given a {@link RetryingDisk}.
+ * sees, because it is given a {@link LabelledDisk} on top of a {@link RetryingDisk}.
  */
 public interface Disk {
     /** A power cut may lose or tear whatever was appended after the last {@link #sync}. */
@@ -34,6 +34,9 @@ public interface Disk {
 
     /** The names of the files and folders directly in a folder, sorted; none if it does not exist. */
     List<String> list(String folder);
+
+    /** The paths of all files, sorted. */
+    List<String> paths();
 
     /** Renames a file, atomically and durably. Replaces the target. */
     void rename(String from, String to);

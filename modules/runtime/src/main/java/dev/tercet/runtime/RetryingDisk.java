@@ -50,6 +50,11 @@ public final class RetryingDisk implements Disk {
     }
 
     @Override
+    public List<String> paths() {
+        return get(disk::paths);
+    }
+
+    @Override
     public void rename(String from, String to) {
         run(() -> disk.rename(from, to));
     }
