@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -37,11 +38,13 @@ final class Hedge {
     }
 
     /**
-     * Fails with HISTORY_GONE if a target said so, and otherwise with SITE_UNREACHABLE naming the first target's site.
+     * Fails with HISTORY_GONE if a target said so, with OVERLOADED if one is up but too busy, and otherwise with
+     * SITE_UNREACHABLE. The last two name the first target's site.
      */
     <Q, R> R call(List<Target> targets, Rpc<Q, R> rpc, Function<Part, Q> request, long timeoutMillis) {
         Map<Target, CompletableFuture<R>> pending = new LinkedHashMap<>();
         List<TercetException> failures = new ArrayList<>();
+        long startMillis = scheduler.monotonicMillis();
         Iterator<Target> untried = targets.iterator();
         while (untried.hasNext() || isAnyAlive(pending.keySet())) {
             long patienceMillis = DAWDLE_MILLIS;
@@ -63,7 +66,8 @@ final class Hedge {
                 }
             }
         }
-        throw explain(targets.getFirst().part().site(), failures);
+        boolean timedOut = scheduler.monotonicMillis() - startMillis >= timeoutMillis;
+        throw explain(targets.getFirst().part().site(), failures, timedOut && isAnyAlive(Set.copyOf(targets)));
     }
 
     private boolean isAnyAlive(Set<Target> targets) {
@@ -84,15 +88,29 @@ final class Hedge {
         return Math.max(configured, membership.roundTripMillis(membership.site(), site));
     }
 
-    private TercetException explain(int site, List<TercetException> failures) {
+    /** @param slow the time ran out, although a target is still heard from */
+    private TercetException explain(int site, List<TercetException> failures, boolean slow) {
         String name = membership.record().topology().siteName(site);
+        Optional<TercetException> gone = first(failures, ErrorCode.HISTORY_GONE);
+        Optional<TercetException> busy = first(failures, ErrorCode.BUFFERS_FULL)
+                .or(() -> first(failures, ErrorCode.OVERLOADED))
+                .or(() -> first(failures, ErrorCode.NO_REPLY).filter(_ -> slow));
+        if (gone.isPresent()) {
+            return gone.get();
+        }
+        if (busy.isPresent()) {
+            return new TercetException(
+                    ErrorCode.OVERLOADED,
+                    "site " + name + " is up, but too busy to answer: "
+                            + busy.get().getMessage());
+        }
         String reason = failures.isEmpty()
                 ? "no node there replies"
                 : failures.getFirst().getMessage();
-        return failures.stream()
-                .filter(failure -> failure.code() == ErrorCode.HISTORY_GONE)
-                .findFirst()
-                .orElse(new TercetException(
-                        ErrorCode.SITE_UNREACHABLE, "the answer needs site " + name + ": " + reason));
+        return new TercetException(ErrorCode.SITE_UNREACHABLE, "the answer needs site " + name + ": " + reason);
+    }
+
+    private static Optional<TercetException> first(List<TercetException> failures, ErrorCode code) {
+        return failures.stream().filter(failure -> failure.code() == code).findFirst();
     }
 }

@@ -8,6 +8,7 @@ import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.slice.SiteGraph;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
@@ -145,6 +146,17 @@ class AnswererTest {
         Answers.Subscribers local = rig.ask("c-2", answers -> answers.subscribers(List.of(AT_C), LOCAL));
         assertThat(local.subscribers().getFirst().triangles())
                 .isEqualTo(rig.counts(AT_C, local.watermark()).getFirst());
+    }
+
+    @Test
+    void aSiteThatIsTooBusyIsNotReportedAsLost() {
+        rig.serveGraph(0, _ -> new SiteGraph.EdgeList(List.of()));
+        rig.serveGraph(1, _ -> new SiteGraph.EdgeList(List.of()));
+        rig.serveGraph(2, _ -> {
+            throw new TercetException(ErrorCode.BUFFERS_FULL, "too many listings are under way");
+        });
+        Function<Answers, ?> rings = answers -> answers.rings(5, 5, Moment.LATEST);
+        assertThat(fails("a-1", rings, ErrorCode.OVERLOADED)).contains("site c is up");
     }
 
     @Test

@@ -28,6 +28,7 @@ import dev.tercet.route.FeedSource;
 import dev.tercet.route.Feeds;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
+import dev.tercet.slice.SiteGraph;
 import dev.tercet.tally.Tallies;
 import java.util.List;
 import java.util.Map;
@@ -98,6 +99,12 @@ final class Rig implements AutoCloseable {
         answering = 1;
         assertThat(world.runUntil(() -> progress().generation() == 1, 5_000)).isTrue();
         setGenerations(List.of(generation(1, 1)));
+    }
+
+    /** Makes a site's nodes answer searches of its graph in this way. */
+    void serveGraph(int site, Function<SiteGraph.ListEdges, SiteGraph.EdgeList> handler) {
+        world.machines(site)
+                .forEach(machine -> memberships.get(machine.name()).network().serve(SiteGraph.EDGES, handler));
     }
 
     <T> T ask(String node, Function<Answers, T> question) {

@@ -1,9 +1,12 @@
 package dev.tercet.api;
 
 import dev.tercet.model.Topology;
+import java.util.List;
 
 /** What operators see and do. Calls block, and fail with a TercetException. */
 public interface Operations {
+    record ListedToken(Token token, boolean revoked) {}
+
     /** From what this node has heard; it never waits. */
     Status status();
 
@@ -23,8 +26,26 @@ public interface Operations {
      */
     int replan(Topology topology);
 
-    void revoke(String tokenId);
+    /** The tokens that were registered or used. One that expired a month ago is dropped. */
+    List<ListedToken> tokens();
+
+    /** Adds a token to the list, unless it is there. The caller has checked its signature. */
+    void register(Token token);
+
+    /**
+     * Revokes the token with this id, or every token that this name has been given so far, listed or not. Returns the
+     * listed tokens that it covers, and fails with NOT_FOUND if there are none.
+     *
+     * @param unlisted revoke the name even if none of its tokens is listed
+     */
+    List<Token> revoke(String idOrName, boolean unlisted);
 
     /** Cheap, and safe from any thread. */
-    boolean isRevoked(String tokenId);
+    boolean isRevoked(Token token);
+
+    /**
+     * Takes records from what is left of the token's quota for today, for this node to spend. Returns how many it got,
+     * which is fewer than wanted only if no more are left. Fails with QUOTA_EXCEEDED if none are left.
+     */
+    long reserveRecords(Token token, long wanted);
 }

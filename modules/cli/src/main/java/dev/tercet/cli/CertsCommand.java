@@ -11,7 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "certs", description = "Make a cluster's certificates and token key, or add those of new nodes.")
+@Command(name = "certs", description = "Make a cluster's certificates and token keys, or add those of new nodes.")
 final class CertsCommand implements Callable<Void> {
     private record Result(String secrets, List<String> made) {}
 
@@ -43,7 +43,8 @@ final class CertsCommand implements Callable<Void> {
                 () -> made.isEmpty()
                         ? "No node lacks a certificate in " + secrets + "."
                         : "Made certificates in " + secrets + " for " + String.join(", ", made) + ".\n"
-                                + "Give each node ca.pem, token.key and its own two files, and clients ca.pem. Keep ca.key off the nodes.");
+                                + "Give each node ca.pem, token.pub and its own two files. Give clients ca.pem.\n"
+                                + "Keep ca.key and token.key off the nodes.");
         return null;
     }
 }

@@ -23,10 +23,10 @@ final class NodeCommand implements Callable<Void> {
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "Where it keeps its data.")
     private Path data;
 
-    @Option(names = "--secrets", paramLabel = "DIR", description = "Holds token.key, ca.pem, NAME.pem and NAME.key.")
+    @Option(names = "--secrets", paramLabel = "DIR", description = "Holds token.pub, ca.pem, NAME.pem and NAME.key.")
     private Path secrets;
 
-    @Option(names = "--insecure", description = "Listen beyond loopback even without certificates and a token key.")
+    @Option(names = "--insecure", description = "Listen beyond loopback even without certificates.")
     private boolean insecure;
 
     @Option(

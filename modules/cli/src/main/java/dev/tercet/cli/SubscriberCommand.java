@@ -9,7 +9,12 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "subscriber", description = "Show subscribers' triangles, contacts and clustering.")
 final class SubscriberCommand extends Question<Answers.Subscribers> {
-    @Parameters(arity = "1..*", split = ",", paramLabel = "NUMBER", description = "Up to 1,000, all answered at one T.")
+    @Parameters(
+            arity = "1..*",
+            split = ",",
+            paramLabel = "NUMBER",
+            converter = SubscriberNumber.class,
+            description = "Up to 1,000, all answered at one T.")
     private List<Long> numbers;
 
     @Override

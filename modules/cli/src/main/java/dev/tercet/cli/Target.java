@@ -45,6 +45,14 @@ final class Target {
         this.directory = directory;
     }
 
+    void useToken(String other) {
+        token = other;
+    }
+
+    boolean isGiven() {
+        return directory() != null || urls != null || variable("TERCET_URL").isPresent();
+    }
+
     TercetClient client() {
         return client(DEFAULT_PATIENCE);
     }

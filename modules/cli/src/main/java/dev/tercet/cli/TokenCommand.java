@@ -1,53 +1,134 @@
 package dev.tercet.cli;
 
-import dev.tercet.http.Role;
-import dev.tercet.http.Tokens;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.tercet.api.Operations;
+import dev.tercet.api.Role;
+import dev.tercet.api.Token;
+import dev.tercet.http.TokenIssuer;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "token", description = "Create a token, or revoke one.")
+@Command(name = "token", description = "Create, list and revoke tokens.")
 final class TokenCommand {
-    private record Revoked(String id, boolean revoked) {}
+    private static final int DEFAULT_DAYS = 90;
+    private static final int MAX_DAYS = 3_650;
+    /** Five sites at 400,000 records a second send 173 billion a day. */
+    private static final long DEFAULT_RECORDS_PER_DAY = 200_000_000_000L;
 
-    @Command(name = "create", description = "Sign a token with the cluster's key. No node need be running.")
-    void create(
-            @Option(names = "--secrets", required = true, paramLabel = "DIR", description = "Holds token.key.")
-                    Path secrets,
-            @Option(names = "--name", required = true, paramLabel = "NAME", description = "Whom the audit log names.")
-                    String name,
-            @Option(
-                            names = "--role",
-                            required = true,
-                            paramLabel = "ROLE",
-                            description = "ingest, analyst or operator.")
-                    Role role,
-            @Option(names = "--days", paramLabel = "N", description = "When it expires. Default: never.") Integer days,
-            @Mixin Output output)
-            throws IOException {
-        if (name.isBlank() || (days != null && days < 1)) {
-            throw new TercetException(ErrorCode.BAD_REQUEST, "a token needs a name, and lasts a day or more");
+    private record Created(@JsonUnwrapped Token claims, String token) {}
+
+    private record Revoked(String id, boolean revoked, List<Token> tokens) {}
+
+    static final class NewToken {
+        @Option(
+                names = "--secrets",
+                paramLabel = "DIR",
+                description = "Holds token.key. Default: the secrets of the local cluster named by --cluster.")
+        private Path secrets;
+
+        @Option(names = "--name", required = true, paramLabel = "NAME", description = "Whom the audit log names.")
+        private String name;
+
+        @Option(names = "--role", required = true, paramLabel = "ROLE", description = "ingest, analyst or operator.")
+        private Role role;
+
+        @Option(names = "--days", paramLabel = "N", description = "Days until it expires. Default: ${DEFAULT-VALUE}.")
+        private int days = DEFAULT_DAYS;
+
+        @Option(
+                names = "--records-per-day",
+                paramLabel = "N",
+                description = "Its quota in the whole cluster. Default: 200 billion for ingest, none for an operator.")
+        private Long recordsPerDay;
+
+        TokenIssuer.Issued sign(Path cluster) throws IOException {
+            refuseIf(secrets == null && cluster == null, "give --secrets, the folder that holds token.key");
+            refuseIf(days < 1 || days > MAX_DAYS, "a token lasts from 1 to " + MAX_DAYS + " days");
+            refuseIf(
+                    recordsPerDay != null && (recordsPerDay < 1 || role == Role.ANALYST),
+                    "--records-per-day is 1 or more, and is for a token that may ingest");
+            Long quota = recordsPerDay == null && role == Role.INGEST
+                    ? Long.valueOf(DEFAULT_RECORDS_PER_DAY)
+                    : recordsPerDay;
+            return TokenIssuer.load(secrets != null ? secrets : cluster.resolve("secrets"))
+                    .issue(name, role, Instant.now().plus(Duration.ofDays(days)), quota);
         }
-        Tokens.Issued issued = Tokens.load(secrets)
-                .issue(name, role, days == null ? null : Instant.now().plus(Duration.ofDays(days)));
-        output.note("The token's id, by which it is revoked, is " + issued.id() + ".");
-        output.print(issued, issued::token);
     }
 
-    @Command(name = "revoke", description = "Make every node refuse a token.")
+    @Command(name = "create", description = "Sign a token. If a cluster is named, also add the token to its list.")
+    void create(@Mixin NewToken wanted, @Mixin Target target, @Mixin Output output) throws IOException {
+        TokenIssuer.Issued issued = wanted.sign(target.directory());
+        Token claims = issued.claims();
+        if (target.isGiven()) {
+            target.useToken(issued.token());
+            target.client().registerToken();
+        }
+        output.note("Token " + claims.id() + " of " + claims.name() + " expires at " + time(claims.expires()) + "."
+                + (claims.recordsPerDay() == null
+                        ? ""
+                        : " It may send " + Words.number(claims.recordsPerDay()) + " records a day.")
+                + (target.isGiven() ? "" : " No cluster was named, so it is listed only once it has been used."));
+        output.print(new Created(claims, issued.token()), issued::token);
+    }
+
+    @Command(name = "list", description = "Show the cluster's tokens, without their secrets.")
+    void list(@Mixin Target target, @Mixin Output output) {
+        List<Operations.ListedToken> tokens = target.client().tokens();
+        Table table = new Table("NAME", "ID", "ROLE", "STATE", "ISSUED", "EXPIRES", ">RECORDS A DAY");
+        for (Operations.ListedToken listed : tokens) {
+            Token token = listed.token();
+            boolean expired = token.expires() != null && token.expires() <= System.currentTimeMillis();
+            table.row(
+                    token.name(),
+                    token.id(),
+                    token.role().id(),
+                    listed.revoked() ? "revoked" : expired ? "expired" : "valid",
+                    time(token.issued()),
+                    token.expires() == null ? "never" : time(token.expires()),
+                    token.recordsPerDay() == null ? null : Words.number(token.recordsPerDay()));
+        }
+        output.print(Map.of("tokens", tokens), table::toString);
+    }
+
+    @Command(name = "revoke", description = "Make every node refuse a token, or all the tokens of a name.")
     void revoke(
-            @Parameters(paramLabel = "ID", description = "As printed when it was created, and in the audit log.")
-                    String id,
+            @Parameters(paramLabel = "NAME|ID", description = "As in `tercet token list` and the audit log.")
+                    String idOrName,
+            @Option(
+                            names = "--unlisted",
+                            description = "Revoke a name that is not listed: its tokens were signed but never used.")
+                    boolean unlisted,
             @Mixin Target target,
             @Mixin Output output) {
-        target.client().revoke(id);
-        output.print(new Revoked(id, true), () -> "Token " + id + " is revoked.");
+        List<Token> tokens = target.client().revoke(idOrName, unlisted);
+        output.print(
+                new Revoked(idOrName, true, tokens),
+                () -> tokens.isEmpty()
+                        ? "No token of " + idOrName + " is listed. Any that was signed before now is revoked."
+                        : tokens.stream()
+                                .map(token -> "Token " + token.id() + " of " + token.name() + " is revoked.")
+                                .collect(Collectors.joining("\n")));
+    }
+
+    private static String time(long millis) {
+        return Instant.ofEpochMilli(millis).truncatedTo(ChronoUnit.SECONDS).toString();
+    }
+
+    private static void refuseIf(boolean wrong, String why) {
+        if (wrong) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, why);
+        }
     }
 }

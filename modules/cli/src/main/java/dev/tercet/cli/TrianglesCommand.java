@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "triangles", description = "List the triangles that a subscriber is in.")
 final class TrianglesCommand extends Question<Answers.TrianglePage> {
-    @Parameters(paramLabel = "NUMBER", description = "The subscriber.")
+    @Parameters(paramLabel = "NUMBER", converter = SubscriberNumber.class, description = "The subscriber.")
     private long number;
 
     @Option(names = "--limit", paramLabel = "N", description = "How many at most. Default: ${DEFAULT-VALUE}.")

@@ -17,7 +17,11 @@ final class WatchCommand implements Runnable {
 
     private record Named(String event, @JsonUnwrapped Watch.Event fields) {}
 
-    @Parameters(split = ",", paramLabel = "NUMBER", description = "Subscribers to follow.")
+    @Parameters(
+            split = ",",
+            paramLabel = "NUMBER",
+            converter = SubscriberNumber.class,
+            description = "Subscribers to follow.")
     private List<Long> numbers = new ArrayList<>();
 
     @Option(

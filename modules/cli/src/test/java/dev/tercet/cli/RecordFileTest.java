@@ -36,6 +36,17 @@ class RecordFileTest {
     }
 
     @Test
+    void aNationalNumberOrALoneNumberStopsTheFileAtItsLine() throws IOException {
+        for (String line : List.of("07911123456,07911123457", "47 91234567")) {
+            Path file = Files.writeString(folder.resolve("calls.csv"), "1,2\n\n" + line);
+            assertThatThrownBy(() -> read(file))
+                    .isInstanceOf(TercetException.class)
+                    .hasMessageContaining("line 3");
+        }
+        assertThat(read).containsExactly(1L, 2L, 1L, 2L);
+    }
+
+    @Test
     void aBinaryFileMayBeginLikeGzip() throws IOException {
         read(Files.write(folder.resolve("oslo.bin"), NodeClient.pack(Edges.wrap(0x8b1f, Numbers.MAX))));
         assertThat(read).containsExactly(0x8b1fL, Numbers.MAX);

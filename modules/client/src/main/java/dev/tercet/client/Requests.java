@@ -2,7 +2,9 @@ package dev.tercet.client;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
+import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -104,8 +106,21 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return Json.read(reply, Replanned.class).generation;
     }
 
-    public void revoke(String tokenId) {
-        post("/v1/tokens/" + encoded(tokenId) + "/revoke", new byte[0]);
+    public List<Operations.ListedToken> tokens() {
+        record Listed(List<Operations.ListedToken> tokens) {}
+        return get("/v1/tokens", Listed.class).tokens;
+    }
+
+    /** Adds this client's own token to the cluster's list. */
+    public void registerToken() {
+        post("/v1/tokens/register", new byte[0]);
+    }
+
+    /** See {@link Operations#revoke}. */
+    public List<Token> revoke(String idOrName, boolean unlisted) {
+        record Revoked(List<Token> tokens) {}
+        byte[] reply = post("/v1/tokens/" + encoded(idOrName) + "/revoke?unlisted=" + unlisted, new byte[0]);
+        return Json.read(reply, Revoked.class).tokens;
     }
 
     static String joined(List<Long> numbers) {

@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.Report;
+import dev.tercet.membership.Revocation;
 import dev.tercet.membership.TallyReport;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Generation;
@@ -91,8 +92,8 @@ final class Changes {
                 .id();
     }
 
-    void revoke(String tokenId) {
-        change(record -> record.revoking(tokenId));
+    void revoke(List<Revocation> revocations) {
+        change(record -> record.revoking(revocations));
     }
 
     /** Drops generations that no longer answer, and starts a recount if the newest cannot go on. */

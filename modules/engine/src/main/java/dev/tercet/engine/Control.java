@@ -2,13 +2,18 @@ package dev.tercet.engine;
 
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
+import dev.tercet.api.Token;
 import dev.tercet.lane.Lanes;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.Progress;
+import dev.tercet.membership.Revocation;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.runtime.Platform;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The operator's side of a node that has joined. */
 final class Control implements Operations {
@@ -16,14 +21,16 @@ final class Control implements Operations {
     private final Lanes lanes;
     private final Changes changes;
     private final StatusPage page;
-    private volatile List<String> revokedTokens;
+    private final TokenRegistry tokens;
+    private volatile List<Revocation> revocations;
 
     Control(Platform platform, Membership membership, Lanes lanes) {
         this.membership = membership;
         this.lanes = lanes;
         this.changes = new Changes(platform, membership);
         this.page = new StatusPage(platform.scheduler(), membership, lanes);
-        this.revokedTokens = membership.record().revokedTokens();
+        this.tokens = new TokenRegistry(platform.scheduler(), platform.registry(), membership.clock()::nowMillis);
+        this.revocations = membership.record().revocations();
         platform.scope().spawn("tidy", changes::keepTidy);
         platform.scope().spawn("watermark watch", page::watchWatermark);
         platform.scope().spawn("chronicle", new Chronicle(platform.scheduler(), membership, page)::run);
@@ -62,20 +69,51 @@ final class Control implements Operations {
     }
 
     @Override
-    public void revoke(String tokenId) {
-        changes.revoke(tokenId);
-        revokedTokens = membership.record().revokedTokens();
+    public List<ListedToken> tokens() {
+        return tokens.tokens().stream()
+                .map(token -> new ListedToken(token, isRevoked(token)))
+                .toList();
     }
 
     @Override
-    public boolean isRevoked(String tokenId) {
-        return revokedTokens.contains(tokenId);
+    public void register(Token token) {
+        tokens.register(token);
+    }
+
+    @Override
+    public List<Token> revoke(String idOrName, boolean unlisted) {
+        List<Token> covered = tokens.tokens().stream()
+                .filter(token -> token.id().equals(idOrName) || token.name().equals(idOrName))
+                .toList();
+        if (covered.isEmpty() && !unlisted) {
+            throw new TercetException(
+                    ErrorCode.NOT_FOUND,
+                    "nothing is revoked: no listed token has the name or id " + idOrName
+                            + "; `tercet token list` shows those that do exist");
+        }
+        // Listed tokens are revoked by id, which depends on no clock. The name covers those that were never used.
+        changes.revoke(Stream.concat(
+                        covered.stream().map(token -> new Revocation(token.id(), null)),
+                        Stream.of(new Revocation(idOrName, membership.clock().nowMillis())))
+                .toList());
+        revocations = membership.record().revocations();
+        return covered;
+    }
+
+    @Override
+    public boolean isRevoked(Token token) {
+        return revocations.stream().anyMatch(revocation -> revocation.covers(token.id(), token.name(), token.issued()));
+    }
+
+    @Override
+    public long reserveRecords(Token token, long wanted) {
+        return tokens.reserveRecords(token, wanted);
     }
 
     private void followRevocations() {
         while (true) {
             ClusterRecord record = membership.record();
-            revokedTokens = record.revokedTokens();
+            revocations = record.revocations();
             membership.changed().await(() -> membership.record() != record);
         }
     }

@@ -3,7 +3,7 @@ package dev.tercet.http;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
-import dev.tercet.model.Numbers;
+import dev.tercet.api.Role;
 import java.util.List;
 
 /** The analysts' questions. */
@@ -24,34 +24,43 @@ final class AnswerEndpoints {
     private final AuditLog audit;
     private final Quota questions;
     private final Quota waits;
+    private final SearchQuota searches;
 
     AnswerEndpoints(Answers answers, AuditLog audit, Metrics metrics, Limits limits) {
         this.answers = answers;
         this.audit = audit;
         this.questions = metrics.quota("questions", limits.questions());
         this.waits = metrics.quota("waits", limits.questions());
+        this.searches = new SearchQuota(metrics.quota("searches", limits.searches()));
     }
 
     List<Route> routes() {
         return List.of(
                 route("/v1/count", (_, _, moment) -> answers.count(moment)),
-                route("/v1/subscribers", this::subscribers),
+                route("/v1/subscribers", this::subscribers).taking("numbers"),
                 route("/v1/subscribers/{number}", this::subscriber),
-                route("/v1/subscribers/{number}/triangles", this::triangles),
-                route("/v1/surges", this::surges),
-                route("/v1/rings", this::rings),
-                route("/v1/history", this::history));
+                route("/v1/subscribers/{number}/triangles", search(this::triangles))
+                        .taking("limit", "cursor"),
+                route("/v1/surges", search(this::surges)).taking("window_s", "limit"),
+                route("/v1/rings", search(this::rings)).taking("window_s", "limit"),
+                route("/v1/history", this::history).taking("number", "window_s", "points"));
     }
 
     private Route route(String template, Question question) {
-        return Route.get(template, exchange -> exchange.reply(ask(exchange, question)), Role.ANALYST);
+        return Route.get(template, exchange -> exchange.reply(ask(exchange, question)), Role.ANALYST)
+                .taking("consistency", "min_watermark", "timeout_ms", "at");
+    }
+
+    private Question search(Question question) {
+        return (exchange, given, moment) ->
+                searches.run(exchange.token(), moment.timeoutMs(), () -> question.ask(exchange, given, moment));
     }
 
     private Object ask(Exchange exchange, Question question) {
         Moment moment = exchange.parameters().moment();
         // Those that are sure to wait are kept apart, so that they cannot crowd out the ones that need not.
         Quota quota = moment.minWatermark() > System.currentTimeMillis() ? waits : questions;
-        try (Quota.Share _ = quota.take(exchange.holder().id(), 1)) {
+        try (Quota.Share _ = quota.take(exchange.token().id(), 1)) {
             return question.ask(exchange, exchange.parameters(), moment);
         }
     }
@@ -61,13 +70,13 @@ final class AnswerEndpoints {
         if (numbers.isEmpty()) {
             throw Parameters.bad("numbers is missing");
         }
-        audit.record(exchange, "subscribers", numbers);
+        record(exchange, "subscribers", numbers);
         return answers.subscribers(numbers, moment);
     }
 
     private Object subscriber(Exchange exchange, Parameters given, Moment moment) {
         List<Long> numbers = List.of(given.subscriber("number"));
-        audit.record(exchange, "subscribers", numbers);
+        record(exchange, "subscribers", numbers);
         Answers.Subscribers answer = answers.subscribers(numbers, moment);
         return new OneSubscriber(answer.watermark(), answer.subscribers().getFirst());
     }
@@ -77,13 +86,13 @@ final class AnswerEndpoints {
         // A shorter page than was asked for loses nothing: the cursor leads on.
         int limit = Math.min(given.count("limit", PAGE, Integer.MAX_VALUE), Answers.MAX_LIMIT);
         String cursor = given.text("cursor");
-        audit.record(exchange, "triangles", List.of(number));
+        record(exchange, "triangles", List.of(number));
         return answers.triangles(number, limit, cursor == null || cursor.isEmpty() ? null : cursor, moment);
     }
 
     private Object surges(Exchange exchange, Parameters given, Moment moment) {
         Answers.Surges surges = answers.surges(windowS(given), given.count("limit", RANKED, Answers.MAX_LIMIT), moment);
-        audit.record(
+        record(
                 exchange,
                 "surges",
                 surges.subscribers().stream().map(Answers.Surge::subscriber).toList());
@@ -92,7 +101,7 @@ final class AnswerEndpoints {
 
     private Object rings(Exchange exchange, Parameters given, Moment moment) {
         Answers.Rings rings = answers.rings(windowS(given), given.count("limit", RANKED, Answers.MAX_LIMIT), moment);
-        audit.record(
+        record(
                 exchange,
                 "rings",
                 rings.rings().stream().flatMap(ring -> ring.members().stream()).toList());
@@ -100,14 +109,18 @@ final class AnswerEndpoints {
     }
 
     private Object history(Exchange exchange, Parameters given, Moment moment) {
-        long number = given.has("number") ? given.integer("number", 0, Numbers.MAX) : 0;
+        long number = given.has("number") && !given.text("number").equals("0") ? given.subscriber("number") : 0;
         // How far back there is history is for the answers to say: the global count has all of it.
         int windowS = given.count("window_s", WINDOW_S, Integer.MAX_VALUE);
         int points = given.count("points", POINTS, Answers.MAX_LIMIT);
         if (number != 0) {
-            audit.record(exchange, "history", List.of(number));
+            record(exchange, "history", List.of(number));
         }
         return answers.history(number, windowS, points, moment);
+    }
+
+    private void record(Exchange exchange, String action, List<Long> numbers) {
+        audit.lookUp(exchange.token(), exchange.client(), action, numbers);
     }
 
     private static int windowS(Parameters given) {

@@ -2,6 +2,7 @@ package dev.tercet.http;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,8 +28,6 @@ public final class ApiServer implements AutoCloseable {
     private static final int HEAD_BYTES = 32 << 10;
 
     private static final int ACCEPT_QUEUE = 1_024;
-    private static final long CROWDED_KEEP_ALIVE_MS = 2_000;
-    private static final long CROWD_CHECK_MS = 250;
     private static final long HSTS_S = 31_536_000;
 
     /**
@@ -48,34 +47,38 @@ public final class ApiServer implements AutoCloseable {
     private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("sweeper").factory());
     private final List<Route> routes = new ArrayList<>();
-    private final AuditLog audit;
+    private final AuditCounts auditCounts;
     private final Ticker ticker;
     private final Server server;
     private final ServerConnector connector;
 
     private ApiServer(Options options, Backend backend) throws IOException {
         Limits limits = options.limits();
-        audit = new AuditLog(options.auditFolder(), AuditLog.FILE_BYTES);
+        AuditLog audit = new AuditLog(options.auditFolder(), limits.auditBytesPerDay(), InstantSource.system());
+        auditCounts = new AuditCounts(audit);
         ticker = new Ticker(backend.answers());
-        Connections connections = new Connections(limits.patienceMs());
+        Connections connections = new Connections(limits.connections(), limits.timeoutMs());
         RecentStatus status = new RecentStatus(backend.operations());
         Metrics metrics = new Metrics(status, connections);
-        Gate gate = new Gate(options.tokens(), backend.operations());
-        routes.addAll(new IngestEndpoints(backend.ingest(), metrics, limits).routes());
+        Gate gate = new Gate(options.tokens(), backend.operations(), requests);
+        IngestQuota quota = new IngestQuota(backend.operations(), requests);
+        routes.addAll(new IngestEndpoints(backend.ingest(), quota, status, auditCounts, metrics, limits).routes());
         routes.addAll(new AnswerEndpoints(backend.answers(), audit, metrics, limits).routes());
         routes.add(new WatchEndpoint(backend.answers(), ticker, status, gate, audit, metrics, limits).route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, audit, metrics).routes());
+        routes.addAll(new TokenEndpoints(backend.operations(), audit, metrics).routes());
 
         server = new Server(threads());
         connector = connector(options, connections);
         server.addConnector(connector);
-        server.addBean(new NetworkConnectionLimit(limits.connections(), connector));
-        server.setHandler(new Router(routes, gate, metrics, connections, limits));
+        // Connections makes room as each one opens. This bounds those that are accepted before it has had its turn.
+        server.addBean(new NetworkConnectionLimit(limits.connections() + limits.connections() / 8, connector));
+        server.setHandler(new Router(routes, gate, auditCounts, metrics, connections, limits));
         server.setErrorHandler(Router::reject);
         sweeper.scheduleWithFixedDelay(
-                connections::sweep, limits.patienceMs(), limits.patienceMs(), TimeUnit.MILLISECONDS);
+                connections::sweep, limits.timeoutMs(), limits.timeoutMs(), TimeUnit.MILLISECONDS);
         sweeper.scheduleWithFixedDelay(
-                () -> makeWay(connections), CROWD_CHECK_MS, CROWD_CHECK_MS, TimeUnit.MILLISECONDS);
+                auditCounts::flush, AuditCounts.FLUSH_MS, AuditCounts.FLUSH_MS, TimeUnit.MILLISECONDS);
     }
 
     public static ApiServer start(Options options, Backend backend) throws IOException {
@@ -103,21 +106,14 @@ public final class ApiServer implements AutoCloseable {
     /** Drops the connections. A batch in flight gets no reply, which the contract calls unknown. */
     @Override
     public void close() throws IOException {
-        try (audit;
-                ticker) {
+        try (ticker) {
             server.stop();
         } catch (Exception e) {
             throw new IOException("the HTTP server did not stop cleanly", e);
         } finally {
             sweeper.shutdownNow();
             requests.shutdownNow();
-        }
-    }
-
-    /** Jetty would shorten the idle timeouts only once, on reaching the limit, and each request restores its own. */
-    private void makeWay(Connections connections) {
-        if (!connector.isAccepting()) {
-            connections.closeIdle(CROWDED_KEEP_ALIVE_MS);
+            auditCounts.flush();
         }
     }
 

@@ -19,16 +19,16 @@ final class Body extends InputStream {
 
     private final Request request;
     private final InputStream in;
-    private final long patienceMs;
+    private final long timeoutMs;
     private final long startNanos = System.nanoTime();
     private long bytes;
     private boolean ended;
     private boolean broken;
 
-    Body(Request request, long patienceMs) {
+    Body(Request request, long timeoutMs) {
         this.request = request;
         this.in = Request.asInputStream(request);
-        this.patienceMs = patienceMs;
+        this.timeoutMs = timeoutMs;
         this.ended = request.getLength() <= 0 && !request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
     }
 
@@ -48,7 +48,7 @@ final class Body extends InputStream {
         if (Math.max(bytes, announcedBytes()) > MAX_BYTES) {
             throw giveUp(ErrorCode.TOO_LARGE, "a body holds at most " + MAX_BYTES + " bytes");
         }
-        if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) > patienceMs + bytes / MIN_BYTES_PER_MS) {
+        if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) > timeoutMs + bytes / MIN_BYTES_PER_MS) {
             throw giveUp(ErrorCode.BAD_REQUEST, "the body came slower than " + MIN_BYTES_PER_MS + " kB/s");
         }
         try {
@@ -75,7 +75,7 @@ final class Body extends InputStream {
         request.getConnectionMetaData()
                 .getConnection()
                 .getEndPoint()
-                .setIdleTimeout(Math.min(patienceMs, DISCARD_STALL_MS));
+                .setIdleTimeout(Math.min(timeoutMs, DISCARD_STALL_MS));
         try {
             byte[] waste = new byte[CHUNK_BYTES];
             while (!ended) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.MimeTypes;
 
@@ -33,6 +34,7 @@ final class ConsoleFiles {
                 throw new TercetException(
                         ErrorCode.NOT_FOUND, "there is nothing at this path; /openapi.json lists what there is");
             }
+            exchange.parameters().requireOnly(Set.of());
             exchange.setHeader("Content-Security-Policy", POLICY);
             // A library's version is in its path.
             exchange.setHeader("Cache-Control", library ? "max-age=31536000, immutable" : "no-cache");

@@ -1,10 +1,13 @@
 package dev.tercet.http;
 
+import dev.tercet.api.Token;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import org.eclipse.jetty.http.HttpHeader;
@@ -15,12 +18,13 @@ import org.eclipse.jetty.server.Response;
 /** One request and its reply, on one thread. Writes block, and throw once the client has gone. */
 final class Exchange {
     static final String JSON = "application/json";
+    private static final long DAY_S = 86_400;
 
     private final Request request;
     private final Response response;
     private final Body body;
     private Parameters parameters;
-    private Tokens.Holder holder = Gate.ANYONE;
+    private Token token;
     private boolean mayBeSaved;
 
     Exchange(Request request, Response response, Body body) {
@@ -29,8 +33,11 @@ final class Exchange {
         this.body = body;
     }
 
-    void admit(Tokens.Holder holder, Map<String, String> pathValues) {
-        this.holder = holder;
+    void identify(Token caller) {
+        token = caller;
+    }
+
+    void readParameters(Map<String, String> pathValues) {
         try {
             parameters = new Parameters(pathValues, Request.extractQueryParameters(request, StandardCharsets.UTF_8));
         } catch (RuntimeException e) {
@@ -55,8 +62,9 @@ final class Exchange {
         return request.getHeaders().get(name);
     }
 
-    Tokens.Holder holder() {
-        return holder;
+    /** Null until a token with a good signature has been seen. */
+    Token token() {
+        return token;
     }
 
     Parameters parameters() {
@@ -91,7 +99,10 @@ final class Exchange {
 
     void fail(Problem problem) throws IOException {
         response.setStatus(problem.status());
-        if (problem.status() == 429 || problem.status() == 503) {
+        if (problem.code().equals(ErrorCode.QUOTA_EXCEEDED.id())) {
+            // Daily quotas start again at midnight UTC.
+            setHeader("Retry-After", Long.toString(DAY_S - Instant.now().getEpochSecond() % DAY_S));
+        } else if (problem.status() == 429 || problem.status() == 503) {
             setHeader("Retry-After", "1");
         } else if (problem.status() == 401) {
             setHeader("WWW-Authenticate", "Bearer realm=\"tercet\"");

@@ -1,5 +1,8 @@
 package dev.tercet.http;
 
+import dev.tercet.api.BadRecord;
+import dev.tercet.api.BinaryRecords;
+import dev.tercet.api.CsvRecords;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -36,9 +39,9 @@ enum Format {
         Records records = new Records(claimBytes);
         try {
             switch (this) {
-                case CSV -> CsvFormat.read(in, records);
+                case CSV -> CsvRecords.read(in, records);
                 case JSON -> JsonEdgesFormat.read(in, records);
-                case BINARY -> BinaryFormat.read(in, records);
+                case BINARY -> BinaryRecords.read(in, records);
             }
         } catch (IOException e) {
             throw new BadRecord(records.next(), null, "the body is not " + mediaType);

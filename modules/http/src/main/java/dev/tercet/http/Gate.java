@@ -1,44 +1,74 @@
 package dev.tercet.http;
 
 import dev.tercet.api.Operations;
+import dev.tercet.api.Role;
+import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.time.Instant;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 
 /** Decides who is calling, and whether they may. */
 final class Gate {
-    /** Who everybody is on a node that has no token key. */
-    static final Tokens.Holder ANYONE = new Tokens.Holder("none", "anyone", Role.OPERATOR);
+    /** Who everybody is on a node that was given no secrets. */
+    static final Token ANYONE = new Token("none", "anyone", Role.OPERATOR, 0, null, null);
 
     private static final String SCHEME = "Bearer ";
 
     private final Tokens tokens;
     private final Operations operations;
+    private final Executor background;
+    /** The ids of the tokens that this node has added to the cluster's list, or is adding. */
+    private final Set<String> listed = ConcurrentHashMap.newKeySet();
 
     /** @param tokens null to let everybody in */
-    Gate(Tokens tokens, Operations operations) {
+    Gate(Tokens tokens, Operations operations, Executor background) {
         this.tokens = tokens;
         this.operations = operations;
+        this.background = background;
     }
 
-    Tokens.Holder check(Exchange exchange, Set<Role> roles) {
-        if (tokens == null || roles == null) {
+    /** Fails with UNAUTHENTICATED unless the request has a token with a good signature. */
+    Token identify(Exchange exchange) {
+        if (tokens == null) {
             return ANYONE;
         }
         String credentials = exchange.header("Authorization");
         if (credentials == null || !credentials.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             throw new TercetException(ErrorCode.UNAUTHENTICATED, "send a token as Authorization: Bearer TOKEN");
         }
-        Tokens.Holder holder =
-                tokens.verify(credentials.substring(SCHEME.length()).strip());
-        if (operations.isRevoked(holder.id())) {
+        return tokens.verify(credentials.substring(SCHEME.length()).strip());
+    }
+
+    /** Fails with UNAUTHENTICATED if the token has expired or is revoked, and with FORBIDDEN for the wrong role. */
+    void authorize(Token token, Set<Role> roles) {
+        if (tokens == null) {
+            return;
+        }
+        if (token.expires() != null && token.expires() <= System.currentTimeMillis()) {
+            throw new TercetException(
+                    ErrorCode.UNAUTHENTICATED, "the token expired at " + Instant.ofEpochMilli(token.expires()));
+        }
+        if (operations.isRevoked(token)) {
             throw new TercetException(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
         }
-        if (holder.role() != Role.OPERATOR && !roles.contains(holder.role())) {
-            throw new TercetException(
-                    ErrorCode.FORBIDDEN,
-                    "a token with the role " + holder.role().id() + " may not do this");
+        if (listed.add(token.id())) {
+            background.execute(() -> list(token));
         }
-        return holder;
+        if (token.role() != Role.OPERATOR && !roles.contains(token.role())) {
+            throw new TercetException(
+                    ErrorCode.FORBIDDEN, "a token with the role " + token.role().id() + " may not do this");
+        }
+    }
+
+    /** A token can be signed while the cluster is out of reach, so its first use puts it on the list too. */
+    private void list(Token token) {
+        try {
+            operations.register(token);
+        } catch (TercetException noQuorum) {
+            listed.remove(token.id());
+        }
     }
 }

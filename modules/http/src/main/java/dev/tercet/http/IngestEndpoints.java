@@ -1,10 +1,14 @@
 package dev.tercet.http;
 
+import dev.tercet.api.BinaryRecords;
 import dev.tercet.api.Ingest;
-import dev.tercet.model.Edges;
+import dev.tercet.api.Role;
+import dev.tercet.api.Status;
+import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.List;
+import java.util.Optional;
 
 /** Batches in, and what became of them. */
 final class IngestEndpoints {
@@ -17,12 +21,19 @@ final class IngestEndpoints {
     private record Saved(long stamp) {}
 
     private final Ingest ingest;
+    private final IngestQuota quota;
+    private final RecentStatus status;
+    private final AuditCounts audit;
     private final Metrics metrics;
     private final Quota memory;
     private final Quota lookUps;
 
-    IngestEndpoints(Ingest ingest, Metrics metrics, Limits limits) {
+    IngestEndpoints(
+            Ingest ingest, IngestQuota quota, RecentStatus status, AuditCounts audit, Metrics metrics, Limits limits) {
         this.ingest = ingest;
+        this.quota = quota;
+        this.status = status;
+        this.audit = audit;
         this.metrics = metrics;
         this.memory = metrics.quota("batches", limits.batchBytes());
         this.lookUps = metrics.quota("look-ups", limits.questions());
@@ -30,7 +41,8 @@ final class IngestEndpoints {
 
     List<Route> routes() {
         return List.of(
-                Route.post(EDGES, exchange -> exchange.reply(save(exchange)), Role.INGEST),
+                Route.post(EDGES, exchange -> exchange.reply(save(exchange)), Role.INGEST)
+                        .taking("producer", "sequence"),
                 Route.get(
                         "/v1/batches/{site}/{producer}/{sequence}",
                         exchange -> exchange.reply(lookUp(exchange)),
@@ -46,24 +58,61 @@ final class IngestEndpoints {
         if (exchange.body().announcedBytes() > SMALL_BODY_BYTES) {
             ingest.checkRoom(producer, sequence);
         }
-        try (Quota.Share share = memory.take(exchange.holder().id(), REQUEST_BYTES)) {
-            Edges records = format.read(exchange.body(), share::take);
-            exchange.mayBeSaved(true);
-            try {
-                Ingest.Receipt receipt = ingest.save(new Ingest.Batch(producer, sequence, records));
-                metrics.acknowledged(receipt.records());
-                return receipt;
-            } catch (TercetException e) {
-                exchange.mayBeSaved(e.code().mayHaveLanded());
-                throw e;
+        try (Quota.Share share = memory.take(exchange.token().id(), REQUEST_BYTES)) {
+            return save(exchange, new Ingest.Batch(producer, sequence, format.read(exchange.body(), share::take)));
+        }
+    }
+
+    private Ingest.Receipt save(Exchange exchange, Ingest.Batch batch) {
+        int charged = charge(exchange.token(), batch);
+        exchange.mayBeSaved(true);
+        try {
+            Ingest.Receipt receipt = ingest.save(batch);
+            metrics.acknowledged(receipt.records());
+            return receipt;
+        } catch (TercetException e) {
+            exchange.mayBeSaved(e.code().mayHaveLanded());
+            throw e;
+        } finally {
+            if (exchange.mayBeSaved()) {
+                audit.ingested(
+                        exchange.token(), exchange.client(), batch.records().size());
+            } else if (charged > 0) {
+                quota.giveBack(exchange.token(), charged);
             }
+        }
+    }
+
+    /** Returns what it took from the token's quota. A batch that is already saved gets its stamp even without quota. */
+    private int charge(Token token, Ingest.Batch batch) {
+        try {
+            quota.take(token, batch.records().size());
+            return batch.records().size();
+        } catch (TercetException refusal) {
+            if (isSaved(batch)) {
+                return 0;
+            }
+            throw refusal;
+        }
+    }
+
+    private boolean isSaved(Ingest.Batch batch) {
+        Optional<String> site = status.get().map(Status::site);
+        if (batch.producer() == null || site.isEmpty()) {
+            return false;
+        }
+        try {
+            ingest.stampOf(site.get(), batch.producer(), batch.sequence());
+            return true;
+        } catch (TercetException notSavedOrUnknown) {
+            return false;
         }
     }
 
     /** Overload is what leaves batches in doubt, so look-ups have room of their own. The contract gives them no 429. */
     private Saved lookUp(Exchange exchange) {
         Parameters given = exchange.parameters();
-        try (Quota.Share _ = lookUps.take(exchange.holder().id(), 1)) {
+        try (Quota.Share _ = lookUps.take(exchange.token().id(), 1)) {
             return new Saved(ingest.stampOf(given.name("site"), given.name("producer"), sequence(given)));
         } catch (TercetException e) {
             throw e.code() == ErrorCode.BUFFERS_FULL ? new TercetException(ErrorCode.NOT_READY, e.getMessage()) : e;
@@ -81,7 +130,7 @@ final class IngestEndpoints {
         }
         Format format = Format.of(exchange.header("Content-Type"));
         if (format == Format.BINARY
-                && exchange.body().announcedBytes() > (long) Records.RECORD_BYTES * Ingest.MAX_RECORDS) {
+                && exchange.body().announcedBytes() > (long) BinaryRecords.RECORD_BYTES * Ingest.MAX_RECORDS) {
             throw Records.tooMany();
         }
         return format;

@@ -5,13 +5,14 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.InputCoercionException;
+import dev.tercet.api.BadRecord;
 import dev.tercet.model.Numbers;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** {@code {"edges": [[a, b], ...]}}, streamed. Other fields are skipped. */
+/** {@code {"edges": [[a, b], ...]}}, streamed. Any other field is refused: its sender expects it to have an effect. */
 final class JsonEdgesFormat {
-    private static final String SHAPE = "expected {\"edges\": [[a, b], ...]}";
+    private static final String SHAPE = "expected {\"edges\": [[a, b], ...]} and no other field";
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
                     .maxNestingDepth(16)
@@ -45,18 +46,9 @@ final class JsonEdgesFormat {
 
     private void document() throws IOException {
         expect(parser.nextToken() == JsonToken.START_OBJECT);
-        boolean found = false;
-        while (parser.nextToken() == JsonToken.FIELD_NAME) {
-            if (parser.currentName().equals("edges")) {
-                expect(!found && parser.nextToken() == JsonToken.START_ARRAY);
-                found = true;
-                edges();
-            } else {
-                parser.nextToken();
-                parser.skipChildren();
-            }
-        }
-        expect(found && parser.nextToken() == null);
+        expect("edges".equals(parser.nextFieldName()) && parser.nextToken() == JsonToken.START_ARRAY);
+        edges();
+        expect(parser.nextToken() == JsonToken.END_OBJECT && parser.nextToken() == null);
     }
 
     private void edges() throws IOException {

@@ -2,6 +2,7 @@ package dev.tercet.http;
 
 import dev.tercet.model.ErrorCode;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
@@ -39,6 +40,9 @@ final class Metrics {
                 .register(registry);
         Gauge.builder("tercet.http.connections", connections::count)
                 .description("Open client connections")
+                .register(registry);
+        FunctionCounter.builder("tercet.http.connections.displaced", connections, Connections::displaced)
+                .description("Connections that were closed to make room for new ones")
                 .register(registry);
         // A counter that first appears at 1 shows no increase, and the first refusal would raise no alert.
         for (ErrorCode code : ErrorCode.values()) {

@@ -1,6 +1,7 @@
 package dev.tercet.http;
 
 import dev.tercet.api.Operations;
+import dev.tercet.api.Role;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -35,7 +36,6 @@ final class OperatorEndpoints {
                 Route.post("/v1/sites/{site}/retire", this::retire),
                 Route.post("/v1/sites/{site}/restore", this::restore),
                 Route.post("/v1/replan", this::replan),
-                Route.post("/v1/tokens/{id}/revoke", this::revoke),
                 Route.open("/livez", exchange -> exchange.reply(Map.of("live", true))),
                 Route.open("/readyz", this::ready),
                 Route.open("/metrics", exchange -> exchange.reply(Metrics.MEDIA_TYPE, metrics.scrape())),
@@ -66,13 +66,6 @@ final class OperatorEndpoints {
         exchange.reply(Map.of("generation", operations.replan(topology)));
     }
 
-    private void revoke(Exchange exchange) throws IOException {
-        String id = exchange.parameters().name("id");
-        note(exchange, "revoke", id);
-        operations.revoke(id);
-        exchange.reply(Map.of("id", id, "revoked", true));
-    }
-
     private void ready(Exchange exchange) throws IOException {
         if (!status.isReady()) {
             throw new TercetException(ErrorCode.NOT_READY, "this node is joining the cluster or catching up");
@@ -87,7 +80,7 @@ final class OperatorEndpoints {
     }
 
     private void note(Exchange exchange, String action, String subject) {
-        audit.record(exchange, action, subject);
-        LOG.info("{} asks to {}: {}", exchange.holder().name(), action, subject);
+        audit.record(exchange.token(), exchange.client(), action, subject);
+        LOG.info("{} asks to {}: {}", exchange.token().name(), action, subject);
     }
 }

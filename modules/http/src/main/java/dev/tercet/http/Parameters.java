@@ -8,6 +8,7 @@ import dev.tercet.model.TercetException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.eclipse.jetty.util.Fields;
 
@@ -29,11 +30,28 @@ final class Parameters {
         if (path.containsKey(name)) {
             return path.get(name);
         }
-        List<String> values = query.getValuesOrEmpty(name);
-        if (values.size() > 1) {
-            throw bad(name + " is given more than once");
+        return query.getValue(name);
+    }
+
+    /** A parameter that was ignored would give a confident answer to another question than the one asked. */
+    void requireOnly(Set<String> known) {
+        for (Fields.Field field : query) {
+            if (!known.contains(field.getName())) {
+                throw bad("unknown parameter '" + field.getName() + "'; this path takes "
+                        + (known.isEmpty() ? "none" : String.join(", ", known)));
+            }
+            if (field.getValues().size() > 1) {
+                throw bad(field.getName() + " is given more than once");
+            }
         }
-        return values.isEmpty() ? null : values.getFirst();
+    }
+
+    boolean flag(String name) {
+        String text = Objects.requireNonNullElse(text(name), "false");
+        if (!text.equals("true") && !text.equals("false")) {
+            throw bad(name + " must be true or false");
+        }
+        return text.equals("true");
     }
 
     boolean has(String name) {
@@ -109,6 +127,9 @@ final class Parameters {
     }
 
     private static long parseSubscriber(String name, String text) {
+        if (text.startsWith("0")) {
+            throw bad(name + " must begin with its country code, never with 0");
+        }
         return parse(name, text, 1, Numbers.MAX);
     }
 

@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import dev.tercet.api.BadRecord;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import org.eclipse.jetty.http.HttpStatus;
@@ -13,7 +14,7 @@ import org.slf4j.LoggerFactory;
  * @param record the batch's first bad record, counted from 1, as is its {@code line}
  */
 record Problem(
-        String type, String title, int status, String code, String detail, String outcome, Integer record, Long line) {
+        String type, String title, int status, String code, String detail, String outcome, Long record, Long line) {
     static final String MEDIA_TYPE = "application/problem+json";
     private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
 

@@ -1,6 +1,8 @@
 package dev.tercet.http;
 
+import dev.tercet.api.BinaryRecords;
 import dev.tercet.api.Ingest;
+import dev.tercet.api.RecordSink;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -8,8 +10,7 @@ import java.util.Arrays;
 import java.util.function.LongConsumer;
 
 /** A batch being read. Memory is claimed as records arrive, so a client cannot hold any by merely announcing them. */
-final class Records {
-    static final int RECORD_BYTES = 16;
+final class Records implements RecordSink {
     private static final int FIRST_CAPACITY = 1_024;
 
     private final LongConsumer claimBytes;
@@ -25,7 +26,8 @@ final class Records {
         return new TercetException(ErrorCode.TOO_LARGE, "a batch holds at most " + Ingest.MAX_RECORDS + " records");
     }
 
-    void add(long first, long second) {
+    @Override
+    public void add(long first, long second) {
         if (2 * size == ends.length) {
             grow();
         }
@@ -51,7 +53,7 @@ final class Records {
             throw tooMany();
         }
         int capacity = Math.clamp(2L * size, FIRST_CAPACITY, Ingest.MAX_RECORDS);
-        claimBytes.accept((long) RECORD_BYTES * (capacity - size));
+        claimBytes.accept((long) BinaryRecords.RECORD_BYTES * (capacity - size));
         ends = Arrays.copyOf(ends, 2 * capacity);
     }
 }

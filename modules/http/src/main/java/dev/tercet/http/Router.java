@@ -22,13 +22,15 @@ final class Router extends Handler.Abstract {
 
     private final List<Route> routes;
     private final Gate gate;
+    private final AuditCounts audit;
     private final Metrics metrics;
     private final Connections connections;
     private final Limits limits;
 
-    Router(List<Route> routes, Gate gate, Metrics metrics, Connections connections, Limits limits) {
+    Router(List<Route> routes, Gate gate, AuditCounts audit, Metrics metrics, Connections connections, Limits limits) {
         this.routes = routes;
         this.gate = gate;
+        this.audit = audit;
         this.metrics = metrics;
         this.connections = connections;
         this.limits = limits;
@@ -40,15 +42,15 @@ final class Router extends Handler.Abstract {
         // Only reads and writes time out. An endpoint that waits has a deadline of its own.
         request.addIdleTimeoutListener(_ -> false);
         response.getHeaders().add(SAFE_HEADERS);
-        Body body = new Body(request, limits.patienceMs());
+        Body body = new Body(request, limits.timeoutMs());
         Exchange exchange = new Exchange(request, response, body);
         String[] segments = exchange.path().split("/", -1);
         Route route = routes.stream()
                 .filter(candidate -> candidate.matches(segments))
                 .findFirst()
                 .orElse(FILES);
-        try (Connections.Turn _ = connections.begin(request)) {
-            serve(route, segments, exchange);
+        try (Connections.Client client = connections.begin(request)) {
+            serve(route, segments, exchange, client);
             body.release();
         } catch (IOException clientGone) {
             callback.failed(new Request.Handler.AbortException(clientGone));
@@ -75,7 +77,8 @@ final class Router extends Handler.Abstract {
         return true;
     }
 
-    private void serve(Route route, String[] segments, Exchange exchange) throws IOException {
+    private void serve(Route route, String[] segments, Exchange exchange, Connections.Client client)
+            throws IOException {
         if (route != FILES && !route.method().equals(exchange.method())) {
             exchange.setHeader("Allow", route.method());
             fail(
@@ -85,7 +88,16 @@ final class Router extends Handler.Abstract {
             return;
         }
         try {
-            exchange.admit(gate.check(exchange, route.roles()), route.values(segments));
+            if (route.roles() != null) {
+                exchange.identify(gate.identify(exchange));
+                gate.authorize(exchange.token(), route.roles());
+                client.belongsTo(exchange.token().id());
+            }
+            exchange.readParameters(route.values(segments));
+            // An unknown path is a 404 whatever its query, so files check their own.
+            if (route != FILES) {
+                exchange.parameters().requireOnly(route.parameters());
+            }
             route.endpoint().serve(exchange);
         } catch (RuntimeException e) {
             fail(route, exchange, Problem.of(e));
@@ -93,6 +105,9 @@ final class Router extends Handler.Abstract {
     }
 
     private void fail(Route route, Exchange exchange, Problem problem) throws IOException {
+        if (problem.status() == 401 || problem.status() == 403) {
+            audit.denied(exchange.token(), exchange.client(), problem.code(), route.template());
+        }
         if (route.template().equals(IngestEndpoints.EDGES)) {
             problem = problem.withOutcome(exchange.mayBeSaved());
             metrics.notAcknowledged(problem);

@@ -1,95 +1,81 @@
 package dev.tercet.http;
 
 import com.auth0.jwt.JWT;
-import com.auth0.jwt.JWTCreator;
 import com.auth0.jwt.JWTVerifier;
 import com.auth0.jwt.algorithms.Algorithm;
-import com.auth0.jwt.exceptions.TokenExpiredException;
 import com.auth0.jwt.interfaces.DecodedJWT;
+import dev.tercet.api.Role;
+import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.security.SecureRandom;
-import java.time.Instant;
-import java.util.HexFormat;
+import java.security.interfaces.ECPublicKey;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
- * Issues and checks bearer tokens: JWTs signed with the key that all nodes share. Checking one needs no other node, so
- * analysts at a site that is cut off can still sign in.
+ * Verifies bearer tokens, which are JWTs signed by a {@link TokenIssuer}. A node holds only the public key, so it
+ * cannot make a token. It needs no other node to check one, so analysts at a site that is cut off can still sign in.
  */
 public final class Tokens {
-    public static final String KEY_FILE = "token.key";
-    private static final String ISSUER = "tercet";
-    private static final int KEY_BYTES = 32;
-    private static final SecureRandom RANDOM = new SecureRandom();
+    public static final String PUBLIC_KEY_FILE = "token.pub";
+    static final String ISSUER = "tercet";
+    private static final int MAX_CACHED = 10_000;
 
-    /** @param id what the token is revoked by */
-    public record Holder(String id, String name, Role role) {}
-
-    public record Issued(String id, String name, String role, String token) {}
-
-    private final Algorithm algorithm;
     private final JWTVerifier verifier;
+    /** A signature takes about half a millisecond to check, so each is checked once. */
+    private final Map<String, Token> verified = new ConcurrentHashMap<>();
+    /** Signatures are checked one at a time, so a flood of forged tokens costs the node one core at most. */
+    private final Lock verifying = new ReentrantLock(true);
 
-    private Tokens(byte[] key) {
-        algorithm = Algorithm.HMAC256(key);
-        verifier = JWT.require(algorithm).withIssuer(ISSUER).build();
+    private Tokens(ECPublicKey key) {
+        // The caller checks the expiry on every request, so the library is told to let it pass.
+        verifier = JWT.require(Algorithm.ECDSA256(key, null))
+                .withIssuer(ISSUER)
+                .acceptExpiresAt(Integer.MAX_VALUE)
+                .build();
     }
 
-    /** Reads the key in a secrets folder. */
+    /** Reads the public key in a secrets folder. */
     public static Tokens load(Path secrets) throws IOException {
-        Path file = secrets.resolve(KEY_FILE);
-        byte[] key = Files.readString(file, StandardCharsets.ISO_8859_1).strip().getBytes(StandardCharsets.ISO_8859_1);
-        if (key.length < KEY_BYTES) {
-            throw new IOException(file + " must hold at least " + KEY_BYTES + " characters");
-        }
-        return new Tokens(key);
+        return new Tokens(TokenKeys.readPublic(secrets.resolve(PUBLIC_KEY_FILE)));
     }
 
-    /** Reads the key in a secrets folder, first making both if need be. */
-    public static Tokens loadOrCreate(Path secrets) throws IOException {
-        Path file = Files.createDirectories(secrets).resolve(KEY_FILE);
-        if (!Files.exists(file)) {
-            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-            Files.writeString(file, randomHex(KEY_BYTES) + "\n");
+    /** Fails with UNAUTHENTICATED unless the issuer signed it. It may still be expired or revoked. */
+    public Token verify(String bearer) {
+        Token known = verified.get(bearer);
+        if (known != null) {
+            return known;
         }
-        return load(secrets);
-    }
-
-    /** @param expiry null for a token that lasts until it is revoked */
-    public Issued issue(String name, Role role, Instant expiry) {
-        String id = randomHex(8);
-        JWTCreator.Builder claims =
-                JWT.create().withIssuer(ISSUER).withJWTId(id).withSubject(name).withClaim("role", role.name());
-        if (expiry != null) {
-            claims.withExpiresAt(expiry);
-        }
-        return new Issued(id, name, role.id(), claims.sign(algorithm));
-    }
-
-    /** Fails with UNAUTHENTICATED. Whether the token is revoked is the caller's question. */
-    public Holder verify(String token) {
+        verifying.lock();
         try {
-            DecodedJWT jwt = verifier.verify(token);
-            return new Holder(
+            if (verified.size() >= MAX_CACHED) {
+                verified.clear();
+            }
+            return verified.computeIfAbsent(bearer, this::checkSignature);
+        } finally {
+            verifying.unlock();
+        }
+    }
+
+    private Token checkSignature(String bearer) {
+        try {
+            DecodedJWT jwt = verifier.verify(bearer);
+            return new Token(
                     jwt.getId(),
                     jwt.getSubject(),
-                    Role.valueOf(jwt.getClaim("role").asString()));
-        } catch (TokenExpiredException e) {
-            throw new TercetException(ErrorCode.UNAUTHENTICATED, "the token expired at " + e.getExpiredOn());
+                    Role.valueOf(jwt.getClaim("role").asString()),
+                    jwt.getClaim("issued_ms").asLong(),
+                    jwt.getExpiresAt() == null
+                            ? null
+                            : jwt.getExpiresAtAsInstant().toEpochMilli(),
+                    jwt.getClaim("records_per_day").asLong());
         } catch (RuntimeException e) {
             // Not only the library's own exception: a header that is JSON null makes it throw a NullPointerException.
             throw new TercetException(ErrorCode.UNAUTHENTICATED, "the token is not one of this cluster's");
         }
-    }
-
-    private static String randomHex(int bytes) {
-        byte[] random = new byte[bytes];
-        RANDOM.nextBytes(random);
-        return HexFormat.of().formatHex(random);
     }
 }

@@ -2,6 +2,7 @@ package dev.tercet.http;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Role;
 import dev.tercet.api.Status;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -57,23 +58,19 @@ final class WatchEndpoint {
     }
 
     Route route() {
-        return new Route("GET", "/v1/watch", ROLES, this::watch);
+        return Route.get("/v1/watch", this::watch, Role.ANALYST)
+                .taking("numbers", "consistency", "min_watermark", "timeout_ms");
     }
 
     private void watch(Exchange exchange) throws IOException {
         List<Long> numbers = exchange.parameters().subscribers("numbers");
         Moment moment = exchange.parameters().moment();
-        if (moment.at() != null) {
-            throw Parameters.bad("a watch takes no at; send Last-Event-ID to resume one");
-        }
         String lastId = exchange.header("Last-Event-ID");
         Long resumed = lastId == null || lastId.isEmpty()
                 ? null
                 : Parameters.parse("Last-Event-ID", lastId, 0, Long.MAX_VALUE);
-        try (Quota.Share _ = watchers.take(exchange.holder().id(), 1)) {
-            if (!numbers.isEmpty()) {
-                audit.record(exchange, "watch", numbers);
-            }
+        try (Quota.Share _ = watchers.take(exchange.token().id(), 1)) {
+            audit.lookUp(exchange.token(), exchange.client(), "watch", numbers);
             // Not the ticker's last count, which may be older than an answer that the client has had.
             Ticker.Reading<Answers.Count> first = Ticker.read(answers::count, moment);
             try (OutputStream out = exchange.stream("text/event-stream")) {
@@ -87,7 +84,7 @@ final class WatchEndpoint {
 
     private boolean isStillAllowed(Exchange exchange) {
         try {
-            gate.check(exchange, ROLES);
+            gate.authorize(exchange.token(), ROLES);
             return true;
         } catch (TercetException revokedOrExpired) {
             return false;

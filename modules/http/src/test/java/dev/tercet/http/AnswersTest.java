@@ -3,6 +3,7 @@ package dev.tercet.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Moment;
+import dev.tercet.api.Role;
 import dev.tercet.model.Numbers;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -66,11 +67,40 @@ class AnswersTest extends Served {
     }
 
     @Test
+    void oneTokensSearchesWaitForEachOtherAndForNobodyElse() throws Exception {
+        String greedy = token(Role.ANALYST);
+        List<Wiretap> searching = new ArrayList<>();
+        for (int i = 0; i < LIMITS.searches() / 2; i++) {
+            String search = "GET /v1/rings?timeout_ms=60000&min_watermark=" + (FakeCluster.START + 1);
+            searching.add(connect().send(Wiretap.head(search, greedy)));
+        }
+        awaitQuota("searches", 0.5, 0.5);
+        assertThat(cluster.moments).hasSizeLessThanOrEqualTo(SearchQuota.RUNNING_PER_ANALYST);
+        for (String path : List.of("rings", "surges", "subscribers/5/triangles")) {
+            assertThat(call("GET /v1/" + path, greedy).verdict()).isEqualTo("429 buffers_full");
+            assertThat(call("GET /v1/" + path, token(Role.ANALYST)).status()).isEqualTo(200);
+        }
+        assertThat(call("GET /v1/count", greedy).status()).isEqualTo(200);
+        cluster.advance(1);
+        for (Wiretap wire : searching) {
+            try (wire) {
+                assertThat(wire.reply().status()).isEqualTo(200);
+            }
+        }
+    }
+
+    @Test
     void badQuestionsAreProblems() throws IOException {
         for (String path : List.of(
                 "subscribers/0",
                 "subscribers/1000000000000000",
                 "subscribers/x",
+                "subscribers/07911123456",
+                "subscribers?numbers=47,047",
+                "history?number=047",
+                "count?as_of=5",
+                "count?AT=5",
+                "rings?window=900",
                 "subscribers",
                 "subscribers?numbers=1,,2",
                 "count?at=-1",
@@ -81,7 +111,8 @@ class AnswersTest extends Served {
                 "history?points=1001")) {
             assertThat(get("/v1/" + path).verdict()).as(path).isEqualTo("400 bad_request");
         }
-        assertThat(get("/v1/nothing").verdict()).isEqualTo("404 not_found");
+        assertThat(get("/probe.js?token=1").verdict()).isEqualTo("400 bad_request");
+        assertThat(get("/v1/nothing?x=1").verdict()).isEqualTo("404 not_found");
         assertThat(call("DELETE /v1/count", operator).headers()).containsEntry("Allow", "GET");
         assertThat(post("/v1/replan", "application/json", "{\"sites\": 3}").verdict())
                 .isEqualTo("400 bad_request");

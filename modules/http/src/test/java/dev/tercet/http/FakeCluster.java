@@ -5,6 +5,7 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
+import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -20,12 +21,14 @@ final class FakeCluster implements Ingest, Answers, Operations {
     final List<Batch> saved = new CopyOnWriteArrayList<>();
     final List<Moment> moments = new CopyOnWriteArrayList<>();
     final Set<String> revoked = ConcurrentHashMap.newKeySet();
+    final Set<Token> listed = ConcurrentHashMap.newKeySet();
     volatile Runnable onSave = () -> {};
     volatile boolean hasRoom = true;
     volatile boolean quorum = true;
     volatile boolean talliesReachable = true;
     volatile boolean ready = true;
     private long watermark = START;
+    private long reservedRecords;
 
     synchronized void advance(long millis) {
         watermark += millis;
@@ -159,12 +162,35 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
-    public void revoke(String tokenId) {
-        revoked.add(tokenId);
+    public List<ListedToken> tokens() {
+        return listed.stream()
+                .map(token -> new ListedToken(token, isRevoked(token)))
+                .toList();
     }
 
     @Override
-    public boolean isRevoked(String tokenId) {
-        return revoked.contains(tokenId);
+    public void register(Token token) {
+        listed.add(token);
+    }
+
+    @Override
+    public List<Token> revoke(String idOrName, boolean unlisted) {
+        revoked.add(idOrName);
+        return List.copyOf(listed);
+    }
+
+    @Override
+    public boolean isRevoked(Token token) {
+        return revoked.contains(token.id());
+    }
+
+    @Override
+    public synchronized long reserveRecords(Token token, long wanted) {
+        long granted = Math.min(wanted, token.recordsPerDay() - reservedRecords);
+        if (!quorum || granted == 0) {
+            throw new TercetException(quorum ? ErrorCode.QUOTA_EXCEEDED : ErrorCode.NO_QUORUM, "nothing is reserved");
+        }
+        reservedRecords += granted;
+        return granted;
     }
 }

@@ -3,6 +3,7 @@ package dev.tercet.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.BadRecord;
 import dev.tercet.api.Ingest;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
@@ -32,7 +33,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class FormatTest {
-    private static final String CSV_LINE = "([1-9][0-9]{0,14},[1-9][0-9]{0,14})?\r?";
+    private static final String CSV_LINE = " *([1-9][0-9]{0,14} *[,\t] *[1-9][0-9]{0,14} *|#( [^\r]*)?)?\r?";
 
     @Property(tries = 300)
     void readsWhatWasWrittenHoweverItIsSplit(
@@ -100,6 +101,9 @@ class FormatTest {
             JSON | {"edges": [[1,2]]}{"edges": [[3,4]]}      | record 2 (line 1)
             JSON | {"edges": [[1,2]], "edges": [[3,4]]}      | record 2 (line 1)
             JSON | {"egdes": [[1,2]]}                        | record 1 (line 1)
+            JSON | {"stamp": 5, "edges": [[1,2]]}            | record 1 (line 1)
+            JSON | {"edges": [[1,2]], "producer": "p"}       | record 2 (line 1)
+            JSON | {"edges": [[1,047]]}                      | record 1 (line 1)
             JSON | [[1,2]]                                   | record 1 (line 1)
             """)
     void namesTheFirstBadRecord(Format format, String body, String place) {
@@ -147,7 +151,7 @@ class FormatTest {
             case CSV -> pairs.collect(Collectors.joining("\n")).getBytes(StandardCharsets.UTF_8);
             case JSON ->
                 pairs.map(pair -> "[" + pair + "]")
-                        .collect(Collectors.joining(", ", "{\"note\": {\"edges\": 1}, \"edges\": [", "]}"))
+                        .collect(Collectors.joining(", ", "{\"edges\": [", "]}"))
                         .getBytes(StandardCharsets.UTF_8);
             case BINARY -> {
                 ByteBuffer out = ByteBuffer.allocate(8 * ends.size()).order(ByteOrder.LITTLE_ENDIAN);

@@ -3,10 +3,12 @@ package dev.tercet.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.Role;
 import java.io.IOException;
 import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -97,6 +99,40 @@ class HostileClientTest extends Served {
         for (Wiretap wire : crowd) {
             wire.close();
         }
+    }
+
+    @Test
+    void aCrowdThatIsNeverIdleDisplacesOnlyItsOwn() throws Exception {
+        Limits patient = new Limits(40, 64 << 20, 16, 12, 8, 50_000, 600_000, 200);
+        for (String token : Arrays.asList(null, token(Role.INGEST))) {
+            restartWith(patient);
+            List<Wiretap> crowd = new ArrayList<>();
+            try (Wiretap colleague = connectAndAsk()) {
+                for (int i = 0; i < 3 * patient.connections(); i++) {
+                    Wiretap wire = connect();
+                    crowd.add(wire);
+                    wire.send(Wiretap.head("GET /v1/status", token)).reply();
+                    wire.send(Wiretap.head("POST /v1/edges", token, "Content-Type: text/csv", "Content-Length: 99"));
+                }
+                assertThat(get("/v1/count").status()).isEqualTo(200);
+                assertThat(colleague
+                                .send(Wiretap.head("GET /v1/count", operator))
+                                .reply()
+                                .status())
+                        .isEqualTo(200);
+                assertThat(metric("tercet_http_connections")).isLessThanOrEqualTo(patient.connections());
+            }
+            for (Wiretap wire : crowd) {
+                wire.close();
+            }
+        }
+    }
+
+    @Test
+    void connectionsLeaveMostDescriptorsAndMostOfTheHeapToTheNode() {
+        assertThat(Limits.of(64L << 30, 1_024).connections()).isEqualTo(256);
+        assertThat(Limits.of(512 << 20, 1 << 20).connections()).isEqualTo(2_048);
+        assertThat(Limits.of(64L << 30, 1 << 20).connections()).isEqualTo(8_192);
     }
 
     @Test

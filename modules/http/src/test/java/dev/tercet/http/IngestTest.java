@@ -2,6 +2,7 @@ package dev.tercet.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Role;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
@@ -38,6 +39,7 @@ class IngestTest extends Served {
                 "producer=p&sequence=-1",
                 "producer=p%0A&sequence=1",
                 "producer=p&sequence=1&sequence=2",
+                "stamp=1000",
                 "producer=%ff&sequence=1")) {
             assertThat(post("/v1/edges?" + query, "text/csv", "1,2").verdict())
                     .as(query)

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
+import dev.tercet.api.Role;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -43,11 +45,11 @@ class OpenApiTest extends Served {
         Stream.of(Role.values()).forEach(role -> callers.put(role.id(), token(role)));
         callers.put("nobody", null);
         for (Route route : server.routes()) {
-            String pointer = "/paths/" + route.template().replace("/", "~1") + "/" + method(route);
+            String pointer = pointer(route);
             JsonNode security = DOCUMENT.at(pointer + "/security");
             for (var caller : callers.entrySet()) {
                 boolean allowed = security.isEmpty() || security.toString().contains(caller.getKey());
-                Wiretap.Reply reply = ask(route, caller.getValue());
+                Wiretap.Reply reply = ask(route, caller.getValue(), "");
                 String what = caller.getKey() + " at " + route.template();
                 assertThat(reply.status()).as(what).isEqualTo(allowed ? 200 : caller.getValue() == null ? 401 : 403);
                 String type = reply.headers().get("Content-Type").split(";")[0];
@@ -59,6 +61,24 @@ class OpenApiTest extends Served {
                 if (type.endsWith("json")) {
                     assertThat(mistakes(schema, reply.json())).as(what).isEmpty();
                 }
+            }
+        }
+    }
+
+    @Test
+    void everyRouteTakesItsDocumentedParametersOnceAndNoOthers() throws IOException {
+        for (Route route : server.routes()) {
+            assertThat(DOCUMENT.at(pointer(route) + "/parameters"))
+                    .map(given -> given.has("$ref")
+                            ? DOCUMENT.at(given.get("$ref").asText().substring(1))
+                            : given)
+                    .filteredOn(parameter -> parameter.get("in").asText().equals("query"))
+                    .map(parameter -> parameter.get("name").asText())
+                    .containsExactlyInAnyOrderElementsOf(route.parameters());
+            assertThat(ask(route, operator, "&stamp=1").field("detail")).startsWith("unknown parameter 'stamp'");
+            for (String name : route.parameters()) {
+                assertThat(ask(route, operator, ("&" + name + "=1").repeat(2)).field("detail"))
+                        .isEqualTo(name + " is given more than once");
             }
         }
     }
@@ -88,13 +108,20 @@ class OpenApiTest extends Served {
         }
     }
 
-    private Wiretap.Reply ask(Route route, String token) throws IOException {
+    private Wiretap.Reply ask(Route route, String token, String moreQuery) throws IOException {
         String path = route.template().replace("{site}", "oslo").replaceAll("\\{\\w+}", "7")
-                + "?numbers=7,8&producer=7&sequence=7";
+                + Stream.of("numbers", "producer", "sequence")
+                        .filter(route.parameters()::contains)
+                        .map(name -> name + "=7")
+                        .collect(Collectors.joining("&", "?", moreQuery));
         try (Wiretap wire = connect()) {
             wire.send(Wiretap.head(route.method() + " " + path, token, "Content-Type: text/csv"));
             return wire.reply();
         }
+    }
+
+    private static String pointer(Route route) {
+        return "/paths/" + route.template().replace("/", "~1") + "/" + method(route);
     }
 
     private static String method(Route route) {

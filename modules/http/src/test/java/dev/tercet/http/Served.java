@@ -2,6 +2,7 @@ package dev.tercet.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Role;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -16,13 +17,13 @@ import org.junit.jupiter.api.io.TempDir;
 abstract class Served {
     static final String BINARY = "application/octet-stream";
     static final long PATIENCE_MS = 1_000;
-    static final Limits LIMITS = new Limits(200, 64 << 20, 8, 8, PATIENCE_MS, 200);
+    static final Limits LIMITS = new Limits(200, 64 << 20, 16, 12, 8, 50_000, PATIENCE_MS, 200);
 
     @TempDir
     Path folder;
 
     final FakeCluster cluster = new FakeCluster();
-    Tokens tokens;
+    TokenIssuer issuer;
     String operator;
     ApiServer server;
 
@@ -30,14 +31,14 @@ abstract class Served {
     @BeforeAll
     static void loadClasses(@TempDir Path scratch) throws IOException {
         FakeCluster cluster = new FakeCluster();
-        Tokens tokens = Tokens.loadOrCreate(scratch);
+        TokenIssuer issuer = TokenIssuer.loadOrCreate(scratch);
         try (ApiServer server = ApiServer.start(
-                        new ApiServer.Options("127.0.0.1", 0, null, tokens, scratch, Limits.forHeap(0)),
+                        new ApiServer.Options("127.0.0.1", 0, null, Tokens.load(scratch), scratch, Limits.forHeap(0)),
                         new Backend(cluster, cluster, cluster));
                 Wiretap wire = new Wiretap(server.port())) {
             wire.post(
                     "/v1/edges?producer=p&sequence=1",
-                    tokens.issue("kari", Role.INGEST, null).token(),
+                    issuer.issue("kari", Role.INGEST).token(),
                     BINARY,
                     binary(1));
         }
@@ -45,10 +46,19 @@ abstract class Served {
 
     @BeforeEach
     void start() throws IOException {
-        tokens = Tokens.loadOrCreate(folder);
+        issuer = TokenIssuer.loadOrCreate(folder);
         operator = token(Role.OPERATOR);
+        serve(LIMITS);
+    }
+
+    void restartWith(Limits limits) throws IOException {
+        server.close();
+        serve(limits);
+    }
+
+    private void serve(Limits limits) throws IOException {
         server = ApiServer.start(
-                new ApiServer.Options("127.0.0.1", 0, null, tokens, folder.resolve("audit"), LIMITS),
+                new ApiServer.Options("127.0.0.1", 0, null, Tokens.load(folder), folder.resolve("audit"), limits),
                 new Backend(cluster, cluster, cluster));
     }
 
@@ -58,7 +68,7 @@ abstract class Served {
     }
 
     String token(Role role) {
-        return tokens.issue("kari", role, null).token();
+        return issuer.issue("kari", role).token();
     }
 
     Wiretap connect() throws IOException {

@@ -3,6 +3,7 @@ package dev.tercet.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tercet.api.Role;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -71,10 +72,10 @@ class WatchTest extends Served {
 
     @Test
     void endsWhenItsTokenIsRevoked() throws Exception {
-        Tokens.Issued issued = tokens.issue("ola", Role.ANALYST, null);
+        TokenIssuer.Issued issued = issuer.issue("ola", Role.ANALYST);
         try (Wiretap wire = watch(issued.token())) {
             next(wire, "advance");
-            cluster.revoke(issued.id());
+            cluster.revoke(issued.claims().id(), false);
             for (int events = 0; wire.chunk().length > 0; events++) {
                 assertThat(events).isLessThan(20);
             }

@@ -1,11 +1,11 @@
 package dev.tercet.kafka;
 
-import dev.tercet.client.CsvLine;
+import dev.tercet.api.BadRecord;
+import dev.tercet.api.CsvRecords;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,7 +44,7 @@ final class Delivery {
             Edges parsed = new Edges(1);
             try {
                 parse(message.value(), parsed);
-            } catch (TercetException e) {
+            } catch (BadRecord e) {
                 rejected.add(deadLetters.send(message, e.getMessage()));
                 continue;
             }
@@ -67,10 +67,10 @@ final class Delivery {
 
     private static void parse(byte[] value, Edges into) {
         if (value != null) {
-            new String(value, StandardCharsets.ISO_8859_1).lines().forEach(line -> CsvLine.parse(line, into));
+            CsvRecords.read(value, into::add);
         }
         if (into.size() == 0) {
-            throw new TercetException(ErrorCode.BAD_RECORD, "the message holds no record");
+            throw new BadRecord(1, null, "the message holds no record");
         }
     }
 

@@ -12,8 +12,8 @@ import java.nio.file.StandardCopyOption;
  * <pre>
  * cluster.json    for clients          NODE/      a node's data
  * topology.json   for nodes            logs/      one file for each process
- * options.json    as given to "up"     secrets/   the token key and certificates
- * run/            process ids, hosts files, clock offsets, and the link emulator's orders and counters
+ * options.json    as given to "up"     secrets/   all keys and certificates
+ * run/            each node's secrets, process id and hosts file, clock offsets, and the link emulator's orders and counters
  * </pre>
  */
 record Folder(Path root) {
@@ -31,6 +31,11 @@ record Folder(Path root) {
 
     Path secrets() {
         return root.resolve("secrets");
+    }
+
+    /** A copy of the few secrets that one node may hold. */
+    Path secrets(String node) {
+        return run().resolve(node + ".secrets");
     }
 
     Path data(String node) {

@@ -1,7 +1,8 @@
 package dev.tercet.local;
 
+import dev.tercet.api.Role;
 import dev.tercet.client.ClusterFile;
-import dev.tercet.http.Role;
+import dev.tercet.http.TokenIssuer;
 import dev.tercet.http.Tokens;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -10,6 +11,8 @@ import dev.tercet.node.Certificates;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,7 +98,7 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
     }
 
     void writeConfiguration() throws IOException {
-        Tokens.loadOrCreate(folder.secrets());
+        TokenIssuer.loadOrCreate(folder.secrets());
         if (options.tls()) {
             Certificates.make(layout.topology(), folder.secrets(), List.of());
         }
@@ -173,7 +176,7 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
                         "--config=" + folder.topology(),
                         "--name=" + node.name(),
                         "--data=" + Files.createDirectories(folder.data(node.name())),
-                        "--secrets=" + folder.secrets(),
+                        "--secrets=" + handOutSecrets(node.name()),
                         "--http-host=" + HTTP_HOST,
                         "--memory-mb=" + budgetMb,
                         "--threads=" + sizing.threads(),
@@ -184,16 +187,40 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
         node.start(flags, NODE_MAIN, arguments);
     }
 
+    /** As in a deployment, a node gets neither the key that signs tokens nor the one that signs certificates. */
+    private Path handOutSecrets(String node) throws IOException {
+        Path own = Files.createDirectories(
+                folder.secrets(node),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        List<String> files = options.tls()
+                ? List.of(Tokens.PUBLIC_KEY_FILE, "ca.pem", node + ".pem", node + ".key")
+                : List.of(Tokens.PUBLIC_KEY_FILE);
+        for (String file : files) {
+            Files.copy(folder.secrets().resolve(file), own.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+        }
+        return own;
+    }
+
+    /** The cluster keeps its token, which never expires and has no quota, for as long as it keeps its key. */
+    private String token() throws IOException {
+        if (Files.exists(folder.root().resolve(ClusterFile.NAME))) {
+            String present = ClusterFile.read(folder.root()).token();
+            try {
+                Tokens.load(folder.secrets()).verify(present);
+                return present;
+            } catch (TercetException keyWasReplaced) {
+                // A new token follows.
+            }
+        }
+        return TokenIssuer.load(folder.secrets()).issue("local", Role.OPERATOR).token();
+    }
+
     private Sizing sizing() {
         return Sizing.ofThisMachine(layout.nodes().size());
     }
 
     private void describe() throws IOException {
-        String token = Files.exists(folder.root().resolve(ClusterFile.NAME))
-                ? ClusterFile.read(folder.root()).token()
-                : Tokens.load(folder.secrets())
-                        .issue("local", Role.OPERATOR, null)
-                        .token();
+        String token = token();
         List<ClusterFile.Node> described = new ArrayList<>();
         for (Topology.Node node : layout.nodes()) {
             String name = node.name();

@@ -6,6 +6,7 @@ import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -27,9 +28,13 @@ public record ClusterRecord(
         List<Integer> lives,
         List<Integer> retired,
         List<Generation> generations,
-        List<String> revokedTokens) {
+        List<Revocation> revocations) {
     public static final String KEY = "cluster";
     public static final int FORMAT = 1;
+
+    public ClusterRecord {
+        revocations = Objects.requireNonNullElse(revocations, List.of());
+    }
 
     public static ClusterRecord first(long seed, long firstEpoch, Topology topology, Generation generation) {
         List<Integer> lives = Collections.nCopies(topology.sites().size(), 0);
@@ -45,19 +50,18 @@ public record ClusterRecord(
         List<Generation> all =
                 Stream.concat(generations.stream(), Stream.of(generation)).toList();
         return new ClusterRecord(
-                format, version + 1, seed, firstEpoch, newTopology, newLives, nowRetired, all, revokedTokens);
+                format, version + 1, seed, firstEpoch, newTopology, newLives, nowRetired, all, revocations);
     }
 
     public ClusterRecord withoutGenerationsBefore(int id) {
         List<Generation> kept =
                 generations.stream().filter(generation -> generation.id() >= id).toList();
-        return new ClusterRecord(format, version + 1, seed, firstEpoch, topology, lives, retired, kept, revokedTokens);
+        return new ClusterRecord(format, version + 1, seed, firstEpoch, topology, lives, retired, kept, revocations);
     }
 
-    public ClusterRecord revoking(String tokenId) {
-        List<String> all = Stream.concat(revokedTokens.stream(), Stream.of(tokenId))
-                .distinct()
-                .toList();
+    public ClusterRecord revoking(List<Revocation> more) {
+        List<Revocation> all =
+                Stream.concat(revocations.stream(), more.stream()).distinct().toList();
         return new ClusterRecord(format, version + 1, seed, firstEpoch, topology, lives, retired, generations, all);
     }
 

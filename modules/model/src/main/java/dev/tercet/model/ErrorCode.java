@@ -32,7 +32,11 @@ public enum ErrorCode {
     /** The feed no longer holds the epochs asked for. */
     TRIMMED(503),
     /** The batch may have been saved. Any other code from ingest means that it was not and never will be. */
-    IN_DOUBT(503);
+    IN_DOUBT(503),
+    /** The nodes that the answer needs are up, but have too much to do. */
+    OVERLOADED(503),
+    /** A token has used what it may use in one UTC day. */
+    QUOTA_EXCEEDED(429);
 
     private final int httpStatus;
 
@@ -65,7 +69,9 @@ public enum ErrorCode {
                     NO_QUORUM,
                     WATERMARK_BEHIND,
                     SITE_UNREACHABLE,
-                    TRIMMED -> false;
+                    TRIMMED,
+                    OVERLOADED,
+                    QUOTA_EXCEEDED -> false;
         };
     }
 

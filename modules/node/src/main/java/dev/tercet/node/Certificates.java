@@ -1,6 +1,6 @@
 package dev.tercet.node;
 
-import dev.tercet.http.Tokens;
+import dev.tercet.http.TokenIssuer;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -37,7 +37,7 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
-/** Makes a cluster's secrets: a certificate authority of its own, a certificate for each node, and the token key. */
+/** Makes a cluster's secrets: a certificate authority of its own, a certificate for each node, and the token keys. */
 public final class Certificates {
     private static final Duration AUTHORITY_LIFE = Duration.ofDays(3_650);
     private static final Duration NODE_LIFE = Duration.ofDays(825);
@@ -68,7 +68,7 @@ public final class Certificates {
         List<Topology.Node> lacking = nodes.stream()
                 .filter(node -> !Files.exists(Pem.certificateFile(folder, node.name())))
                 .toList();
-        Tokens.loadOrCreate(folder);
+        TokenIssuer.loadOrCreate(folder);
         Certificates maker = new Certificates(folder);
         try {
             if (!Files.exists(Pem.certificateFile(folder, Secrets.AUTHORITY))) {

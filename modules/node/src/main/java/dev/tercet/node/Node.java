@@ -53,6 +53,7 @@ public final class Node {
                 .orElseThrow(() -> new TercetException(
                         ErrorCode.BAD_REQUEST, options.config() + " has no node named " + options.name()));
         this.secrets = Secrets.load(options.secrets(), options.name());
+        Secrets.requireOutside(options.secrets(), options.data());
         this.bridge = new Bridge(
                 options.linkCounters() == null ? UnaryOperator.identity() : new LinkCounters(options.linkCounters()));
         if (!options.insecure()) {

@@ -6,8 +6,8 @@ import java.nio.file.Path;
  * The command line of one node. Whatever was not given is null, or 0 for numbers.
  *
  * @param config the topology, as JSON
- * @param insecure listen beyond loopback even without certificates and a token key
- * @param secrets holds {@code token.key}, and for TLS {@code ca.pem}, {@code NAME.pem} and {@code NAME.key}
+ * @param insecure listen beyond loopback even without certificates
+ * @param secrets holds {@code token.pub}, and for TLS {@code ca.pem}, {@code NAME.pem} and {@code NAME.key}
  * @param httpHost where clients are served; by default the node's host in the topology
  * @param memoryMb the budget for the graph and the tallies; by default a share of the machine
  * @param threads by default one for each core

@@ -1,5 +1,6 @@
 package dev.tercet.node;
 
+import dev.tercet.api.Role;
 import dev.tercet.engine.Engine;
 import dev.tercet.host.FileDisk;
 import dev.tercet.host.GrpcNetwork;
@@ -7,7 +8,7 @@ import dev.tercet.host.HostScheduler;
 import dev.tercet.http.ApiServer;
 import dev.tercet.http.Backend;
 import dev.tercet.http.Limits;
-import dev.tercet.http.Role;
+import dev.tercet.http.TokenIssuer;
 import dev.tercet.http.Tokens;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -93,7 +95,10 @@ final class Rehearsal implements AutoCloseable {
     private long play(Instant end) throws IOException {
         // A crash may have left the last one's files.
         deleteFolder();
-        Tokens tokens = Tokens.loadOrCreate(folder);
+        TokenIssuer issuer = TokenIssuer.loadOrCreate(folder);
+        Tokens tokens = Tokens.load(folder);
+        // No private key lies in a data folder, not even one for a cluster that lives for seconds.
+        Files.delete(folder.resolve(TokenIssuer.PRIVATE_KEY_FILE));
         List<URI> urls = new ArrayList<>();
         for (Topology.Site site : topology.sites()) {
             List<Backend> backends = new ArrayList<>();
@@ -107,9 +112,7 @@ final class Rehearsal implements AutoCloseable {
             opened.push(server);
             urls.add(URI.create("http://" + HOST + ":" + server.port()));
         }
-        return new ScratchClients(
-                        urls, tokens.issue("rehearsal", Role.OPERATOR, null).token())
-                .runUntil(end);
+        return new ScratchClients(urls, issuer.issue("rehearsal", Role.OPERATOR).token()).runUntil(end);
     }
 
     private Backend startEngine(String name) throws IOException {

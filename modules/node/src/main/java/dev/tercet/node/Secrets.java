@@ -1,5 +1,6 @@
 package dev.tercet.node;
 
+import dev.tercet.http.TokenIssuer;
 import dev.tercet.http.Tokens;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -14,6 +15,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
@@ -22,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * What a node's secrets folder holds.
  *
- * @param tokens null without a token key
+ * @param tokens null only if there is no folder at all
  * @param tls null without certificates
  */
 record Secrets(Tokens tokens, SSLContext tls) {
@@ -30,38 +32,46 @@ record Secrets(Tokens tokens, SSLContext tls) {
     private static final Logger LOG = LoggerFactory.getLogger(Secrets.class);
     private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
 
-    /** A folder that is empty or has only some of the TLS files is a mistake, and never a reason to run unprotected. */
+    /** A folder that lacks a file is a mistake, and never a reason to run unprotected. */
     static Secrets load(Path folder, String node) throws IOException {
         if (folder == null) {
+            LOG.warn("This node was given no --secrets, so everybody who can reach it is an operator");
             return new Secrets(null, null);
         }
+        if (Files.notExists(folder.resolve(Tokens.PUBLIC_KEY_FILE))) {
+            throw mistake(folder + " lacks " + Tokens.PUBLIC_KEY_FILE + "; `tercet certs` makes it");
+        }
+        Stream.of(folder.resolve(TokenIssuer.PRIVATE_KEY_FILE), Pem.keyFile(folder, AUTHORITY))
+                .filter(Files::exists)
+                .forEach(key -> LOG.warn("{} belongs on an operator's machine; remove it from this node", key));
         List<Path> tlsFiles = List.of(
                 Pem.certificateFile(folder, AUTHORITY), Pem.certificateFile(folder, node), Pem.keyFile(folder, node));
         List<Path> missing = tlsFiles.stream().filter(Files::notExists).toList();
         if (missing.size() == tlsFiles.size()) {
-            if (Files.notExists(folder.resolve(Tokens.KEY_FILE))) {
-                throw mistake(
-                        folder + " holds neither certificates nor " + Tokens.KEY_FILE + "; `tercet certs` makes them");
-            }
             return new Secrets(Tokens.load(folder), null);
         }
         if (!missing.isEmpty()) {
             throw mistake("TLS also needs " + missing.getFirst() + "; `tercet certs` makes it");
         }
         try {
-            return new Secrets(
-                    Files.notExists(folder.resolve(Tokens.KEY_FILE)) ? null : Tokens.load(folder), tls(folder, node));
+            return new Secrets(Tokens.load(folder), tls(folder, node));
         } catch (GeneralSecurityException e) {
             throw mistake("cannot use the certificate of " + node + " in " + folder + ": " + e.getMessage());
         }
     }
 
+    /** Data folders are copied into backups, and a private key must not go with them. */
+    static void requireOutside(Path folder, Path data) throws IOException {
+        if (folder != null && Files.exists(data) && folder.toRealPath().startsWith(data.toRealPath())) {
+            throw mistake("the secrets in " + folder + " must not lie in the data folder " + data);
+        }
+    }
+
     /** Fails unless the node is protected, or would be reachable only from this machine. */
     void requireSafeToListenAt(String host) {
-        if ((tokens == null || tls == null) && !isLoopback(host)) {
-            throw mistake(
-                    "refusing to listen at " + host + " without " + (tls == null ? "certificates" : Tokens.KEY_FILE)
-                            + ": make them with `tercet certs` and pass --secrets, or pass --insecure");
+        if (tls == null && !isLoopback(host)) {
+            throw mistake("refusing to listen at " + host
+                    + " without certificates: make them with `tercet certs` and pass --secrets, or pass --insecure");
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.http.ApiServer;
 import dev.tercet.http.Limits;
+import dev.tercet.http.TokenIssuer;
 import dev.tercet.http.Tokens;
 import dev.tercet.model.Topology;
 import java.io.IOException;
@@ -35,7 +36,7 @@ class SecretsTest {
     @Test
     void addsNodesAndKeepsWhatThereIs() throws Exception {
         assertThat(Certificates.make(topology("a"), folder, List.of())).containsExactly("a");
-        List<String> kept = List.of("ca.pem", "ca.key", "token.key", "a.pem", "a.key");
+        List<String> kept = List.of("ca.pem", "ca.key", "token.key", "token.pub", "a.pem", "a.key");
         List<String> before = contents(kept);
         assertThat(Certificates.make(topology("a", "b"), folder, List.of("tercet.example", ELSEWHERE)))
                 .containsExactly("b");
@@ -75,23 +76,36 @@ class SecretsTest {
     }
 
     @Test
-    void listensBeyondLoopbackOnlyWithCertificatesAndATokenKey() throws IOException {
+    void listensBeyondLoopbackOnlyWithCertificates() throws IOException {
         Secrets.load(null, "a").requireSafeToListenAt("127.3.2.1");
         assertThatThrownBy(() -> Secrets.load(null, "a").requireSafeToListenAt("0.0.0.0"))
                 .hasMessageContaining("--insecure");
-        Tokens.loadOrCreate(folder);
+        TokenIssuer.loadOrCreate(folder);
         assertThatThrownBy(() -> Secrets.load(folder, "a").requireSafeToListenAt(ELSEWHERE))
                 .hasMessageContaining("without certificates");
         Certificates.make(topology("a"), folder, List.of());
         Secrets.load(folder, "a").requireSafeToListenAt(ELSEWHERE);
-        Files.delete(folder.resolve(Tokens.KEY_FILE));
-        assertThatThrownBy(() -> Secrets.load(folder, "a").requireSafeToListenAt(ELSEWHERE))
-                .hasMessageContaining("without token.key");
+    }
+
+    @Test
+    void certificatesWithoutTheTokenKeyNeverLetEverybodyIn() throws IOException {
+        Certificates.make(topology("a"), folder, List.of());
+        Files.delete(folder.resolve(Tokens.PUBLIC_KEY_FILE));
+        assertThatThrownBy(() -> Secrets.load(folder, "a")).hasMessageContaining("lacks token.pub");
+    }
+
+    @Test
+    void secretsMayNotLieInTheDataFolder() throws IOException {
+        Path inside = Files.createDirectories(folder.resolve("data/secrets"));
+        Path link = Files.createSymbolicLink(folder.resolve("link"), inside);
+        assertThatThrownBy(() -> Secrets.requireOutside(link, folder.resolve("data")))
+                .hasMessageContaining("must not lie in the data folder");
+        Secrets.requireOutside(folder, folder.resolve("data"));
     }
 
     @Test
     void anIncompleteFolderIsAMistake() throws IOException {
-        assertThatThrownBy(() -> Secrets.load(folder, "a")).hasMessageContaining("neither");
+        assertThatThrownBy(() -> Secrets.load(folder, "a")).hasMessageContaining("token.pub");
         Certificates.make(topology("a"), folder, List.of());
         assertThatThrownBy(() -> Secrets.load(folder, "b")).hasMessageContaining("b.pem");
         Files.writeString(folder.resolve("a.key"), "");

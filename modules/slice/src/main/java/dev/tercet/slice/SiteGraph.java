@@ -184,7 +184,9 @@ public final class SiteGraph {
                     return platform.scheduler().await(reply);
                 }
             } catch (TercetException e) {
-                failure = e;
+                failure = e.code() == ErrorCode.NO_REPLY && membership.isAlive(twin.node())
+                        ? new TercetException(ErrorCode.OVERLOADED, twin.node() + " did not answer in time")
+                        : e;
             }
         }
         throw failure;

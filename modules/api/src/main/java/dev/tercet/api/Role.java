@@ -1,5 +1,6 @@
-package dev.tercet.http;
+package dev.tercet.api;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
 /** What a token's holder may do. */
@@ -11,6 +12,7 @@ public enum Role {
     /** Does all that, and changes the cluster. */
     OPERATOR;
 
+    @JsonValue
     public String id() {
         return name().toLowerCase(Locale.ROOT);
     }

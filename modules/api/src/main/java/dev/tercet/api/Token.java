@@ -1,0 +1,11 @@
+package dev.tercet.api;
+
+/**
+ * What a bearer token says about its holder. It is not the secret itself, so it may be listed and logged.
+ *
+ * @param name the person or producer whom the audit log names; several tokens may share one
+ * @param issued milliseconds since 1970, by the issuer's clock
+ * @param expires milliseconds since 1970, or null for never
+ * @param recordsPerDay how many records it may send to the whole cluster in one UTC day, or null for no limit
+ */
+public record Token(String id, String name, Role role, long issued, Long expires, Long recordsPerDay) {}

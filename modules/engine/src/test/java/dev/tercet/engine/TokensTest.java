@@ -1,0 +1,102 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Operations;
+import dev.tercet.api.Role;
+import dev.tercet.api.Token;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class TokensTest {
+    private static final long DAY_MILLIS = 86_400_000;
+
+    private final Cluster cluster = new Cluster().startAll();
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void revokingANameEndsAllItsTokensEverywhereAndNoLaterOne() {
+        Token listed = token("1", "nils");
+        Token neverUsed = token("2", "nils");
+        Token fromAClockAhead = new Token("3", "nils", Role.ANALYST, listed.issued() + DAY_MILLIS, null, null);
+        Token other = token("4", "kari");
+        List.of(listed, listed, fromAClockAhead, other).forEach(token -> cluster.operate(node -> node.register(token)));
+
+        assertThatThrownBy(() -> at("b-1", node -> node.revoke("nisl", false)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+        assertThat(this.<List<Token>>at("b-1", node -> node.revoke("nils", false)))
+                .containsExactly(listed, fromAClockAhead);
+        cluster.startAll();
+
+        List<Token> all = List.of(listed, neverUsed, fromAClockAhead, other, token("5", "nils"));
+        assertThat(all)
+                .map(token -> at("d-2", node -> node.isRevoked(token)))
+                .containsExactly(true, true, true, false, false);
+        assertThat(at("c-2", Operations::tokens))
+                .map(Operations.ListedToken::revoked)
+                .containsExactly(true, true, false);
+    }
+
+    @Test
+    void revokingAnIdLeavesTheNamesOtherTokens() {
+        Token old = token("1", "feed");
+        Token next = token("2", "feed");
+        cluster.operate(node -> node.register(old));
+        cluster.operate(node -> node.revoke("1", false));
+        cluster.world.runFor(2_000);
+        assertThat(List.of(old, next))
+                .map(token -> at("d-2", node -> node.isRevoked(token)))
+                .containsExactly(true, false);
+        cluster.operate(node -> node.revoke("unused", true));
+        assertThat(this.<Boolean>at(
+                        "a-1", node -> node.isRevoked(new Token("3", "unused", Role.INGEST, 0, null, null))))
+                .isTrue();
+    }
+
+    @Test
+    void nodesThatReserveAtOnceShareOneQuotaWhichStartsAgainTheNextDay() {
+        Token feed = new Token("1", "feed", Role.INGEST, 0, null, 1_000L);
+        List<CompletableFuture<Long>> grants = cluster.world.machines().stream()
+                .map(machine -> {
+                    var platform = machine.platform();
+                    var registry = new TokenRegistry(platform.scheduler(), platform.registry(), () -> DAY_MILLIS - 1);
+                    return machine.start(() -> reserveOrZero(registry, feed, 300));
+                })
+                .toList();
+        assertThat(grants.stream().mapToLong(cluster.world::await).sum()).isEqualTo(1_000);
+
+        var machine = cluster.world.machine("b-2");
+        for (long now : List.of(DAY_MILLIS, DAY_MILLIS - 1)) {
+            var registry = new TokenRegistry(
+                    machine.platform().scheduler(), machine.platform().registry(), () -> now);
+            assertThat(machine.call(() -> reserveOrZero(registry, feed, 300))).isEqualTo(now == DAY_MILLIS ? 300 : 0);
+        }
+    }
+
+    private static long reserveOrZero(TokenRegistry registry, Token token, long wanted) {
+        try {
+            return registry.reserveRecords(token, wanted);
+        } catch (TercetException e) {
+            assertThat(e.code()).isEqualTo(ErrorCode.QUOTA_EXCEEDED);
+            return 0;
+        }
+    }
+
+    private Token token(String id, String name) {
+        return new Token(id, name, Role.ANALYST, cluster.world.nowMillis() - 1_000, null, null);
+    }
+
+    private <T> T at(String node, Function<Operations, T> request) {
+        return cluster.call(node, engine -> request.apply(engine.operations()));
+    }
+}

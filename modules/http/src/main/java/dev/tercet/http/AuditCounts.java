@@ -1,0 +1,89 @@
+package dev.tercet.http;
+
+import dev.tercet.api.Token;
+import dev.tercet.model.TercetException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Audits the events that are too frequent for a line each: batches, and requests that were denied. The first event of a
+ * kind is written at once, and those that follow are counted and written as one line a minute. Each token has its own
+ * limited number of kinds, and so have all anonymous callers together, so a flood writes little and hides nobody else.
+ */
+final class AuditCounts {
+    static final long FLUSH_MS = 60_000;
+    static final int KINDS_PER_TOKEN = 16;
+    private static final String OTHERS = "others";
+    private static final Logger LOG = LoggerFactory.getLogger(AuditCounts.class);
+
+    private record Kind(String client, String action, String route) {}
+
+    /** @param records in the batches that were acknowledged or may have been saved; null for other requests */
+    private record Count(String route, long requests, Long records) {
+        Count plus(Count other) {
+            return new Count(route, requests + other.requests, records == null ? null : records + other.records);
+        }
+    }
+
+    private final AuditLog log;
+    /** By token, which is empty for anonymous callers. */
+    private Map<Optional<Token>, Map<Kind, Count>> unwritten = new HashMap<>();
+
+    AuditCounts(AuditLog log) {
+        this.log = log;
+    }
+
+    /** @param token null if the caller has none with a good signature */
+    void denied(Token token, String client, String code, String route) {
+        add(token, new Kind(client, code, route), null);
+    }
+
+    void ingested(Token token, String client, long records) {
+        add(token, new Kind(client, "ingest", IngestEndpoints.EDGES), records);
+    }
+
+    /** To be called every {@link #FLUSH_MS}, and at the end. */
+    void flush() {
+        Map<Optional<Token>, Map<Kind, Count>> due;
+        synchronized (this) {
+            due = unwritten;
+            unwritten = new HashMap<>();
+        }
+        due.forEach((token, counts) -> counts.forEach((kind, count) -> {
+            if (count.requests > 0) {
+                write(token.orElse(null), kind, count);
+            }
+        }));
+    }
+
+    private void add(Token token, Kind wanted, Long records) {
+        Kind kind;
+        Count event;
+        boolean first;
+        synchronized (this) {
+            Map<Kind, Count> counts = unwritten.computeIfAbsent(Optional.ofNullable(token), _ -> new LinkedHashMap<>());
+            kind = counts.size() < KINDS_PER_TOKEN || counts.containsKey(wanted)
+                    ? wanted
+                    : new Kind(OTHERS, wanted.action, OTHERS);
+            event = new Count(kind.route, 1, records);
+            first = !counts.containsKey(kind);
+            counts.merge(kind, first ? new Count(kind.route, 0, records == null ? null : 0L) : event, Count::plus);
+        }
+        if (first) {
+            write(token, kind, event);
+        }
+    }
+
+    /** These events have already happened, so a failure to record them can only be reported. */
+    private void write(Token token, Kind kind, Count count) {
+        try {
+            log.record(token, kind.client, kind.action, count);
+        } catch (TercetException e) {
+            LOG.warn("Cannot write to the audit log: {} {} {}", token == null ? "" : token.name(), kind, count);
+        }
+    }
+}

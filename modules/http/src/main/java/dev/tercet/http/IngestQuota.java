@@ -1,0 +1,99 @@
+package dev.tercet.http;
+
+import dev.tercet.api.Operations;
+import dev.tercet.api.Token;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/**
+ * Holds each token to its records a day, across the whole cluster.
+ *
+ * <p>A node reserves a share of the quota in the registry before it accepts records against it, so the nodes together
+ * never accept more than was reserved. It reserves the next share in the background when half is spent, so batches do
+ * not wait for the registry. What a node has reserved and not spent is lost when it stops.
+ */
+final class IngestQuota {
+    /** A share lasts seven minutes at the quota's average rate, which outlasts an election in the registry. */
+    private static final int SHARES_PER_DAY = 200;
+    /** After a failed reservation the registry is left alone for this long, however many batches arrive. */
+    private static final long RETRY_NANOS = 1_000_000_000;
+
+    private final Operations operations;
+    private final Executor background;
+    private final Map<String, Account> accounts = new ConcurrentHashMap<>();
+
+    IngestQuota(Operations operations, Executor background) {
+        this.operations = operations;
+        this.background = background;
+    }
+
+    /** Fails with QUOTA_EXCEEDED, or with NO_QUORUM if this node's share is spent and it cannot reserve another. */
+    void take(Token token, int records) {
+        if (token.recordsPerDay() == null) {
+            return;
+        }
+        if (records > token.recordsPerDay()) {
+            throw new TercetException(
+                    ErrorCode.TOO_LARGE,
+                    "the batch is larger than this token's quota of " + token.recordsPerDay() + " records a day");
+        }
+        Account account = accounts.computeIfAbsent(token.id(), _ -> new Account(token));
+        for (CompletableFuture<Void> refill; (refill = account.takeOrRefill(records)) != null; ) {
+            try {
+                refill.join();
+            } catch (CompletionException e) {
+                throw e.getCause() instanceof TercetException refusal ? refusal : e;
+            }
+        }
+    }
+
+    /** For a batch that was refused after all. */
+    void giveBack(Token token, int records) {
+        if (token.recordsPerDay() != null) {
+            accounts.get(token.id()).add(records);
+        }
+    }
+
+    private final class Account {
+        private final Token token;
+        private final long share;
+        private long balance;
+        private CompletableFuture<Void> refill = CompletableFuture.completedFuture(null);
+        private long refillStartNanos;
+
+        Account(Token token) {
+            this.token = token;
+            this.share = Math.ceilDiv(token.recordsPerDay(), SHARES_PER_DAY);
+        }
+
+        /** Returns null if the records were taken, and otherwise the reservation to wait for. */
+        synchronized CompletableFuture<Void> takeOrRefill(int records) {
+            boolean enough = balance >= records;
+            if (enough) {
+                balance -= records;
+            }
+            if (!enough || balance < share / 2) {
+                startRefill(Math.max(share, enough ? 0 : records - balance));
+            }
+            return enough ? null : refill;
+        }
+
+        synchronized void add(long records) {
+            balance += records;
+        }
+
+        private void startRefill(long wanted) {
+            boolean failedLately =
+                    refill.isCompletedExceptionally() && System.nanoTime() - refillStartNanos < RETRY_NANOS;
+            if (refill.isDone() && !failedLately) {
+                refillStartNanos = System.nanoTime();
+                refill = CompletableFuture.runAsync(() -> add(operations.reserveRecords(token, wanted)), background);
+            }
+        }
+    }
+}

@@ -1,0 +1,50 @@
+package dev.tercet.http;
+
+import dev.tercet.api.Operations;
+import dev.tercet.api.Role;
+import dev.tercet.api.Token;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The cluster's list of tokens, and their revocation. */
+final class TokenEndpoints {
+    private static final Logger LOG = LoggerFactory.getLogger(TokenEndpoints.class);
+
+    private record Revoked(String id, boolean revoked, List<Token> tokens) {}
+
+    private final Operations operations;
+    private final AuditLog audit;
+    private final Quota registrations;
+
+    TokenEndpoints(Operations operations, AuditLog audit, Metrics metrics) {
+        this.operations = operations;
+        this.audit = audit;
+        this.registrations = metrics.quota("registrations", 8);
+    }
+
+    List<Route> routes() {
+        return List.of(
+                Route.get("/v1/tokens", exchange -> exchange.reply(Map.of("tokens", operations.tokens()))),
+                Route.post("/v1/tokens/register", this::register, Role.values()),
+                Route.post("/v1/tokens/{id}/revoke", this::revoke).taking("unlisted"));
+    }
+
+    /** A token can list only itself, so nothing gets on the list that the issuer did not sign. */
+    private void register(Exchange exchange) throws IOException {
+        try (Quota.Share _ = registrations.take(exchange.token().id(), 1)) {
+            operations.register(exchange.token());
+        }
+        exchange.reply(exchange.token());
+    }
+
+    private void revoke(Exchange exchange) throws IOException {
+        String idOrName = exchange.parameters().name("id");
+        boolean unlisted = exchange.parameters().flag("unlisted");
+        audit.record(exchange.token(), exchange.client(), "revoke", idOrName);
+        LOG.info("{} asks to revoke: {}", exchange.token().name(), idOrName);
+        exchange.reply(new Revoked(idOrName, true, operations.revoke(idOrName, unlisted)));
+    }
+}

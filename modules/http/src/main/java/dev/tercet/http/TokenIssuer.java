@@ -1,0 +1,102 @@
+package dev.tercet.http;
+
+import com.auth0.jwt.JWT;
+import com.auth0.jwt.JWTCreator;
+import com.auth0.jwt.algorithms.Algorithm;
+import dev.tercet.api.Role;
+import dev.tercet.api.Token;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.security.SecureRandom;
+import java.security.interfaces.ECPrivateKey;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+
+/** Signs tokens with the private key, which stays on an operator's machine. Nodes check them with {@link Tokens}. */
+public final class TokenIssuer {
+    public static final String PRIVATE_KEY_FILE = "token.key";
+    /** A name is also the name of its holder's file in the audit log. */
+    static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,63}");
+    /** What the key file held when every node had a copy of it. Such a key must not be trusted any more. */
+    private static final Pattern SHARED_KEY = Pattern.compile("[0-9a-f]{64}\\s*");
+
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** @param token the secret that its holder sends */
+    public record Issued(Token claims, String token) {}
+
+    private final Algorithm algorithm;
+
+    private TokenIssuer(ECPrivateKey key) {
+        algorithm = Algorithm.ECDSA256(null, key);
+    }
+
+    public static TokenIssuer load(Path secrets) throws IOException {
+        return new TokenIssuer(TokenKeys.readPrivate(secrets.resolve(PRIVATE_KEY_FILE)));
+    }
+
+    /** Makes the private key if the folder lacks one, and writes the public key beside it. */
+    public static TokenIssuer loadOrCreate(Path secrets) throws IOException {
+        Path file = Files.createDirectories(secrets).resolve(PRIVATE_KEY_FILE);
+        if (Files.notExists(file)
+                || SHARED_KEY
+                        .matcher(Files.readString(file, StandardCharsets.ISO_8859_1))
+                        .matches()) {
+            replace(file, TokenKeys.generate());
+        }
+        replace(secrets.resolve(Tokens.PUBLIC_KEY_FILE), TokenKeys.pem(TokenKeys.readPublic(file)));
+        return load(secrets);
+    }
+
+    /** A token that never expires and has no quota. */
+    public Issued issue(String name, Role role) {
+        return issue(name, role, null, null);
+    }
+
+    /**
+     * @param expiry null for never
+     * @param recordsPerDay null for no limit
+     */
+    public Issued issue(String name, Role role, Instant expiry, Long recordsPerDay) {
+        if (!NAME.matcher(name).matches()) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "a name is 1 to 64 characters from A-Z a-z 0-9 . _ @ -, and begins with a letter or digit");
+        }
+        Long expires =
+                expiry == null ? null : expiry.truncatedTo(ChronoUnit.SECONDS).toEpochMilli();
+        Token claims = new Token(
+                HexFormat.of().toHexDigits(RANDOM.nextLong()),
+                name,
+                role,
+                System.currentTimeMillis(),
+                expires,
+                recordsPerDay);
+        JWTCreator.Builder jwt = JWT.create()
+                .withIssuer(Tokens.ISSUER)
+                .withJWTId(claims.id())
+                .withSubject(name)
+                .withClaim("role", role.name())
+                .withClaim("issued_ms", claims.issued());
+        if (expiry != null) {
+            jwt.withExpiresAt(expiry);
+        }
+        if (recordsPerDay != null) {
+            jwt.withClaim("records_per_day", recordsPerDay);
+        }
+        return new Issued(claims, jwt.sign(algorithm));
+    }
+
+    /** A temporary file is readable by its owner alone, and no reader sees half of it. */
+    private static void replace(Path file, String text) throws IOException {
+        Path next = Files.writeString(Files.createTempFile(file.getParent(), "token", ".next"), text);
+        Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    }
+}

@@ -1,0 +1,74 @@
+package dev.tercet.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Role;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class IngestQuotaTest extends Served {
+    @Test
+    void aBatchBeyondTheQuotaIsRefusedButASavedOneStillGetsItsStamp() throws IOException {
+        String feed = issuer.issue("feed", Role.INGEST, null, 1_000L).token();
+        assertThat(send(feed, 1, 1_001).verdict()).isEqualTo("413 too_large refused");
+        assertThat(send(feed, 1, 600).status()).isEqualTo(200);
+        assertThat(send(feed, 2, 400).status()).isEqualTo(200);
+        Wiretap.Reply refusal = send(feed, 3, 1);
+        assertThat(refusal.verdict()).isEqualTo("429 quota_exceeded refused");
+        assertThat(refusal.headers()).containsKey("Retry-After");
+        assertThat(cluster.saved).hasSize(2);
+        assertThat(send(feed, 1, 600).status()).isEqualTo(200);
+        assertThat(send(token(Role.INGEST), 3, 1).status()).isEqualTo(200);
+    }
+
+    @Test
+    void aRefusedBatchCostsNoQuotaAndOneInDoubtDoes() throws IOException {
+        String feed = issuer.issue("feed", Role.INGEST, null, 1_000L).token();
+        for (ErrorCode code : List.of(ErrorCode.BUFFERS_FULL, ErrorCode.BUFFERS_FULL, ErrorCode.IN_DOUBT)) {
+            cluster.onSave = () -> {
+                throw new TercetException(code, "planted");
+            };
+            assertThat(send(feed, 1, 600).field("code")).isEqualTo(code.id());
+        }
+        assertThat(send(feed, 1, 600).field("code")).isEqualTo("quota_exceeded");
+    }
+
+    @Test
+    void withoutAQuorumANodeSpendsWhatItHasReservedAndNoMore() throws IOException {
+        String feed = issuer.issue("feed", Role.INGEST, null, 200_000L).token();
+        assertThat(send(feed, 1, 100).status()).isEqualTo(200);
+        cluster.quorum = false;
+        assertThat(send(feed, 2, 900).status()).isEqualTo(200);
+        assertThat(send(feed, 3, 1).verdict()).isEqualTo("503 no_quorum refused");
+    }
+
+    @Test
+    void nodesTogetherNeverAcceptMoreThanTheQuota() {
+        var token = issuer.issue("feed", Role.INGEST, null, 100_000L).claims();
+        List<IngestQuota> nodes = Stream.generate(() -> new IngestQuota(cluster, Thread::startVirtualThread))
+                .limit(5)
+                .toList();
+        AtomicLong accepted = new AtomicLong();
+        IntStream.range(0, 5_000).parallel().forEach(batch -> {
+            try {
+                nodes.get(batch % nodes.size()).take(token, 70);
+                accepted.addAndGet(70);
+            } catch (TercetException e) {
+                assertThat(e.code()).isEqualTo(ErrorCode.QUOTA_EXCEEDED);
+            }
+        });
+        assertThat(accepted.get()).isBetween(95_000L, 100_000L);
+    }
+
+    private Wiretap.Reply send(String token, long sequence, int records) throws IOException {
+        try (Wiretap wire = connect()) {
+            return wire.post("/v1/edges?producer=p&sequence=" + sequence, token, BINARY, binary(records));
+        }
+    }
+}
