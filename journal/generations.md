@@ -28,7 +28,7 @@ for that long.
 **What we got wrong.**
 
 - We first let any replan start. A recount cannot be called off, so one that does not fit would leave ingest refused with
-  `memory_full`. A replan is now refused up front unless it fits. The consequence is awkward: **add machines before the
+  `memory_full`. A replan is now refused up front unless it fits, [growth included](bugs/replan-waits-for-a-dead-generation.md). The consequence is awkward: **add machines before the
   present ones are half full**, or add many at once. A retirement is never refused, and [overran the budget](bugs/recount-past-the-budget.md)
   until old graphs were made to give way.
 - A site that holds no edges never caught up, and a twin with a full disk held up the switch. Both are in `bugs/`.

@@ -9,4 +9,6 @@ out of reach while it started, which counts as an outage and so excuses admissio
 **Fix.** While T is over 3 s old and could move, a recounting slice waits up to 2 s before each step. It is slowed, never stopped, so a recount ends even under
 overload. Only a site with parts in the answering generation makes an outage.
 
+"Could move" was at first [judged wrongly](replan-waits-for-a-dead-generation.md).
+
 The price is a slower recount on machines with nothing to spare.

@@ -13,4 +13,4 @@ length of the outage.
 **Fix.** The time first becomes known when most of the sites that are heard agree within 1 s, or when all are heard. Until
 then ingest is refused with `not_ready`. T loses nothing, since it is frozen anyway while a site is missing.
 
-**Left open.** A cluster of only two sites has no third to wait for, and still takes the earlier clock.
+**Later.** Counting only the sites that are heard was itself a bug, and so was the exception for two sites. The [rule that replaced this fix](wrong-clocks-in-a-split.md) covers all three.

@@ -9,7 +9,7 @@ import java.util.List;
  * @param now the time that the sites agree on
  * @param heldBackBy what keeps T from being fresh; empty when nothing does
  * @param repairs what has fewer copies than it should; empty when redundancy is whole
- * @param shortages the memory, disks and buffers for lack of which batches are refused
+ * @param shortages the memory, disks, buffers and machines for lack of which batches are refused
  * @param nextGeneration the one that is catching up, or null
  */
 public record Status(
@@ -38,8 +38,15 @@ public record Status(
         FROZEN
     }
 
-    /** @param kind site, link, node, lane, quorum or alarm */
-    public record Cause(String kind, String name, String detail) {}
+    /**
+     * @param kind site, link, node, lane, quorum, recount, clock, config or alarm
+     * @param remedy what an operator can do to end the wait, or null if it ends by itself
+     */
+    public record Cause(String kind, String name, String detail, String remedy) {
+        public Cause(String kind, String name, String detail) {
+            this(kind, name, detail, null);
+        }
+    }
 
     public record Site(String name, boolean reachable, boolean retired, long sealed, long counted) {}
 

@@ -63,7 +63,12 @@ final class StatusCommand implements Callable<Integer> {
         List<String> lines = new ArrayList<>();
         lines.add(status.state() + "  " + Words.watermark(status.watermark(), status.now()) + ", as " + status.node()
                 + " sees it");
-        status.heldBackBy().forEach(cause -> lines.add("  held back by " + Words.cause(cause)));
+        for (Status.Cause cause : status.heldBackBy()) {
+            lines.add("  held back by " + Words.cause(cause));
+            if (cause.remedy() != null) {
+                lines.add("    To end the wait, " + cause.remedy() + ".");
+            }
+        }
         lines.add(status.redundant() ? "Redundancy is whole." : "Redundancy is NOT whole:");
         status.repairs().forEach(repair -> lines.add("  " + repair));
         status.shortages().forEach(shortage -> lines.add("Batches are REFUSED: " + shortage));

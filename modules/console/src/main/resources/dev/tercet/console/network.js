@@ -32,7 +32,7 @@ export function showNetwork(status) {
   drawMap(rows, status);
 
   const item = (health, text) => element('li', {className: `dot ${health}`}, text);
-  const causes = status.held_back_by.map(held => item('down', cause(held)));
+  const causes = status.held_back_by.map(held => item('down', cause(held) + (held.remedy ? `. To end the wait, ${held.remedy}.` : '')));
   byId('causes').replaceChildren(
     ...(status.state === 'fresh' ? [item('well', 'Nothing holds T back.')] : causes),
     ...status.shortages.map(shortage => item('down', `Batches are refused: ${shortage}.`)),

@@ -23,6 +23,14 @@ class ClockTest {
                 drill.cluster.start("virginia-1");
                 drill.awaitWhole();
             });
+
+            // One site is wrong at any moment, but Madrid's last reading of Virginia agrees with the clocks of Oslo.
+            drill.cluster.cut("virginia");
+            drill.cluster.skew("virginia", 0);
+            drill.cluster.skew("oslo", HOURS_MS);
+            drill.during(Kind.CUT, "virginia", () -> drill.hold(12, 120));
+            drill.cluster.heal();
+            drill.awaitWhole();
         });
     }
 

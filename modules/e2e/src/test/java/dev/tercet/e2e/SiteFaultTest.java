@@ -69,6 +69,8 @@ class SiteFaultTest {
             for (String few : List.of("oregon", "singapore")) {
                 List.of("oslo", "madrid", "virginia").forEach(many -> drill.cluster.cut(few, many));
             }
+            // Most clocks on the larger side are wrong, too. That is not noted as a fault, so it excuses nothing.
+            List.of("oslo", "madrid").forEach(site -> drill.cluster.skew(site, 3 * 3_600_000));
             drill.during(Kind.CUT, "oregon,singapore", () -> drill.hold(25, 120));
             drill.cluster.heal();
             drill.awaitWhole();

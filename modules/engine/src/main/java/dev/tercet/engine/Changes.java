@@ -2,9 +2,7 @@ package dev.tercet.engine;
 
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
-import dev.tercet.membership.Report;
 import dev.tercet.membership.Revocation;
-import dev.tercet.membership.TallyReport;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Json;
@@ -18,6 +16,7 @@ import dev.tercet.runtime.Registry;
 import dev.tercet.runtime.Scheduler;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -27,15 +26,15 @@ import org.slf4j.LoggerFactory;
 /** Changes to the {@link ClusterRecord}. A lost site, new nodes and a better plan all come down to a new generation. */
 final class Changes {
     private static final Logger LOG = LoggerFactory.getLogger(Changes.class);
-    private static final int MAX_GENERATIONS = 3;
-    private static final double USABLE_MEMORY = 0.9;
     private static final long TIDY_MILLIS = 2_000;
 
     private final Platform platform;
     private final Scheduler scheduler;
     private final Membership membership;
+    private final RecountBudget budget;
 
-    Changes(Platform platform, Membership membership) {
+    Changes(Platform platform, Membership membership, RecountBudget budget) {
+        this.budget = budget;
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.membership = membership;
@@ -50,11 +49,8 @@ final class Changes {
             List<Integer> retired = Stream.concat(record.retired().stream(), Stream.of(site))
                     .sorted()
                     .toList();
-            int left = record.sites() - retired.size();
-            refuseIf(left < 2 || 2 * left <= record.sites(), "too few sites would be left for two copies and a quorum");
-            refuseIf(
-                    record.hasLostParts(record.generations().getFirst()),
-                    "the edges of the last retired site do not have two copies again yet");
+            Optional<String> obstacle = record.obstacleToRetiring();
+            refuseIf(obstacle.isPresent(), obstacle.orElse(""));
             return withGeneration(record, record.topology(), retired, Traffic.expected(record.topology()));
         });
         LOG.info("Site {} is retired", siteName);
@@ -77,11 +73,12 @@ final class Changes {
                 Arrays.stream(measured).flatMapToLong(Arrays::stream).sum() > 0;
         return change(record -> {
                     Topology topology = wanted == null ? record.topology() : wanted;
-                    checkGrowth(record.topology(), topology);
-                    refuseIf(
-                            record.generations().size() >= MAX_GENERATIONS,
-                            "earlier changes of plan are still under way");
-                    checkRoom(record, topology);
+                    checkChange(record.topology(), topology);
+                    if (!record.topology().nodesMovedIn(topology).isEmpty()) {
+                        return moved(record, topology);
+                    }
+                    refuseIf(!record.hasRoomForAGeneration(), "earlier changes of plan are still under way");
+                    budget.check(record, topology);
                     return withGeneration(
                             record,
                             topology,
@@ -148,39 +145,15 @@ final class Changes {
         }
     }
 
-    /**
-     * A recount cannot be called off, and freezes T unless it fits beside the old graphs. That is put up with only when
-     * ingest has stopped for lack of memory anyway.
-     */
-    private void checkRoom(ClusterRecord record, Topology wanted) {
-        boolean graphsMayGo = membership.liveReports().stream()
-                .anyMatch(report -> report.memoryBytes() >= USABLE_MEMORY * report.memoryBudgetBytes());
-        for (int site = 0; site < record.sites(); site++) {
-            List<Report> reports = membership.liveNodes(site).stream()
-                    .flatMap(node -> membership.report(node).stream())
-                    .toList();
-            long siteBytes = record.generations().stream()
-                    .mapToLong(generation -> reports.stream()
-                            .mapToLong(report -> report.memoryBytes(generation.id()))
-                            .sum())
-                    .max()
-                    .orElseThrow();
-            long shareBytes = siteBytes / wanted.nodeNames(site).size();
-            for (Report report : reports) {
-                long stayingBytes = graphsMayGo
-                        ? report.tallies().stream()
-                                .mapToLong(TallyReport::memoryBytes)
-                                .sum()
-                        : report.memoryBytes();
-                refuseIf(
-                        stayingBytes + shareBytes > USABLE_MEMORY * report.memoryBudgetBytes(),
-                        report.node() + " has no room for " + (shareBytes >> 20)
-                                + " MB more during the recount; add more nodes at once, or raise its memory");
-            }
-        }
+    /** New addresses move no data, so they need no recount, and no room for one. */
+    private static ClusterRecord moved(ClusterRecord record, Topology wanted) {
+        refuseIf(
+                !record.topology().withAddressesOf(wanted).equals(wanted),
+                "the configuration changes addresses and more; change only the addresses first");
+        return record.with(wanted);
     }
 
-    private static void checkGrowth(Topology present, Topology wanted) {
+    private static void checkChange(Topology present, Topology wanted) {
         TopologyFile.validate(wanted);
         refuseIf(
                 !present.settings().epochMs().equals(wanted.settings().epochMs())
@@ -197,7 +170,9 @@ final class Changes {
                     "the sites' names, prefixes and order are fixed for the cluster's life");
             refuseIf(
                     after.nodes().size() < before.nodes().size()
-                            || !after.nodes().subList(0, before.nodes().size()).equals(before.nodes()),
+                            || !wanted.nodeNames(site)
+                                    .subList(0, before.nodes().size())
+                                    .equals(present.nodeNames(site)),
                     "nodes can only be added, at the end of a site's list");
         }
     }

@@ -71,7 +71,8 @@ final class Chronicle {
                         "T is {} ms old, held back by {}",
                         lagMillis,
                         status.heldBackBy().stream()
-                                .map(cause -> cause.name() + " (" + cause.detail() + ")")
+                                .map(cause -> cause.name() + " (" + cause.detail()
+                                        + (cause.remedy() == null ? "" : "; to end the wait, " + cause.remedy()) + ")")
                                 .collect(Collectors.joining(", ")));
             }
             worstLagMillis = Math.max(worstLagMillis, lagMillis);

@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.api.Answers;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
@@ -24,15 +25,14 @@ final class Control implements Operations {
     private final TokenRegistry tokens;
     private volatile List<Revocation> revocations;
 
-    Control(Platform platform, Membership membership, Lanes lanes) {
+    Control(Platform platform, Topology configured, Membership membership, Lanes lanes, Answers answers) {
         this.membership = membership;
         this.lanes = lanes;
-        this.changes = new Changes(platform, membership);
-        this.page = new StatusPage(platform.scheduler(), membership, lanes);
+        this.changes = new Changes(platform, membership, new RecountBudget(platform, membership, answers));
+        this.page = new StatusPage(configured, platform.tuning().engine(), membership, lanes);
         this.tokens = new TokenRegistry(platform.scheduler(), platform.registry(), membership.clock()::nowMillis);
         this.revocations = membership.record().revocations();
         platform.scope().spawn("tidy", changes::keepTidy);
-        platform.scope().spawn("watermark watch", page::watchWatermark);
         platform.scope().spawn("chronicle", new Chronicle(platform.scheduler(), membership, page)::run);
         platform.scope().spawn("token watch", this::followRevocations);
     }

@@ -38,16 +38,10 @@ final class Diagnosis {
         this.slack = record.epochs(FRESH_MILLIS * 2 / 3);
     }
 
-    /** The earliest stage on the data's path that is behind; the later ones only wait for it. */
-    List<Status.Cause> causes() {
+    /** The blockers if there are any, or else the earliest stage that is behind; the later ones only wait for it. */
+    List<Status.Cause> causes(List<Status.Cause> blockers) {
         return Stream.<Supplier<List<Status.Cause>>>of(
-                        this::alarms,
-                        this::sites,
-                        this::memory,
-                        this::recount,
-                        this::lanes,
-                        this::linksAndParts,
-                        this::quorum)
+                        () -> blockers, this::recount, this::lanes, this::linksAndParts, this::quorum)
                 .map(Supplier::get)
                 .filter(found -> !found.isEmpty())
                 .findFirst()
@@ -138,41 +132,18 @@ final class Diagnosis {
         return "part " + topology.siteName(part.site()) + "/" + part.index();
     }
 
-    private List<Status.Cause> alarms() {
-        return new Frontier(membership, generation).hasDiverged()
-                ? List.of(new Status.Cause("alarm", "totals", "two tallies disagree; recount with `tercet replan`"))
-                : List.of();
-    }
-
-    private List<Status.Cause> sites() {
-        List<Integer> missing = IntStream.range(0, record.sites())
-                .filter(site -> !record.isRetired(site) && !membership.isReachable(site))
-                .boxed()
-                .toList();
-        if (missing.size() > 1
-                && missing.size() == record.sites() - record.retired().size() - 1) {
-            return List.of(new Status.Cause(
-                    "site", topology.siteName(membership.site()), "this site is cut off from all others"));
-        }
-        return missing.stream()
-                .map(site -> new Status.Cause("site", topology.siteName(site), "out of reach"))
-                .toList();
-    }
-
-    private List<Status.Cause> memory() {
-        return new Frontier(membership, record.newest())
-                .nodesOutOfMemory().stream()
-                        .map(node ->
-                                new Status.Cause("node", node, "has filled its memory budget; raise it, or add nodes"))
-                        .toList();
-    }
-
     private List<Status.Cause> recount() {
-        return record.retired().stream()
+        List<Status.Cause> retired = record.retired().stream()
                 .filter(site -> generation.parts(site) > 0)
                 .map(site ->
                         new Status.Cause("site", topology.siteName(site), "retired; the other sites are recounting"))
                 .toList();
+        return retired.isEmpty() && record.newest().id() > generation.id() && membership.hasWatermarkStopped()
+                ? List.of(new Status.Cause(
+                        "recount",
+                        "generation " + record.newest().id(),
+                        "is catching up, and generation " + generation.id() + " has stopped"))
+                : retired;
     }
 
     private List<Status.Cause> lanes() {

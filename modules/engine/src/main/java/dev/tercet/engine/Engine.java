@@ -54,7 +54,7 @@ public final class Engine {
         new Slices(platform, membership, feeds).start();
         new Tallies(platform, membership, feeds).start();
         answerer = new Answerer(platform, membership, courier);
-        control = new Control(platform, membership, lanes);
+        control = new Control(platform, configured, membership, lanes, answerer);
         platform.scope().spawn("publisher", new Publisher(platform, membership)::run);
         platform.scope().spawn("retirement watch", () -> awaitRetirement(membership));
         LOG.info("{} has joined the cluster", name);

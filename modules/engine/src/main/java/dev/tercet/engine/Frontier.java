@@ -1,7 +1,6 @@
 package dev.tercet.engine;
 
 import dev.tercet.membership.Membership;
-import dev.tercet.membership.Report;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.membership.TallyReport;
 import dev.tercet.model.Generation;
@@ -44,19 +43,6 @@ record Frontier(Membership membership, Generation generation) {
                 .map(membership::tallies)
                 .anyMatch(twins -> !twins.isEmpty()
                         && twins.stream().allMatch(twin -> twin.report().stuck()));
-    }
-
-    /** The live twins of those parts that have none with memory to spare. */
-    List<String> nodesOutOfMemory() {
-        return generation.allParts().stream()
-                .map(part -> membership.twins(part).stream()
-                        .filter(membership::isAlive)
-                        .flatMap(node -> membership.report(node).stream())
-                        .toList())
-                .filter(twins -> twins.stream().allMatch(Report::hasFilledItsBudget))
-                .flatMap(twins -> twins.stream().map(Report::node))
-                .distinct()
-                .toList();
     }
 
     /** Every tally keeps the global totals, so two that differ at one epoch show a miscount. */

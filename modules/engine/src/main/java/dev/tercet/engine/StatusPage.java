@@ -9,7 +9,7 @@ import dev.tercet.membership.Report;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
-import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.tuning.EngineTuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,23 +19,16 @@ import java.util.stream.Stream;
 final class StatusPage {
     private static final long FROZEN_MILLIS = 3_000;
 
-    private final Scheduler scheduler;
+    private final Topology configured;
+    private final EngineTuning tuning;
     private final Membership membership;
     private final Lanes lanes;
-    private long movedMillis;
 
-    StatusPage(Scheduler scheduler, Membership membership, Lanes lanes) {
+    StatusPage(Topology configured, EngineTuning tuning, Membership membership, Lanes lanes) {
         this.lanes = lanes;
-        this.scheduler = scheduler;
+        this.configured = configured;
+        this.tuning = tuning;
         this.membership = membership;
-    }
-
-    void watchWatermark() {
-        while (true) {
-            long watermark = membership.progress().watermark();
-            movedMillis = scheduler.monotonicMillis();
-            membership.changed().await(() -> membership.progress().watermark() > watermark);
-        }
     }
 
     Status status() {
@@ -44,9 +37,12 @@ final class StatusPage {
         Diagnosis diagnosis = new Diagnosis(membership);
         long watermark = record.settings().stampOf(progress.watermark());
         long now = membership.clock().nowMillis();
-        Status.State state = scheduler.monotonicMillis() - movedMillis > FROZEN_MILLIS
+        Blockers blockers = new Blockers(membership, configured, tuning.fullDiskBytes);
+        Status.State state = membership.watermarkStillMillis() > FROZEN_MILLIS
                 ? Status.State.FROZEN
-                : now - watermark > Diagnosis.FRESH_MILLIS ? Status.State.LAGGING : Status.State.FRESH;
+                : now - watermark > Diagnosis.FRESH_MILLIS || blockers.refusesForTheClock()
+                        ? Status.State.LAGGING
+                        : Status.State.FRESH;
         List<String> repairs = diagnosis.repairs();
         List<Status.Site> sites = new ArrayList<>();
         List<Status.Node> nodes = new ArrayList<>();
@@ -70,16 +66,25 @@ final class StatusPage {
                 state,
                 membership.self(),
                 record.topology().siteName(membership.site()),
-                state == Status.State.FRESH ? List.of() : diagnosis.causes(),
+                state == Status.State.FRESH ? List.of() : diagnosis.causes(blockers.all()),
                 repairs.isEmpty(),
                 repairs,
-                lanes.shortages(),
+                shortages(blockers),
                 progress.generation(),
                 record.newest().id() > progress.generation() ? record.newest().id() : null,
                 sites,
                 nodes,
                 buffers,
                 links);
+    }
+
+    /** A lane that waits only for its receipts refuses batches while T stays fresh, so stuck lanes are listed here too. */
+    private List<String> shortages(Blockers blockers) {
+        return Stream.concat(
+                        lanes.shortages().stream(),
+                        blockers.stuckLanes().stream()
+                                .map(cause -> cause.name() + " is " + cause.detail() + "; " + cause.remedy()))
+                .toList();
     }
 
     private Status.Node node(String name, String site, long now, Diagnosis diagnosis) {

@@ -27,12 +27,12 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Whole engines on the simulated runtime: four sites of two nodes, and a random graph whose counts are known. */
+/** Whole engines on the simulated runtime: by default four sites of two nodes, and a random graph whose counts are known. */
 final class Cluster implements AutoCloseable {
     private static final int SUBSCRIBERS = 1_500;
     private static final int BATCH_RECORDS = 1_000;
 
-    final Topology topology = Topologies.of(4, 2);
+    final Topology topology;
     final World world;
     private final Map<String, Engine> engines = new TreeMap<>();
     private final List<BitSet> neighbours =
@@ -47,7 +47,12 @@ final class Cluster implements AutoCloseable {
     }
 
     Cluster(long seed) {
-        world = new World(seed, topology);
+        this(seed, Topologies.of(4, 2));
+    }
+
+    Cluster(long seed, Topology topology) {
+        this.topology = topology;
+        this.world = new World(seed, topology);
     }
 
     Cluster startAll() {

@@ -72,6 +72,9 @@ class MemoryTest {
         cluster.assertExact();
         assertThatThrownBy(() -> cluster.listTriangles("a-1", 1)).hasMessageContaining("has let go of its graph");
 
+        assertThat(cluster.status().heldBackBy())
+                .anyMatch(cause -> cause.name().equals("b-2") && cause.remedy().contains("`--memory-mb`"));
+
         // One twin is enough.
         restartWith(2 * graphBytes, List.of(world.machine("b-2")));
         watchUntil(status -> status.generation() == 1 && status.state() == Status.State.FRESH);
@@ -123,6 +126,43 @@ class MemoryTest {
 
         assertThat(peakShare).isLessThan(MAX_SHARE);
         cluster.assertExact();
+    }
+
+    /** The times are simulated. A recount that gave way to the evicted graphs paused for 2 s before each step. */
+    @Test
+    void aReplanThatHasEvictedTheOldGraphsDoesNotGiveWayToThem() {
+        cluster.grow(200);
+        world.runFor(13_000);
+        long budgetBytes = cluster.node("a-1").memoryBytes();
+        cluster.operate(operations -> operations.replan(null));
+        world.machines().forEach(Machine::losePower);
+        world.runFor(20_000);
+        for (Machine machine : world.machines()) {
+            machine.setMemoryBytes(budgetBytes);
+            cluster.start(machine);
+            machine.setSlowness(30);
+        }
+        world.runFor(15_000);
+        world.machines().forEach(machine -> machine.setSlowness(1));
+
+        cluster.await(status -> status.generation() == 1, 15_000);
+        cluster.assertExact();
+    }
+
+    @Test
+    void aReplanIsRefusedWhileTheGraphGrowsTooFastForBothToFit() {
+        long budgetBytes = 4 * graphBytes;
+        restartWith(budgetBytes, world.machines());
+        while (cluster.node("a-1").memoryBytes() < 0.43 * budgetBytes) {
+            cluster.grow(1);
+        }
+        assertThatThrownBy(() -> cluster.operate(operations -> operations.replan(null)))
+                .hasMessageContaining("growth during the recount");
+
+        world.runFor(25_000);
+        cluster.operate(operations -> operations.replan(null));
+        watchUntil(status -> status.generation() == 1);
+        assertThat(peakShare).as("ingest is refused from 0.9").isLessThan(0.9);
     }
 
     @Test

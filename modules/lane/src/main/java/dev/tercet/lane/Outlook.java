@@ -117,7 +117,10 @@ final class Outlook {
     private static Optional<TercetException> shortage(Report report) {
         if (report.memoryBytes() >= MAX_MEMORY_SHARE * report.memoryBudgetBytes()) {
             return Optional.of(
-                    new TercetException(ErrorCode.MEMORY_FULL, report.node() + " is near its memory budget"));
+                    new TercetException(
+                            ErrorCode.MEMORY_FULL,
+                            report.node()
+                                    + " is near its memory budget; restart it with a larger `--memory-mb`, or add machines with `tercet replan --config FILE`"));
         }
         if (report.diskFreeBytes() < MIN_FREE_BYTES) {
             return Optional.of(

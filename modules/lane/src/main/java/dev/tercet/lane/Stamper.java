@@ -16,7 +16,6 @@ import java.util.function.BiConsumer;
 
 /** Writes a lane's log: stamps batches, seals epochs, and passes on what is confirmed, all in one order. */
 final class Stamper {
-    private static final long MAX_AHEAD_MILLIS = 1_500;
     private static final long SEAL_PATIENCE_MILLIS = 3_000;
 
     /**
@@ -51,14 +50,8 @@ final class Stamper {
 
     /** Puts the batch into the epoch that is running now, or into the first that is not sealed. Never waits. */
     Append stamp(StoredBatch batch) {
-        if (!clock.isKnown()) {
-            throw new TercetException(ErrorCode.NOT_READY, "the sites have not agreed on the time yet");
-        }
-        long nowMillis = clock.nowMillis();
-        if (settings.stampOf(mark) - nowMillis > MAX_AHEAD_MILLIS - Math.min(settings.epochMs(), MAX_AHEAD_MILLIS)) {
-            throw new TercetException(ErrorCode.NOT_READY, "the clock has gone back behind epochs that are sealed");
-        }
-        mark = Math.max(mark, settings.epochAt(nowMillis));
+        clock.checkFitToStamp(settings.stampOf(mark + 1));
+        mark = Math.max(mark, settings.epochAt(clock.nowMillis()));
         return append(batch, batch.bytes());
     }
 

@@ -1,102 +1,118 @@
 package dev.tercet.membership;
 
+import dev.tercet.membership.ClockReadings.Bounds;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Counter;
+import dev.tercet.runtime.Counters;
+import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
-import java.util.Collection;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.stream.Stream;
+import dev.tercet.runtime.tuning.ClusterTuning;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The time of day as the median of the sites' clocks, each of which is the median of its nodes' clocks. It is kept as
- * an offset from the monotonic clock, so it runs on unharmed while too few sites are heard.
+ * The time of day that the cluster agrees on. It is an offset from the monotonic clock, and is changed only as far as a
+ * quorum of {@link ClockReadings} proves it wrong. Without such proof it runs on from the last agreed moment.
+ *
+ * <pre>
+ * UNKNOWN  -> AGREED    the bounds are narrow, or another node that knows the time tells it
+ * AGREED   -> AGREED    the bounds exclude the time by a little; it is corrected at once
+ * AGREED   -> STEPPING  they exclude it by a lot; the time runs on, but stamps nothing
+ * STEPPING -> AGREED    they include it again, or are no longer heard; or they have excluded it for so long that no old
+ *                       reading can be the cause, and the time steps
+ * </pre>
+ *
+ * A step waits because it cannot be undone once an epoch is sealed, and because the last reading of a clock that has
+ * since been corrected could add up to a quorum with those that are wrong now.
  */
 public final class AgreedClock {
-    private static final long SAMPLE_LIFE_MILLIS = 3_000;
-    private static final long MAX_ROUND_TRIP_MILLIS = 1_500;
-
-    private static final long AGREEMENT_MILLIS = 1_000;
-
-    private record Sample(long offsetMillis, long takenMillis) {}
+    private static final Logger LOG = LoggerFactory.getLogger(AgreedClock.class);
 
     private final Scheduler scheduler;
-    private final Map<String, Sample> nodes = new TreeMap<>();
-    private final Map<Integer, Sample> sites = new TreeMap<>();
-    private Long offsetMillis;
+    private final ClusterTuning tuning;
+    private final Counters counters;
+    private boolean known;
+    private long offsetMillis;
+    private long steppingSinceMillis;
+    private long steppingUntilMillis = Long.MIN_VALUE;
 
-    AgreedClock(Scheduler scheduler) {
-        this.scheduler = scheduler;
+    AgreedClock(Platform platform) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().cluster();
+        this.counters = platform.counters();
     }
 
-    /** False until a majority of sites has once been heard, and has agreed. */
+    /** Once true, it stays true until the process ends. */
     public boolean isKnown() {
-        return offsetMillis != null;
+        return known;
     }
 
-    /** May step a little either way. This node's own opinion while the time is not known. */
+    /** May step either way. While the time is not known, this is the machine's own wall clock. */
     public long nowMillis() {
-        return isKnown() ? scheduler.monotonicMillis() + offsetMillis : scheduler.wallMillis();
+        return known ? scheduler.monotonicMillis() + offsetMillis : scheduler.wallMillis();
     }
 
-    long siteMillis() {
-        return scheduler.monotonicMillis() + median(fresh(nodes.values(), scheduler.wallMillis()));
-    }
-
-    void heardNode(String node, long wallMillis, long roundTripMillis) {
-        sample(wallMillis, roundTripMillis).ifPresent(sample -> nodes.put(node, sample));
-    }
-
-    void heardSite(int site, long siteMillis, long roundTripMillis) {
-        sample(siteMillis, roundTripMillis).ifPresent(sample -> sites.put(site, sample));
-    }
-
-    /** Takes over what the site's spokesman worked out. */
-    void follow(long agreedMillis, long roundTripMillis) {
-        sample(agreedMillis, roundTripMillis).ifPresent(sample -> offsetMillis = sample.offsetMillis);
-    }
-
-    void agree(int liveSites) {
-        List<Long> offsets = fresh(sites.values(), siteMillis());
-        if (2 * offsets.size() > liveSites && (isKnown() || offsets.size() >= liveSites || mostAgree(offsets))) {
-            offsetMillis = median(offsets);
+    /** Fails with NOT_READY unless a batch may be stamped now by a lane whose first open epoch has this stamp. */
+    public void checkFitToStamp(long openStamp) {
+        ClockState state = state(openStamp);
+        if (state != ClockState.AGREED) {
+            counters.increment(Counter.CLOCK_REFUSALS);
+            throw new TercetException(ErrorCode.NOT_READY, state.description());
         }
     }
 
-    /** Two sites that differ cannot tell which is wrong. With no earlier time to go by, they wait for a third. */
-    private boolean mostAgree(List<Long> sorted) {
-        long median = median(sorted);
-        return 2
-                        * sorted.stream()
-                                .filter(offset -> Math.abs(offset - median) <= AGREEMENT_MILLIS)
-                                .count()
-                > sorted.size();
+    ClockState state(long openStamp) {
+        if (!known) {
+            return ClockState.UNKNOWN;
+        }
+        if (isStepping()) {
+            return ClockState.STEPPING;
+        }
+        return openStamp - nowMillis() > tuning.clockErrorMillis ? ClockState.BEHIND_SEALS : ClockState.AGREED;
     }
 
-    private Optional<Sample> sample(long remoteMillis, long roundTripMillis) {
-        long now = scheduler.monotonicMillis();
-        return roundTripMillis > MAX_ROUND_TRIP_MILLIS
-                ? Optional.empty()
-                : Optional.of(new Sample(remoteMillis + roundTripMillis / 2 - now, now));
+    /** Whether another node may take its time from this one. */
+    boolean isTrusted() {
+        return known && !isStepping();
     }
 
-    private List<Long> fresh(Collection<Sample> samples, long ownMillis) {
-        long now = scheduler.monotonicMillis();
-        return Stream.concat(
-                        Stream.of(ownMillis - now),
-                        samples.stream()
-                                .filter(sample -> now - sample.takenMillis < SAMPLE_LIFE_MILLIS)
-                                .map(Sample::offsetMillis))
-                .sorted()
-                .toList();
+    /** Takes the time from a node that has it, if this one has none. */
+    void adopt(long agreedMillis, long roundTripMillis) {
+        if (!known && roundTripMillis <= tuning.clockRoundTripMillis) {
+            set(agreedMillis + roundTripMillis / 2);
+        }
     }
 
-    /**
-     * A tie goes to the side that keeps the clock steady, or else to the earlier: a late clock only costs freshness.
-     */
-    private long median(List<Long> sorted) {
-        long low = sorted.get((sorted.size() - 1) / 2);
-        long high = sorted.get(sorted.size() / 2);
-        return isKnown() && Math.abs(high - offsetMillis) < Math.abs(low - offsetMillis) ? high : low;
+    void keepWithin(Bounds bounds) {
+        if (!known) {
+            if (bounds.latestMillis() - bounds.earliestMillis() <= tuning.clockAgreementMillis) {
+                set(bounds.earliestMillis());
+            }
+            return;
+        }
+        long now = nowMillis();
+        long corrected = Math.clamp(now, bounds.earliestMillis(), bounds.latestMillis());
+        long monotonic = scheduler.monotonicMillis();
+        if (Math.abs(corrected - now) > tuning.clockErrorMillis) {
+            steppingSinceMillis = isStepping() ? steppingSinceMillis : monotonic;
+            steppingUntilMillis = monotonic + tuning.clockReadingLifeMillis;
+            if (monotonic - steppingSinceMillis < tuning.clockStepDelayMillis) {
+                return;
+            }
+            LOG.warn("Most clocks have jumped, so the agreed time steps by {} ms", corrected - now);
+            counters.increment(Counter.CLOCK_STEPS);
+        }
+        offsetMillis += corrected - now;
+        steppingUntilMillis = Long.MIN_VALUE;
+    }
+
+    private boolean isStepping() {
+        return scheduler.monotonicMillis() < steppingUntilMillis;
+    }
+
+    private void set(long millis) {
+        offsetMillis = millis - scheduler.monotonicMillis();
+        known = true;
     }
 }

@@ -32,6 +32,8 @@ public record ClusterRecord(
     public static final String KEY = "cluster";
     public static final int FORMAT = 1;
 
+    private static final int MAX_GENERATIONS = 3;
+
     public ClusterRecord {
         revocations = Objects.requireNonNullElse(revocations, List.of());
     }
@@ -51,6 +53,12 @@ public record ClusterRecord(
                 Stream.concat(generations.stream(), Stream.of(generation)).toList();
         return new ClusterRecord(
                 format, version + 1, seed, firstEpoch, newTopology, newLives, nowRetired, all, revocations);
+    }
+
+    /** The next version, with the same generations. */
+    public ClusterRecord with(Topology newTopology) {
+        return new ClusterRecord(
+                format, version + 1, seed, firstEpoch, newTopology, lives, retired, generations, revocations);
     }
 
     public ClusterRecord withoutGenerationsBefore(int id) {
@@ -80,6 +88,22 @@ public record ClusterRecord(
     /** Then it cannot move T, and only answers until a newer one has recounted. */
     public boolean hasLostParts(Generation generation) {
         return retired.stream().anyMatch(site -> generation.parts(site) > 0);
+    }
+
+    /** Why no further site may be retired now, if that is so. */
+    public Optional<String> obstacleToRetiring() {
+        int left = sites() - retired.size() - 1;
+        if (left < 2 || 2 * left <= sites()) {
+            return Optional.of("too few sites would be left for two copies and a quorum");
+        }
+        return hasLostParts(generations.getFirst())
+                ? Optional.of("the edges of the last retired site do not have two copies again yet")
+                : Optional.empty();
+    }
+
+    /** Whether an operator may start another recount. */
+    public boolean hasRoomForAGeneration() {
+        return generations.size() < MAX_GENERATIONS;
     }
 
     public Optional<Generation> generation(int id) {

@@ -30,9 +30,18 @@ final class Gossip {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record News(String from, int site, int recordVersion, Progress progress, List<Report> reports) {}
 
-    /** @param agreedMillis null while the time is not known */
+    /**
+     * @param clocksMillis the node's wall clock, and for a caller at another site, also those of its neighbours
+     * @param agreedMillis null while the time is in doubt
+     * @param bounds only from a spokesman that hears a quorum of clocks, and only for its own site
+     */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record Echo(String spokesman, int recordVersion, long wallMillis, long siteMillis, Long agreedMillis) {}
+    record Echo(
+            String spokesman,
+            int recordVersion,
+            List<Long> clocksMillis,
+            Long agreedMillis,
+            ClockReadings.Bounds bounds) {}
 
     private static final Rpc<News, Echo> TELL = new Rpc<>("gossip", News.class, Echo.class);
 
@@ -47,6 +56,7 @@ final class Gossip {
     private final Platform platform;
     private final Scheduler scheduler;
     private final Membership membership;
+    private final ClockReadings readings;
     private final List<Line> lines = new ArrayList<>();
     private int newestRecordVersion;
     private long echoedMillis;
@@ -56,6 +66,7 @@ final class Gossip {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.membership = membership;
+        this.readings = new ClockReadings(scheduler, platform.tuning().cluster(), membership.site());
         for (int site = 0; site < membership.record().sites(); site++) {
             lines.add(new Line());
         }
@@ -96,7 +107,7 @@ final class Gossip {
                 .reporter()
                 .next(
                         record.topology(),
-                        scheduler.wallMillis() - clock.nowMillis(),
+                        clock,
                         membership.mesh().paths().brokenSites(),
                         membership.slowLinks().complaints(),
                         isSpokesman ? lookout() : null);
@@ -107,15 +118,15 @@ final class Gossip {
         for (String peer : record.topology().nodeNames(membership.site())) {
             if (!peer.equals(membership.self()) && (toEveryone || isSpokesman || peer.equals(spokesman))) {
                 tell(peer, forPeers, (echo, roundTrip) -> {
-                    clock.heardNode(peer, echo.wallMillis, roundTrip);
-                    if (echo.agreedMillis != null && (peer.equals(membership.spokesman()) || !clock.isKnown())) {
-                        clock.follow(echo.agreedMillis, roundTrip);
+                    readings.heardNeighbour(peer, echo.clocksMillis.getFirst(), roundTrip);
+                    if (echo.bounds != null) {
+                        clock.keepWithin(echo.bounds.after(roundTrip));
                     }
                 });
             }
         }
         if (isSpokesman) {
-            clock.agree(record.sites() - record.retired().size());
+            readings.bounds(record).ifPresent(clock::keepWithin);
             for (int site = 0; site < record.sites(); site++) {
                 if (site != membership.site() && !record.isRetired(site)) {
                     tellSite(site, tick % HEARSAY_TICKS == 0);
@@ -139,7 +150,7 @@ final class Gossip {
             if (echo.spokesman.equals(target)) {
                 aim(line, target);
             }
-            membership.clock().heardSite(site, echo.siteMillis, roundTrip);
+            readings.heardSite(site, echo.clocksMillis, roundTrip);
         });
     }
 
@@ -163,7 +174,11 @@ final class Gossip {
                 Echo echo = scheduler.await(membership.network().call(node, TELL, news, CALL_TIMEOUT_MILLIS));
                 echoedMillis = scheduler.monotonicMillis();
                 newestRecordVersion = Math.max(newestRecordVersion, echo.recordVersion);
-                onEcho.accept(echo, (int) (scheduler.monotonicMillis() - start));
+                int roundTripMillis = (int) (scheduler.monotonicMillis() - start);
+                if (echo.agreedMillis != null) {
+                    membership.clock().adopt(echo.agreedMillis, roundTripMillis);
+                }
+                onEcho.accept(echo, roundTripMillis);
             } catch (TercetException silence) {
                 // Silence is the signal: the node's report and the line both grow old.
             }
@@ -178,12 +193,15 @@ final class Gossip {
             aim(lines.get(news.site), news.from);
         }
         AgreedClock clock = membership.clock();
+        boolean isNeighbour = news.site == membership.site();
         return new Echo(
                 membership.spokesman(),
                 membership.record().version(),
-                scheduler.wallMillis(),
-                clock.siteMillis(),
-                clock.isKnown() ? clock.nowMillis() : null);
+                isNeighbour ? List.of(scheduler.wallMillis()) : readings.ownSiteMillis(),
+                clock.isTrusted() ? clock.nowMillis() : null,
+                isNeighbour && wasSpokesman
+                        ? readings.bounds(membership.record()).orElse(null)
+                        : null);
     }
 
     /** A new spokesman starts from what the last one saw, so that the handover does not look like dead links. */

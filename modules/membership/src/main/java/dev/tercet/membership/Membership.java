@@ -50,6 +50,7 @@ public final class Membership {
     private final Map<Integer, Heard> lookouts = new TreeMap<>();
     private ClusterRecord record;
     private Progress progress;
+    private long watermarkMovedMillis;
     private long listeningSinceMillis;
     private long lastTickMillis;
 
@@ -60,7 +61,7 @@ public final class Membership {
         this.self = self;
         this.site = record.topology().siteOf(self);
         this.homes = new Homes(record.topology(), record.seed());
-        this.clock = new AgreedClock(scheduler);
+        this.clock = new AgreedClock(platform);
         this.scrubber = new Scrubber(scheduler);
         this.reporter = new Reporter(platform, scrubber, self, boot);
         this.memory = new MemoryBudget(this, platform.memoryBytes());
@@ -69,6 +70,7 @@ public final class Membership {
         this.progress = progress;
         this.listeningSinceMillis = scheduler.monotonicMillis();
         this.lastTickMillis = listeningSinceMillis;
+        this.watermarkMovedMillis = listeningSinceMillis;
         this.slowLinks = new SlowLinks(scheduler, record.sites());
         this.mesh = new Mesh(platform, this);
     }
@@ -132,6 +134,16 @@ public final class Membership {
         return progress;
     }
 
+    /** How long ago this node last heard of a higher T, or else started. */
+    public long watermarkStillMillis() {
+        return scheduler.monotonicMillis() - watermarkMovedMillis;
+    }
+
+    /** Whether T has stood still for so long that nobody should wait or give way for its sake. */
+    public boolean hasWatermarkStopped() {
+        return watermarkStillMillis() > platform.tuning().cluster().stoppedMillis;
+    }
+
     public void learn(ClusterRecord committed) {
         if (committed.version() > record.version()) {
             record = committed;
@@ -142,6 +154,9 @@ public final class Membership {
 
     public void learn(Progress committed) {
         if (committed.version() > progress.version()) {
+            if (committed.watermark() > progress.watermark()) {
+                watermarkMovedMillis = scheduler.monotonicMillis();
+            }
             progress = committed;
             changed.fire();
         }

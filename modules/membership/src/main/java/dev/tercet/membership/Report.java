@@ -26,6 +26,7 @@ public record Report(
         long memoryBudgetBytes,
         long diskFreeBytes,
         long clockSkewMillis,
+        ClockState clock,
         List<Long> bytesSentBySite,
         int brokenSites,
         List<Integer> slowSites,

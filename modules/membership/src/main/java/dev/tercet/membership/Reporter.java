@@ -58,23 +58,26 @@ public final class Reporter {
     }
 
     Report next(
-            Topology topology, long clockSkewMillis, int brokenSites, List<Integer> slowSites, Report.Lookout lookout) {
+            Topology topology, AgreedClock clock, int brokenSites, List<Integer> slowSites, Report.Lookout lookout) {
         Map<String, Long> sent = platform.bytesSent().get();
         List<Long> sentBySite = topology.sites().stream()
                 .map(site -> sent.getOrDefault(site.name(), 0L))
                 .toList();
+        List<LaneReport> ownLanes = lanes.get();
+        long sealed = ownLanes.stream().mapToLong(LaneReport::sealed).max().orElse(0);
         return new Report(
                 node,
                 boot,
                 ++sequence,
-                lanes.get(),
+                ownLanes,
                 laneWaits.get(),
                 slices.get(),
                 tallies.get(),
                 scrubber.results(),
                 platform.memoryBytes(),
                 diskFreeBytes,
-                clockSkewMillis,
+                platform.scheduler().wallMillis() - clock.nowMillis(),
+                clock.state(topology.settings().stampOf(sealed + 1)),
                 sentBySite,
                 brokenSites,
                 slowSites,

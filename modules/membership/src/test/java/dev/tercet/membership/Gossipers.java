@@ -17,7 +17,7 @@ final class Gossipers implements AutoCloseable {
     static final Rpc<String, String> GREET = new Rpc<>("greet", String.class, String.class);
 
     final World world;
-    private final ClusterRecord record;
+    private ClusterRecord record;
     private final Map<String, Membership> memberships = new TreeMap<>();
     private final Map<String, Courier> couriers = new TreeMap<>();
     private int boots;
@@ -43,6 +43,18 @@ final class Gossipers implements AutoCloseable {
             couriers.put(node, new Courier(platform, membership));
             membership.network().serve(GREET, caller -> node + " greets " + caller);
         });
+    }
+
+    /** Stops every running node before it starts any of them again. */
+    void coldStart() {
+        List<String> nodes = running().stream().map(Membership::self).toList();
+        nodes.forEach(node -> world.machine(node).losePower());
+        nodes.forEach(this::boot);
+    }
+
+    void retire(int site) {
+        record = record.with(record.topology(), List.of(site), record.newest());
+        running().forEach(node -> world.machine(node.self()).run(() -> node.learn(record)));
     }
 
     Membership at(String node) {

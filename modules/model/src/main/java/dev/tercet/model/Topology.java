@@ -77,6 +77,24 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
         return new Topology(sites, links, other);
     }
 
+    /** The same sites and nodes, at the addresses that the other topology gives them, where it has them. */
+    public Topology withAddressesOf(Topology other) {
+        List<Site> moved = sites.stream()
+                .map(site -> site.withNodes(site.nodes().stream()
+                        .map(node -> other.node(node.name()).orElse(node))
+                        .toList()))
+                .toList();
+        return new Topology(moved, links, settings);
+    }
+
+    /** The nodes to which the other topology gives a different host or port. */
+    public List<Node> nodesMovedIn(Topology other) {
+        return sites.stream()
+                .flatMap(site -> site.nodes().stream())
+                .filter(node -> !other.node(node.name()).orElse(node).equals(node))
+                .toList();
+    }
+
     public String siteName(int site) {
         return sites.get(site).name();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
+import dev.tercet.membership.ClockState;
 import dev.tercet.membership.LaneReport;
 import dev.tercet.membership.LaneWait;
 import dev.tercet.membership.Progress;
@@ -65,6 +66,7 @@ class DecoderFuzzTest {
                         1,
                         2,
                         3,
+                        ClockState.AGREED,
                         List.of(4L),
                         2,
                         List.of(1),

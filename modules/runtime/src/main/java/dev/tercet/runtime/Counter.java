@@ -4,6 +4,8 @@ package dev.tercet.runtime;
 public enum Counter {
     // Membership and clocks.
     PART_RESTARTS("Slices and tallies that failed and were started again"),
+    CLOCK_STEPS("Steps of the agreed time, after most clocks had jumped"),
+    CLOCK_REFUSALS("Attempts to stamp a batch that were refused because the time was in doubt"),
 
     // Links and feeds.
 

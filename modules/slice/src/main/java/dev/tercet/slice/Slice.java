@@ -212,16 +212,18 @@ final class Slice implements HostedParts.Replica {
         return step;
     }
 
-    /** A recount takes all the processor time that it can get, which the generation that answers may need. */
+    /** A recount takes processor time that the generation that answers may need, unless that cannot advance. */
     private boolean holdsUpTheAnswers() {
         ClusterRecord record = membership.record();
         Progress progress = membership.progress();
         return part.generation() > progress.generation()
                 && applied() < progress.watermark() - record.epochs(LATE_MILLIS)
                 && membership.clock().nowMillis() - record.settings().stampOf(progress.watermark()) > LATE_MILLIS
+                && !membership.hasWatermarkStopped()
                 && record.generation(progress.generation()).stream()
                         .flatMap(answering -> answering.allParts().stream())
-                        .noneMatch(other -> membership.slices(other).isEmpty());
+                        .allMatch(other -> membership.slices(other).stream()
+                                .anyMatch(twin -> !twin.report().loading()));
     }
 
     long applied() {

@@ -2,6 +2,15 @@ package dev.tercet.runtime.tuning;
 
 /** Joining, publishing T, changes of plan and scrubbing. */
 public final class EngineTuning extends DerivedSection {
+    /** How fast a recount is assumed to build a graph, per thread. It is half of what was measured under full load. */
+    public final long recountBytesPerThreadS = 1 << 20;
+
+    /** The graph's growth during a recount is forecast from this much of its latest history. */
+    public final int growthWindowS = 20;
+
+    /** Replicas with less disk than this can no longer be expected to append to their logs. */
+    public final long fullDiskBytes = 64 << 20;
+
     EngineTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
     }

@@ -1,0 +1,97 @@
+package dev.tercet.engine;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.membership.ClusterRecord;
+import dev.tercet.membership.Membership;
+import dev.tercet.membership.Report;
+import dev.tercet.membership.TallyReport;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.tuning.EngineTuning;
+import java.util.List;
+
+/**
+ * Decides whether the nodes have the memory for a replan. A recount cannot be called off, and T stops if the new graphs
+ * do not fit beside the old ones, both of which keep growing until it ends. That is accepted only when ingest has
+ * already stopped for lack of memory.
+ */
+final class RecountBudget {
+    /** Ingest is refused from this share of a node's budget. */
+    private static final double USABLE_SHARE = 0.9;
+
+    private final EngineTuning tuning;
+    private final int threads;
+    private final Membership membership;
+    private final Answers answers;
+
+    RecountBudget(Platform platform, Membership membership, Answers answers) {
+        this.tuning = platform.tuning().engine();
+        this.threads = platform.threads();
+        this.membership = membership;
+        this.answers = answers;
+    }
+
+    /** Fails with CONFLICT, naming a node that would not have room. */
+    void check(ClusterRecord record, Topology wanted) {
+        boolean isFull = membership.liveReports().stream()
+                .anyMatch(report -> report.memoryBytes() >= USABLE_SHARE * report.memoryBudgetBytes());
+        long[] shareBytes = new long[record.sites()];
+        long largestBytes = 0;
+        for (int site = 0; site < record.sites(); site++) {
+            shareBytes[site] =
+                    graphBytes(record, reports(site)) / wanted.nodeNames(site).size();
+            largestBytes = Math.max(largestBytes, shareBytes[site]);
+        }
+        double recountS = (double) largestBytes / (threads * tuning.recountBytesPerThreadS);
+        double growth = isFull ? 0 : growthPerS() * recountS;
+        for (int site = 0; site < record.sites(); site++) {
+            for (Report report : reports(site)) {
+                long bothBytes = (isFull ? tallyBytes(report) : report.memoryBytes()) + shareBytes[site];
+                long growthBytes = (long) (bothBytes * growth);
+                if (bothBytes + growthBytes > USABLE_SHARE * report.memoryBudgetBytes()) {
+                    throw new TercetException(
+                            ErrorCode.CONFLICT,
+                            report.node() + " has no room for " + (shareBytes[site] >> 20) + " MB of new graph and "
+                                    + (growthBytes >> 20) + " MB of growth during the recount; add more nodes at once,"
+                                    + " raise its memory, or wait until ingest is slower");
+                }
+            }
+        }
+    }
+
+    /** New edges a second, as a share of all edges. */
+    private double growthPerS() {
+        try {
+            List<Answers.Point> points =
+                    answers.history(0, tuning.growthWindowS, 2, Moment.LATEST).points();
+            long edges = points.getLast().edges();
+            return (edges - points.getFirst().edges()) / Math.max(1.0, edges) / tuning.growthWindowS;
+        } catch (TercetException noAnswer) {
+            // A replan may be the cure for a cluster that cannot answer, so it must not depend on an answer.
+            return 0;
+        }
+    }
+
+    private List<Report> reports(int site) {
+        return membership.liveNodes(site).stream()
+                .flatMap(node -> membership.report(node).stream())
+                .toList();
+    }
+
+    /** The size of the largest generation on these nodes. */
+    private static long graphBytes(ClusterRecord record, List<Report> reports) {
+        return record.generations().stream()
+                .mapToLong(generation -> reports.stream()
+                        .mapToLong(report -> report.memoryBytes(generation.id()))
+                        .sum())
+                .max()
+                .orElseThrow();
+    }
+
+    private static long tallyBytes(Report report) {
+        return report.tallies().stream().mapToLong(TallyReport::memoryBytes).sum();
+    }
+}

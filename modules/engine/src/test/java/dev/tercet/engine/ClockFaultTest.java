@@ -1,0 +1,100 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.api.Status;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Edges;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What wrong clocks do to stamps, to T and to status. */
+class ClockFaultTest {
+    private static final long YEAR_MILLIS = 365L * 86_400_000;
+
+    @Test
+    void twoWrongSitesOfFiveMoveNoStampInASplit() {
+        try (Cluster cluster = new Cluster(5, Topologies.of(5, 2)).startAll()) {
+            World world = cluster.world;
+            cluster.grow(5);
+            setClocks(world.machines(0), YEAR_MILLIS);
+            setClocks(world.machines(1), YEAR_MILLIS);
+            for (int site = 0; site < 3; site++) {
+                world.cutLink(site, 3);
+                world.cutLink(site, 4);
+            }
+            world.runFor(25_000);
+            List.of("a-1", "b-1", "c-1").forEach(node -> assertStampsTrueTime(cluster, node));
+
+            setClocks(world.machines(), 0);
+            world.heal();
+            world.machines().forEach(cluster::start);
+            world.runFor(8_000);
+            cluster.awaitWhole(0);
+            List.of("a-1", "b-1", "c-1", "d-1", "e-1").forEach(node -> assertStampsTrueTime(cluster, node));
+            assertThat(cluster.status().watermark()).isLessThan(world.nowMillis());
+        }
+    }
+
+    @Test
+    void aColdStartWithHalfOfTheClocksWrongRefusesAndSaysWhy() {
+        try (Cluster cluster = new Cluster().startAll()) {
+            setClocks(cluster.world.machines(0), -YEAR_MILLIS);
+            setClocks(cluster.world.machines(1), -YEAR_MILLIS);
+            cluster.world.machines().forEach(cluster::start);
+            cluster.world.runFor(10_000);
+            assertRefusedForTheClock(cluster, "too few clocks agree");
+
+            setClocks(cluster.world.machines(1), 0);
+            cluster.awaitWhole(0);
+            assertStampsTrueTime(cluster, "a-1");
+        }
+    }
+
+    @Test
+    void afterMostClocksWereAheadStatusIsNotFreshUntilBatchesAreTakenAgain() {
+        try (Cluster cluster = new Cluster().startAll()) {
+            World world = cluster.world;
+            setClocks(world.machines(), 60_000);
+            world.runFor(1_000);
+            assertThat(cluster.status().state()).isNotEqualTo(Status.State.FRESH);
+            world.runFor(12_000);
+
+            setClocks(world.machines(), 0);
+            world.runFor(10_000);
+            assertRefusedForTheClock(cluster, "behind epochs that were sealed");
+
+            cluster.awaitWhole(0);
+            assertStampsTrueTime(cluster, "a-1");
+        }
+    }
+
+    private static void assertRefusedForTheClock(Cluster cluster, String reason) {
+        assertThatThrownBy(() -> save(cluster, "a-1")).hasMessageContaining(reason);
+        Status status = cluster.status();
+        assertThat(status.state()).isNotEqualTo(Status.State.FRESH);
+        assertThat(status.heldBackBy()).isNotEmpty().allSatisfy(cause -> {
+            assertThat(cause.kind()).isEqualTo("clock");
+            assertThat(cause.detail()).contains(reason);
+            assertThat(cause.remedy()).isNotBlank();
+        });
+    }
+
+    private static void assertStampsTrueTime(Cluster cluster, String node) {
+        long sentMillis = cluster.world.nowMillis();
+        assertThat(save(cluster, node)).as(node).isBetween(sentMillis - 500, cluster.world.nowMillis() + 500);
+    }
+
+    private static long save(Cluster cluster, String node) {
+        return cluster.call(node, engine -> engine.ingest().save(new Ingest.Batch(null, 0, Edges.wrap(7, 7))))
+                .stamp();
+    }
+
+    private static void setClocks(List<Machine> machines, long offsetMillis) {
+        machines.forEach(machine -> machine.setClockOffset(offsetMillis));
+    }
+}

@@ -1,0 +1,165 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Status;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Topology;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test causes a wait that does not end by itself, does what status says, and sees the wait end. */
+class RemedyTest {
+    private final Cluster cluster = new Cluster(5, Topologies.of(4, 3)).startAll();
+    private final World world = cluster.world;
+
+    @BeforeEach
+    void fill() {
+        cluster.grow(10);
+        cluster.awaitWhole(0);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aLostSiteIsRetired() {
+        world.machines(2).forEach(Machine::wipe);
+        assertThat(awaitRemedy("c")).contains("c-1, c-2, c-3", "`tercet site retire c`");
+
+        cluster.operate(operations -> operations.retire("c"));
+        assertRecovers();
+    }
+
+    @Test
+    void aSiteThatCannotBeRetiredIsStartedAgain() {
+        world.machines(2).forEach(Machine::wipe);
+        cluster.operate(operations -> operations.retire("c"));
+        cluster.awaitWhole(1);
+        world.machines(3).forEach(Machine::isolate);
+        assertThat(awaitRemedy("d")).contains("d-1, d-2, d-3").doesNotContain("retire");
+
+        world.heal();
+        assertRecovers();
+    }
+
+    @Test
+    void eitherReplicaOfAPartIsStartedEvenOnAnEmptyDisk() {
+        world.machine("c-2").losePower();
+        world.machine("c-3").losePower();
+        assertThat(awaitRemedy("c-2")).contains("`tercet node --config FILE --name c-2 ");
+        assertThat(awaitRemedy("c-3")).contains("`tercet node --config FILE --name c-3 ");
+
+        world.machine("c-3").wipe();
+        cluster.start(world.machine("c-3"));
+        assertRecovers();
+    }
+
+    @Test
+    void aRecountAfterARetirementNamesTheReplicasThatItWaitsFor() {
+        world.machines(2).forEach(Machine::wipe);
+        world.runFor(15_000);
+        world.machine("d-2").losePower();
+        world.machine("d-3").losePower();
+        cluster.operate(operations -> operations.retire("c"));
+        assertThat(awaitRemedy("d-2")).contains("--name d-2");
+
+        cluster.start(world.machine("d-2"));
+        assertThat(awaitRemedy("d-3"))
+                .as("it holds the end of a lane of site c")
+                .contains("--name d-3");
+        cluster.start(world.machine("d-3"));
+        assertRecovers();
+    }
+
+    @Test
+    void bothNodesThatHoldTheEndOfALaneAreStarted() {
+        Status.Buffer lane = cluster.status().buffers().getLast();
+        world.machine(lane.node()).losePower();
+        world.machine(lane.partner()).losePower();
+        assertThat(awaitRemedy(lane.node())).contains("--name " + lane.node());
+        assertThat(awaitRemedy(lane.partner())).contains("--name " + lane.partner());
+        assertThat(cluster.status().shortages()).anyMatch(shortage -> shortage.contains("lane " + lane.lane()));
+
+        cluster.start(world.machine(lane.node()));
+        cluster.start(world.machine(lane.partner()));
+        assertRecovers();
+    }
+
+    @Test
+    void aMachineThatDidNotSurviveAPowerLossIsReplacedByAnEmptyOne() {
+        String absent = cluster.status().buffers().getLast().node();
+        world.machines().forEach(Machine::losePower);
+        world.machines().stream()
+                .filter(machine -> !machine.name().equals(absent))
+                .forEach(cluster::start);
+        world.runFor(8_000);
+        assertThat(awaitRemedy(absent)).contains("--name " + absent, "empty folder");
+        assertThat(cluster.status().heldBackBy()).extracting(Status.Cause::name).containsOnly(absent);
+
+        world.machine(absent).wipe();
+        cluster.start(world.machine(absent));
+        assertRecovers();
+    }
+
+    @Test
+    void spaceIsFreedOnAFullDisk() {
+        world.machines(3).forEach(machine -> machine.fillDisk(0));
+        assertThat(awaitRemedy("d-2")).contains("free some space");
+
+        world.machines(3).forEach(Machine::freeDisk);
+        assertRecovers();
+    }
+
+    /** The simulated network goes by names, so here it is a cut that holds T back, not the addresses themselves. */
+    @Test
+    void newAddressesAreAdoptedWithoutARecount() {
+        Topology moved = new Topology(
+                cluster.topology.sites().stream()
+                        .map(site -> site.withNodes(site.nodes().stream()
+                                .map(node -> new Topology.Node(node.name(), "new-" + node.host(), 7000, 7100))
+                                .toList()))
+                        .toList(),
+                cluster.topology.links(),
+                cluster.topology.settings());
+        world.machines().forEach(machine -> cluster.start(machine, moved));
+        world.runFor(8_000);
+        world.cutSite(3);
+        assertThat(awaitRemedy("b-2")).contains("`tercet replan --config FILE`");
+        assertThat(cause("b-2").orElseThrow().detail()).contains("at b-2:7000", "at new-b-2:7000");
+
+        assertThatThrownBy(() -> cluster.operate(operations ->
+                        operations.replan(moved.with(moved.settings().withLocality(0.5)))))
+                .hasMessageContaining("only the addresses");
+        cluster.operate(operations -> operations.replan(moved));
+        assertThat(cluster.status().heldBackBy()).extracting(Status.Cause::kind).containsExactly("site");
+        assertThat(cluster.status().nextGeneration()).isNull();
+    }
+
+    /** The wait must still be there half a minute later. */
+    private String awaitRemedy(String name) {
+        cluster.await(_ -> cause(name).isPresent(), 60_000);
+        world.runFor(30_000);
+        assertThat(cluster.status().state()).isEqualTo(Status.State.FROZEN);
+        return cause(name).orElseThrow().remedy();
+    }
+
+    private Optional<Status.Cause> cause(String name) {
+        return cluster.status().heldBackBy().stream()
+                .filter(cause -> cause.name().equals(name) && cause.remedy() != null)
+                .findFirst();
+    }
+
+    private void assertRecovers() {
+        cluster.await(status -> status.state() == Status.State.FRESH, 120_000);
+        cluster.grow(2);
+        cluster.assertExact();
+    }
+}
