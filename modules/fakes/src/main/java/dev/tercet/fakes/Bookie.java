@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 
-/** The ledger entries on one machine's disk. It trusts its memory of a ledger only until it restarts. */
+/** The ledger entries on one machine's disk. After a restart it takes no appends to older ledgers, like a real one. */
 final class Bookie {
     private static final class Held {
         final TreeMap<Long, byte[]> entries = new TreeMap<>();
@@ -30,7 +30,7 @@ final class Bookie {
     /** Returns whether the entry was stored. */
     boolean append(long ledger, long entry, byte[] bytes, long confirmed) {
         Held held = ledgers.get(ledger);
-        if (!createdSinceBoot.contains(ledger) || held.fenced) {
+        if (held == null || !createdSinceBoot.contains(ledger) || held.fenced) {
             return false;
         }
         held.entries.put(entry, bytes);
@@ -53,7 +53,7 @@ final class Bookie {
         if (bytes != null) {
             return new Ledgers.Entry(Ledgers.Presence.FOUND, bytes.clone());
         }
-        boolean neverHadIt = createdSinceBoot.contains(ledger) && !held.damaged.contains(entry);
+        boolean neverHadIt = held != null && createdSinceBoot.contains(ledger) && !held.damaged.contains(entry);
         return new Ledgers.Entry(neverHadIt ? Ledgers.Presence.ABSENT : Ledgers.Presence.UNSURE, null);
     }
 
@@ -62,7 +62,7 @@ final class Bookie {
         createdSinceBoot.remove(ledger);
     }
 
-    /** An entry that fails its checksum is as good as gone. */
+    /** An entry that fails its checksum cannot be read, but the bookie knows that it once had it. */
     void damage(RandomGenerator random) {
         ledgers.values()
                 .forEach(held ->

@@ -1,12 +1,13 @@
 package dev.tercet.fakes;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 
-/** One file's bytes, and how much of them a power cut would spare. */
+/** One file's bytes, and how many of them would survive a power cut. */
 final class Content {
     private byte[] bytes = new byte[0];
     private int size;
@@ -14,7 +15,7 @@ final class Content {
     private boolean nameSynced;
 
     /** What the disk still holds if a truncation has not reached it, or null. */
-    private byte[] beforeTruncation;
+    private byte @Nullable [] beforeTruncation;
 
     /** A byte that the device cannot read, or -1. */
     long unreadableOffset = -1;

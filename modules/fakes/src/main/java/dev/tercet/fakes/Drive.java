@@ -90,14 +90,14 @@ final class Drive {
         files.values().removeIf(content -> !content.losePower(random));
     }
 
-    /** Spoils one file for certain, and each of the others by chance. */
+    /** Damages one file for certain, and each of the others with a probability of a quarter. */
     void damage(RandomGenerator random) {
-        List<Content> spoilable =
+        List<Content> candidates =
                 files.values().stream().filter(content -> content.size() > 0).toList();
-        int certain = random.nextInt(Math.max(1, spoilable.size()));
-        for (int i = 0; i < spoilable.size(); i++) {
+        int certain = random.nextInt(Math.max(1, candidates.size()));
+        for (int i = 0; i < candidates.size(); i++) {
             if (i == certain || random.nextInt(4) == 0) {
-                spoilable.get(i).damage(random);
+                candidates.get(i).damage(random);
             }
         }
     }

@@ -1,5 +1,7 @@
 package dev.tercet.fakes;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.runtime.Registry;
 import java.util.Arrays;
@@ -10,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * The registry's voters, one on each site's first node. It plays consensus as clients see it: there is one copy of the
- * documents, which answers only while a leader reaches a majority, and not during an election.
+ * The registry's voters, one on each site's first node. It models consensus as clients see it: the documents can
+ * be read and written only while a leader reaches a majority, and not during an election. {@link Voting} models the voters' disks.
  */
 final class Ensemble {
     private static final long TIMEOUT_MILLIS = 3_000;
@@ -24,7 +26,7 @@ final class Ensemble {
     private final List<Machine> voters;
     private final Map<String, Registry.Document> documents = new TreeMap<>();
     private Voting voting = Voting.PERFECT;
-    private Machine leader;
+    private @Nullable Machine leader;
     private int leaderBoots;
     private long electedMicros;
 
@@ -52,7 +54,7 @@ final class Ensemble {
                     boolean expected = document(key).version() == expectedVersion;
                     if (expected) {
                         documents.put(key, next);
-                        voting.committed(followersOf(leader));
+                        voting.committed(followersOf(leader()));
                     }
                     return expected;
                 });
@@ -84,7 +86,7 @@ final class Ensemble {
             process.post(RETRY_MICROS, () -> submit(client, process, operation, result));
             return;
         }
-        long oneWayMicros = links.delayMicros(client, server) + links.delayMicros(server, leader);
+        long oneWayMicros = links.delayMicros(client, server) + links.delayMicros(server, leader());
         long roundMicros = majorityRoundMicros();
         loop.after(oneWayMicros + roundMicros, () -> {
             if (serverFor(client) != null && !links.flakes()) {
@@ -97,7 +99,7 @@ final class Ensemble {
             } else if (loop.oneIn(2)) {
                 loop.after(loop.random.nextLong(MAX_LATENESS_MICROS), () -> {
                     if (voting.commitsWithoutALeader() || isLed()) {
-                        operation.get();
+                        var _ = operation.get();
                     }
                 });
             }
@@ -105,7 +107,7 @@ final class Ensemble {
     }
 
     /** The nearest voter that the client can reach and that follows the leader. */
-    private Machine serverFor(Machine client) {
+    private @Nullable Machine serverFor(Machine client) {
         voting.admit(isLed() ? leader : null);
         if (!isLed()) {
             elect();
@@ -120,6 +122,10 @@ final class Ensemble {
             }
         }
         return null;
+    }
+
+    private Machine leader() {
+        return Objects.requireNonNull(leader);
     }
 
     private boolean isLed() {
@@ -165,7 +171,7 @@ final class Ensemble {
         long[] rounds = new long[voters.size()];
         for (int i = 0; i < rounds.length; i++) {
             Machine voter = voters.get(i);
-            rounds[i] = follows(voter, leader) ? 2 * links.delayMicros(leader, voter) : Long.MAX_VALUE;
+            rounds[i] = follows(voter, leader()) ? 2 * links.delayMicros(leader(), voter) : Long.MAX_VALUE;
         }
         Arrays.sort(rounds);
         return rounds[rounds.length / 2];

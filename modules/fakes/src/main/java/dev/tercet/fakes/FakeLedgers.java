@@ -1,5 +1,7 @@
 package dev.tercet.fakes;
 
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import dev.tercet.fakes.Links.Traffic;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -28,7 +30,7 @@ final class FakeLedgers implements Ledgers {
     @Override
     public CompletableFuture<Writer> create(Author author, String firstNode, String secondNode) {
         List<Machine> pair = List.of(world.machine(firstNode), world.machine(secondNode));
-        // No bookie is asked. One that is down will find, when it starts, that the ledger is from before its time.
+        // No bookie is asked. One that is down now will refuse appends to this ledger after it starts.
         return world.ensemble.agree(machine, process, () -> {
             long id = world.nextLedgerId();
             world.ledgerAuthors.put(id, author);
@@ -42,8 +44,9 @@ final class FakeLedgers implements Ledgers {
         return world.ensemble.agree(
                 machine,
                 process,
-                () -> world.ledgerAuthors.keySet().stream()
-                        .filter(id -> world.ledgerAuthors.get(id).precedes(author))
+                () -> world.ledgerAuthors.entrySet().stream()
+                        .filter(ledger -> ledger.getValue().precedes(author))
+                        .map(Map.Entry::getKey)
                         .toList());
     }
 
@@ -120,7 +123,7 @@ final class FakeLedgers implements Ledgers {
         private final Deque<Pending> pending = new ArrayDeque<>();
         private long next;
         private long confirmed = -1;
-        private Throwable failure;
+        private @Nullable Throwable failure;
 
         PairWriter(long id, List<Machine> pair) {
             this.id = id;

@@ -1,5 +1,6 @@
 package dev.tercet.fakes;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.fakes.Links.Traffic;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -25,7 +26,7 @@ final class FakeNetwork implements Network {
     private final Map<String, Function<byte[], byte[]>> handlers = new HashMap<>();
     private final Map<String, BiConsumer<byte[], Consumer<byte[]>>> streamHandlers = new HashMap<>();
 
-    /** What tells each peer that its connection has broken, should this process die. */
+    /** Run when this process dies, to tell each peer that its connection has broken. */
     final Set<Runnable> resets = new LinkedHashSet<>();
 
     FakeNetwork(World world, Machine machine, FakeScheduler process) {
@@ -97,9 +98,23 @@ final class FakeNetwork implements Network {
 
     @Override
     public <Q, R> Inbound<R> open(String node, Rpc<Q, R> rpc, Q request) {
-        FakeStream<R> stream = new FakeStream<>(world.links, this, world.find(node), rpc);
+        Machine target = world.find(node);
+        if (target == null) {
+            return new UnknownAddress<>(node);
+        }
+        FakeStream<R> stream = new FakeStream<>(world.links, this, target, rpc);
         stream.open(Wire.encode(request));
         return stream;
+    }
+
+    private record UnknownAddress<R>(String node) implements Inbound<R> {
+        @Override
+        public R next(long timeoutMillis) {
+            throw new TercetException(ErrorCode.NOT_READY, "no address is known for " + node);
+        }
+
+        @Override
+        public void close() {}
     }
 
     @Override
@@ -115,7 +130,7 @@ final class FakeNetwork implements Network {
                         Wire.decode(request, rpc.request()), message -> out.accept(Wire.encode(message))));
     }
 
-    BiConsumer<byte[], Consumer<byte[]>> streamHandler(String name) {
+    @Nullable BiConsumer<byte[], Consumer<byte[]>> streamHandler(String name) {
         return streamHandlers.get(name);
     }
 

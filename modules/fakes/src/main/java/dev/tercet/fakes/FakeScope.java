@@ -1,5 +1,6 @@
 package dev.tercet.fakes;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Cancelled;
@@ -10,15 +11,16 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
+/** A group of simulated tasks that are cancelled together. */
 final class FakeScope implements Scope {
     private final FakeScheduler scheduler;
-    private final FakeScope parent;
+    private final @Nullable FakeScope parent;
     private final Set<Task> tasks = new LinkedHashSet<>();
     private final Set<FakeScope> children = new LinkedHashSet<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private boolean closed;
 
-    FakeScope(FakeScheduler scheduler, FakeScope parent) {
+    FakeScope(FakeScheduler scheduler, @Nullable FakeScope parent) {
         this.scheduler = scheduler;
         this.parent = parent;
     }

@@ -1,5 +1,7 @@
 package dev.tercet.fakes;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.tercet.fakes.Links.Traffic;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -20,7 +22,7 @@ final class FakeStream<R> implements Network.Inbound<R> {
     private static final long KEEPALIVE_MILLIS = 2_000;
 
     /** A message, or the reason that no more will come. */
-    private record Frame(byte[] message, TercetException end) {}
+    private record Frame(byte @Nullable [] message, @Nullable TercetException end) {}
 
     private final Links links;
     private final FakeNetwork client;
@@ -31,11 +33,18 @@ final class FakeStream<R> implements Network.Inbound<R> {
     private final Signal readable;
     private final Runnable hangUp = this::hangUp;
     private long nextToRead;
-    private TercetException ended;
+    private @Nullable TercetException ended;
 
+    // These three are set when the request arrives, which is before anything else happens at the serving end.
+    @SuppressWarnings("NullAway.Init")
     private FakeNetwork server;
+
+    @SuppressWarnings("NullAway.Init")
     private FakeScope handlerScope;
+
+    @SuppressWarnings("NullAway.Init")
     private Signal writable;
+
     private long nextToSend;
     private long unreadBytes;
 
@@ -48,8 +57,8 @@ final class FakeStream<R> implements Network.Inbound<R> {
     }
 
     void open(byte[] request) {
-        if (target == null || !client.process.isAlive()) {
-            ended = new TercetException(ErrorCode.NOT_READY, "no address is known for that node");
+        if (!client.process.isAlive()) {
+            ended = new TercetException(ErrorCode.NOT_READY, "the process is dead");
             return;
         }
         client.resets.add(hangUp);
@@ -89,7 +98,7 @@ final class FakeStream<R> implements Network.Inbound<R> {
 
     private void send(byte[] message) {
         if (server.process.loop.oneIn(8)) {
-            // The real network gives way while it encodes.
+            // The real network lets other tasks run while it encodes.
             server.process.sleep(0);
         }
         writable.await(this::hasRoom);
@@ -125,7 +134,7 @@ final class FakeStream<R> implements Network.Inbound<R> {
         if (!readable.await(() -> ended != null || arrived.containsKey(nextToRead), timeoutMillis)) {
             throw new TercetException(ErrorCode.NO_REPLY, target.name() + " sent nothing for " + timeoutMillis + " ms");
         }
-        Frame frame = ended == null ? arrived.remove(nextToRead) : new Frame(null, ended);
+        Frame frame = ended == null ? Objects.requireNonNull(arrived.remove(nextToRead)) : new Frame(null, ended);
         if (frame.end != null) {
             ended = frame.end;
             throw ended;
@@ -134,8 +143,9 @@ final class FakeStream<R> implements Network.Inbound<R> {
             links.send(client.machine, target, Traffic.CALL, 0, writable::fire, this::breakSilently);
         }
         nextToRead++;
-        unreadBytes -= frame.message.length;
-        return Wire.decode(frame.message, rpc.reply());
+        byte[] message = Objects.requireNonNull(frame.message);
+        unreadBytes -= message.length;
+        return Wire.decode(message, rpc.reply());
     }
 
     @Override

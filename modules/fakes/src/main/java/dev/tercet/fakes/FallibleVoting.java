@@ -1,5 +1,6 @@
 package dev.tercet.fakes;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ final class FallibleVoting implements Voting {
     }
 
     @Override
-    public void admit(Machine leader) {
+    public void admit(@Nullable Machine leader) {
         if (voters.stream().allMatch(voter -> mayVote(voter) || !voter.isRunning())) {
             return;
         }

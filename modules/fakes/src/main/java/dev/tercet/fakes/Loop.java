@@ -1,9 +1,10 @@
 package dev.tercet.fakes;
 
+import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 
-/** Virtual time: one queue of events, one source of chance, and a hash of all that has happened. */
+/** Virtual time: one queue of events, one random generator, and a hash of all that has happened. */
 final class Loop {
     private record Event(long atMicros, long order, Runnable action) implements Comparable<Event> {
         @Override
@@ -20,17 +21,17 @@ final class Loop {
     final SplittableRandom random;
     private final PriorityQueue<Event> soon = new PriorityQueue<>();
 
-    /** Mostly timeouts that will find their wait over. Kept apart, they do not slow the many events that are near. */
+    /** Mostly timeouts that will turn out not to be needed. In a queue of their own, they do not slow the near events. */
     private final PriorityQueue<Event> later = new PriorityQueue<>();
 
     private long nowMicros;
     private long order;
     private long trace;
     private int eventsAtThisInstant;
-    private AssertionError failure;
+    private @Nullable AssertionError failure;
 
     /** The task that has the turn, or null between tasks. */
-    Task running;
+    @Nullable Task running;
 
     Loop(long seed) {
         random = new SplittableRandom(seed);
@@ -74,7 +75,7 @@ final class Loop {
     }
 
     /** Ends the run once the present event is over. */
-    void fail(String what, Throwable cause) {
+    void fail(String what, @Nullable Throwable cause) {
         if (failure == null) {
             failure = new AssertionError(what + " (at " + nowMicros / 1000 + " ms)", cause);
         }

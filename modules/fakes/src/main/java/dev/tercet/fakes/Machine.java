@@ -1,5 +1,6 @@
 package dev.tercet.fakes;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.runtime.Counters;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.tuning.Tuning;
@@ -35,15 +36,22 @@ public final class Machine {
     private long memoryBytes = 256 << 20;
     private long clockOffsetMillis;
     private int writesUntilPowerLoss;
+    @SuppressWarnings("NullAway.Init")
     private Platform platform;
-    private String haltReason;
+
+    private @Nullable String haltReason;
 
     final long[] bytesSent;
     Drive drive = new Drive();
     Bookie bookie = new Bookie();
     VoterDisk voterDisk = VoterDisk.EMPTY;
+    // Like the platform, these two are set by the first boot.
+    @SuppressWarnings("NullAway.Init")
     FakeScheduler process;
+
+    @SuppressWarnings("NullAway.Init")
     FakeNetwork network;
+
     int boots;
     boolean isolated;
     final List<Machine> lost = new ArrayList<>();
@@ -109,7 +117,7 @@ public final class Machine {
         return bySite;
     }
 
-    /** That of the latest process. */
+    /** The platform of the latest process. */
     public Platform platform() {
         return platform;
     }
@@ -265,7 +273,7 @@ public final class Machine {
         rollBack(new Backup(new Drive(), new Bookie(), VoterDisk.EMPTY));
     }
 
-    /** Kills the process, flips bits in files or cuts them short, and spoils some ledger entries. */
+    /** Kills the process, flips bits in files or cuts them short, and damages some ledger entries. */
     public void corrupt() {
         kill();
         diskFaults.damageFiles();

@@ -14,7 +14,7 @@ final class Task {
     private final Loop loop;
     private final Continuation continuation;
 
-    /** Counts waits, so that whatever comes too late to end one cannot end the next. */
+    /** Numbers the waits, so that a late wake-up for one of them cannot end the next. */
     private long wait;
 
     /** Offloaded work cannot be cut short, and cannot wait. */

@@ -1,5 +1,6 @@
 package dev.tercet.fakes;
 
+import org.jspecify.annotations.Nullable;
 import java.util.List;
 
 /** What the voters' disks mean to the {@link Ensemble}. By default they are perfect, and so mean nothing. */
@@ -7,7 +8,7 @@ interface Voting {
     Voting PERFECT = new Voting() {};
 
     /** Lets voters that have started join, if they may. The leader is null if there is none. */
-    default void admit(Machine leader) {}
+    default void admit(@Nullable Machine leader) {}
 
     default boolean mayVote(Machine voter) {
         return true;

@@ -1,5 +1,6 @@
 package dev.tercet.fakes;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.Topology;
 import dev.tercet.runtime.Ledgers;
 import dev.tercet.runtime.Registry;
@@ -18,14 +19,14 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * A whole cluster on one thread, in virtual time. All chance comes from the seed, so a run repeats exactly.
+ * A whole cluster on one thread, in virtual time. All randomness comes from the seed, so a run repeats exactly.
  *
  * <p>Time passes only inside {@link #runFor}, {@link #runUntil} and {@link #await}. They throw an AssertionError if an
  * exception escapes a task or a handler. Machines start switched on, with no process.
  */
 public final class World implements AutoCloseable {
     private static final long START_MILLIS = 1_800_000_000_000L;
-    private static final long PATIENCE_MILLIS = 600_000;
+    private static final long AWAIT_TIMEOUT_MILLIS = 600_000;
 
     final Loop loop;
     final Links links;
@@ -62,7 +63,7 @@ public final class World implements AutoCloseable {
         ensemble.makeFallible(seed, rule);
     }
 
-    /** The one that the world began with. */
+    /** The topology that the world began with. */
     public Topology topology() {
         return topology;
     }
@@ -75,7 +76,7 @@ public final class World implements AutoCloseable {
         return Objects.requireNonNull(find(name), () -> "there is no machine named " + name);
     }
 
-    Machine find(String name) {
+    @Nullable Machine find(String name) {
         return machines.get(name);
     }
 
@@ -133,8 +134,8 @@ public final class World implements AutoCloseable {
 
     /** Runs until the future is done, and returns its value or throws its exception unwrapped. */
     public <T> T await(CompletableFuture<T> future) {
-        if (!runUntil(future::isDone, PATIENCE_MILLIS)) {
-            throw new AssertionError("still waiting after " + PATIENCE_MILLIS + " ms");
+        if (!runUntil(future::isDone, AWAIT_TIMEOUT_MILLIS)) {
+            throw new AssertionError("still waiting after " + AWAIT_TIMEOUT_MILLIS + " ms");
         }
         return Futures.valueOf(future);
     }
@@ -170,7 +171,7 @@ public final class World implements AutoCloseable {
         links.heal(b, a);
     }
 
-    /** Every link as in the topology, and every cable back in. */
+    /** Restores every link to what the topology says, and reconnects every machine. */
     public void heal() {
         for (int a = 0; a < topology.sites().size(); a++) {
             for (int b = 0; b < a; b++) {

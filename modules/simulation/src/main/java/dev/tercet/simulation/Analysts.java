@@ -62,7 +62,7 @@ final class Analysts {
         Cluster.Reply<Question.Result> reply = cluster.ask(machine, engine -> question.ask(engine.answers(), moment));
         if (reply.isOk()) {
             history.answers.add(new History.Answer(
-                    machine.name(), machine.site(), question, moment, askedMillis, cluster.now(), reply.value()));
+                    machine.name(), machine.site(), question, moment, askedMillis, cluster.now(), reply.get()));
         }
         return reply;
     }

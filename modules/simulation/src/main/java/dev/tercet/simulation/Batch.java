@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -8,13 +9,13 @@ import java.util.stream.Stream;
 /** One batch, and all that its producer ever learnt about it. */
 final class Batch {
     /** @param stamp null unless acknowledged */
-    record Attempt(long sentMillis, long repliedMillis, Long stamp, boolean refused) {}
+    record Attempt(long sentMillis, long repliedMillis, @Nullable Long stamp, boolean refused) {}
 
     /** @param stamp null if the reply was that the batch is not saved */
-    record Lookup(long askedMillis, long repliedMillis, Long stamp) {}
+    record Lookup(long askedMillis, long repliedMillis, @Nullable Long stamp) {}
 
     final int site;
-    final String producer;
+    final @Nullable String producer;
     final long sequence;
     final long[] ends;
 
@@ -31,9 +32,9 @@ final class Batch {
     final List<Lookup> lookups = new ArrayList<>();
 
     /** The stamp from which the marker is counted once all faults have ended, or null if it is not. */
-    Long countedFrom;
+    @Nullable Long countedFrom;
 
-    Batch(int site, String producer, long sequence, long[] ends, boolean isImpostor) {
+    Batch(int site, @Nullable String producer, long sequence, long[] ends, boolean isImpostor) {
         this.site = site;
         this.producer = producer;
         this.sequence = sequence;
@@ -46,7 +47,7 @@ final class Batch {
         return attempts.stream().filter(attempt -> attempt.stamp() != null).findFirst();
     }
 
-    /** The moments at which it may have been saved unbeknown to its producer. */
+    /** The moments at which it may have been saved without its producer knowing. */
     Stream<Long> doubts() {
         return acknowledgement().isPresent()
                 ? Stream.empty()

@@ -1,5 +1,7 @@
 package dev.tercet.simulation;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.tercet.api.Operations;
 import dev.tercet.engine.Engine;
 import dev.tercet.fakes.Machine;
@@ -29,9 +31,13 @@ final class Cluster {
      *
      * @param error null with a value, and null too if nothing came back
      */
-    record Reply<T>(T value, ErrorCode error, String detail) {
+    record Reply<T>(@Nullable T value, @Nullable ErrorCode error, String detail) {
         boolean isOk() {
             return value != null;
+        }
+
+        T get() {
+            return Objects.requireNonNull(value, detail);
         }
     }
 
@@ -147,10 +153,10 @@ final class Cluster {
         if (!machine.isUp()) {
             return new Reply<>(null, ErrorCode.NOT_READY, "connection refused");
         }
-        Engine engine = engines.get(machine.name());
+        Engine engine = Objects.requireNonNull(engines.get(machine.name()));
         CompletableFuture<Reply<T>> reply = machine.start(() -> {
             try {
-                return new Reply<>(request.apply(engine), null, null);
+                return new Reply<>(request.apply(engine), null, "");
             } catch (TercetException e) {
                 return new Reply<>(null, e.code(), e.getMessage());
             }
@@ -169,7 +175,7 @@ final class Cluster {
             Machine machine = pick(liveMachines());
             Reply<T> reply = ask(machine, request);
             if (reply.isOk()) {
-                return reply.value();
+                return reply.get();
             }
             if (now() > deadline) {
                 throw new Violation(promise, machine.name() + " still says " + reply.error() + ": " + reply.detail());

@@ -52,30 +52,28 @@ final class DiskHarm {
     /** The process runs on, and is not told. */
     String damage(Machine machine) {
         List<String> files = machine.disk().files();
-        switch (files.isEmpty() ? 0 : cluster.random.nextInt(6)) {
+        return switch (files.isEmpty() ? 0 : cluster.random.nextInt(6)) {
             case 0 -> {
                 machine.disk().damageLedgers();
-                return "ledger entries on " + machine.name() + " are damaged";
+                yield "ledger entries on " + machine.name() + " are damaged";
             }
             case 1 -> {
                 String path = cluster.pick(files);
                 machine.disk().delete(path);
-                return path + " vanishes from " + machine.name();
+                yield path + " vanishes from " + machine.name();
             }
             case 2 -> {
                 machine.disk().damageFiles();
-                return "some files on " + machine.name() + " are damaged";
+                yield "some files on " + machine.name() + " are damaged";
             }
             case 3 -> {
                 String path = cluster.pick(files);
                 int offset = cluster.random.nextInt(1 + machine.disk().read(path).length);
                 machine.disk().spoilSector(path, offset);
-                return "byte " + offset + " of " + path + " on " + machine.name() + " cannot be read";
+                yield "byte " + offset + " of " + path + " on " + machine.name() + " cannot be read";
             }
-            default -> {
-                return flipBits(machine, Map.of(), sizes(machine));
-            }
-        }
+            default -> flipBits(machine, Map.of(), sizes(machine));
+        };
     }
 
     Map<String, Integer> sizes(Machine machine) {

@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import java.util.Objects;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import java.util.HashMap;
@@ -61,7 +62,7 @@ final class Faults {
                 + switch (cluster.random.nextInt(backup == null ? 2 : 4)) {
                     case 0 -> did(machine::wipe, " loses its disk");
                     case 1 -> did(machine::corrupt, " has a corrupt disk");
-                    default -> did(() -> machine.rollBack(backup), " gets an old disk");
+                    default -> did(() -> machine.rollBack(Objects.requireNonNull(backup)), " gets an old disk");
                 };
     }
 

@@ -106,7 +106,7 @@ final class Producers {
         batch.awaited.remove(Long.valueOf(sentMillis));
         boolean refused = reply.error() != null && reply.error() != ErrorCode.IN_DOUBT;
         batch.attempts.add(new Batch.Attempt(
-                sentMillis, cluster.now(), reply.isOk() ? reply.value().stamp() : null, refused));
+                sentMillis, cluster.now(), reply.isOk() ? reply.get().stamp() : null, refused));
     }
 
     /** Returns whether a node could tell. */

@@ -43,7 +43,7 @@ final class Recovery {
             if (!reply.isOk()) {
                 return Optional.of(machine.name() + " gives no status: " + reply.detail());
             }
-            Status status = reply.value();
+            Status status = reply.get();
             boolean isReady = Boolean.TRUE.equals(
                     cluster.ask(machine, engine -> engine.operations().isReady())
                             .value());
