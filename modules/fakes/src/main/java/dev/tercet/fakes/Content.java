@@ -1,11 +1,11 @@
 package dev.tercet.fakes;
 
-import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One file's bytes, and how many of them would survive a power cut. */
 final class Content {

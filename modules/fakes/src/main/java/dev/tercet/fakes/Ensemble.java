@@ -1,15 +1,15 @@
 package dev.tercet.fakes;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.runtime.Registry;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The registry's voters, one on each site's first node. It models consensus as clients see it: the documents can

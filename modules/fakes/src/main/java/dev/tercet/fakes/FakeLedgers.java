@@ -1,7 +1,5 @@
 package dev.tercet.fakes;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import dev.tercet.fakes.Links.Traffic;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -9,8 +7,10 @@ import dev.tercet.runtime.Ledgers;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One process's ledger client. Each bookie is reached separately, so an entry may be on one, both or neither. */
 final class FakeLedgers implements Ledgers {

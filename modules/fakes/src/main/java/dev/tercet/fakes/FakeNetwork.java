@@ -1,6 +1,5 @@
 package dev.tercet.fakes;
 
-import org.jspecify.annotations.Nullable;
 import dev.tercet.fakes.Links.Traffic;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -17,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** One process's end of the network. Messages cross as bytes, so two nodes never share an object. */
 final class FakeNetwork implements Network {
@@ -130,7 +130,8 @@ final class FakeNetwork implements Network {
                         Wire.decode(request, rpc.request()), message -> out.accept(Wire.encode(message))));
     }
 
-    @Nullable BiConsumer<byte[], Consumer<byte[]>> streamHandler(String name) {
+    @Nullable
+    BiConsumer<byte[], Consumer<byte[]>> streamHandler(String name) {
         return streamHandlers.get(name);
     }
 

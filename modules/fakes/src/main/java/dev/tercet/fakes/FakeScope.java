@@ -1,6 +1,5 @@
 package dev.tercet.fakes;
 
-import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Cancelled;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A group of simulated tasks that are cancelled together. */
 final class FakeScope implements Scope {

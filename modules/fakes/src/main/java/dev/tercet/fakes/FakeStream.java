@@ -1,7 +1,5 @@
 package dev.tercet.fakes;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.tercet.fakes.Links.Traffic;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -12,8 +10,10 @@ import dev.tercet.runtime.Signal;
 import dev.tercet.runtime.Wire;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Both ends of one stream. A lost message breaks it, and each end learns of that in its own time. */
 final class FakeStream<R> implements Network.Inbound<R> {
@@ -22,7 +22,8 @@ final class FakeStream<R> implements Network.Inbound<R> {
     private static final long KEEPALIVE_MILLIS = 2_000;
 
     /** A message, or the reason that no more will come. */
-    private record Frame(byte @Nullable [] message, @Nullable TercetException end) {}
+    private record Frame(
+            byte @Nullable [] message, @Nullable TercetException end) {}
 
     private final Links links;
     private final FakeNetwork client;

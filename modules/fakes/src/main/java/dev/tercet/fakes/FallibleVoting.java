@@ -1,11 +1,11 @@
 package dev.tercet.fakes;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Voters whose copies of the registry lie on their machines' disks, and so can be empty, old, damaged or foreign. As in

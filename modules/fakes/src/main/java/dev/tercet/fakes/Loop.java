@@ -1,8 +1,8 @@
 package dev.tercet.fakes;
 
-import org.jspecify.annotations.Nullable;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Virtual time: one queue of events, one random generator, and a hash of all that has happened. */
 final class Loop {
@@ -31,7 +31,8 @@ final class Loop {
     private @Nullable AssertionError failure;
 
     /** The task that has the turn, or null between tasks. */
-    @Nullable Task running;
+    @Nullable
+    Task running;
 
     Loop(long seed) {
         random = new SplittableRandom(seed);

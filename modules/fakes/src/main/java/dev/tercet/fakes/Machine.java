@@ -1,6 +1,5 @@
 package dev.tercet.fakes;
 
-import org.jspecify.annotations.Nullable;
 import dev.tercet.runtime.Counters;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.tuning.Tuning;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One node's computer: a disk, a clock, and at most one process at a time. Its faults are its methods. */
 public final class Machine {
@@ -36,6 +36,7 @@ public final class Machine {
     private long memoryBytes = 256 << 20;
     private long clockOffsetMillis;
     private int writesUntilPowerLoss;
+
     @SuppressWarnings("NullAway.Init")
     private Platform platform;
 

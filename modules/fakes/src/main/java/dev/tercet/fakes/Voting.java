@@ -1,7 +1,7 @@
 package dev.tercet.fakes;
 
-import org.jspecify.annotations.Nullable;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the voters' disks mean to the {@link Ensemble}. By default they are perfect, and so mean nothing. */
 interface Voting {

@@ -1,6 +1,5 @@
 package dev.tercet.fakes;
 
-import org.jspecify.annotations.Nullable;
 import dev.tercet.model.Topology;
 import dev.tercet.runtime.Ledgers;
 import dev.tercet.runtime.Registry;
@@ -17,6 +16,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A whole cluster on one thread, in virtual time. All randomness comes from the seed, so a run repeats exactly.
@@ -76,7 +76,8 @@ public final class World implements AutoCloseable {
         return Objects.requireNonNull(find(name), () -> "there is no machine named " + name);
     }
 
-    @Nullable Machine find(String name) {
+    @Nullable
+    Machine find(String name) {
         return machines.get(name);
     }
 

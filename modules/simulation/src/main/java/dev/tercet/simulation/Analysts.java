@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Asks every kind of question, in every way, at every node, and records the answers. Failures are no answers. */
+/** Asks every kind of question, in every way, at every node, and records the answers. Errors are not recorded. */
 final class Analysts {
     private static final int MAX_GAP_MILLIS = 400;
     private static final int PULSE_MILLIS = 1_000;
@@ -39,7 +39,7 @@ final class Analysts {
         scope.close();
     }
 
-    /** A steady look at each site, so that the checkers of freshness do not depend on luck. */
+    /** Asks for the count at each site every second, so that the checkers of freshness do not depend on luck. */
     private void watchCounts() {
         for (int beat = 0; ; beat++) {
             Moment moment = beat % 3 == 0 ? new Moment(true, 0, null, Moment.DEFAULT_TIMEOUT_MS) : Moment.LATEST;

@@ -15,7 +15,7 @@ import java.util.function.Supplier;
  */
 final class Audit {
     static final String PROMISE = "answers when whole";
-    private static final long PATIENCE_MILLIS = 15_000;
+    private static final long TIMEOUT_MILLIS = 15_000;
 
     private final Cluster cluster;
     private final History history;
@@ -54,17 +54,20 @@ final class Audit {
     }
 
     private void demand(Question question, Analysts analysts) {
-        if (question instanceof Question.Triangles listing && Shapes.forgetsSoon(cluster.topology())) {
-            persist(listing.toString(), () -> failureWithinHistory(listing, analysts));
-            demandLargePages(listing.number(), analysts);
+        if (question instanceof Question.Triangles listing && Shapes.hasShortHistory(cluster.topology())) {
+            retryUntilAnswered(listing.toString(), () -> failureWithinHistory(listing, analysts));
+            // A cramped tuning looks at so few neighbours for each page that even a large one may outlast the history.
+            if (!cluster.scenario.cramped()) {
+                demandLargePages(listing.number(), analysts);
+            }
         } else {
-            persist(question.toString(), () -> failure(ask(question, analysts)));
+            retryUntilAnswered(question.toString(), () -> failure(ask(question, analysts)));
         }
     }
 
     private void demandLargePages(long number, Analysts analysts) {
         Question listing = new Question.Triangles(number, Answers.MAX_LIMIT);
-        persist(listing.toString(), () -> failure(ask(listing, analysts)));
+        retryUntilAnswered(listing.toString(), () -> failure(ask(listing, analysts)));
     }
 
     /** A walk through many pages may rightly get a 410, but only if T has moved on by the whole history meanwhile. */
@@ -86,14 +89,14 @@ final class Audit {
     }
 
     private long watermark(Moment moment) {
-        return cluster.insist(
-                        PROMISE, PATIENCE_MILLIS, engine -> engine.answers().count(moment))
+        return cluster.askUntilAnswered(
+                        PROMISE, TIMEOUT_MILLIS, engine -> engine.answers().count(moment))
                 .watermark();
     }
 
     private void settle(Batch batch, boolean counts, long watermark, Producers producers) {
         Optional<Batch.Attempt> acknowledgement = batch.acknowledgement();
-        if (batch.producer != null && !batch.isImpostor && (acknowledgement.isEmpty() || cluster.oneIn(4))) {
+        if (batch.producer != null && !batch.reusesSequence && (acknowledgement.isEmpty() || cluster.oneIn(4))) {
             demandLookUp(batch, producers);
         }
         if (counts) {
@@ -107,13 +110,13 @@ final class Audit {
         }
     }
 
-    /** A retired site's node must not lie, but owes no reply: it may have been left paused. */
+    /** A retired site's node must not give a wrong reply, but need not reply at all, since it may have been left paused. */
     private void demandLookUp(Batch batch, Producers producers) {
         Machine any = cluster.pick(cluster.world.machines());
         if (!cluster.liveMachines().contains(any)) {
             producers.lookUp(batch, any);
         }
-        persist("the look-up of " + batch, () -> {
+        retryUntilAnswered("the look-up of " + batch, () -> {
             boolean isAnswered = producers.lookUp(batch, cluster.pick(cluster.liveMachines()));
             return isAnswered ? Optional.empty() : Optional.of("it cannot tell");
         });
@@ -135,14 +138,14 @@ final class Audit {
     }
 
     private List<Answers.Subscriber> rows(List<Long> numbers, Moment moment) {
-        return cluster.insist(
-                        PROMISE, PATIENCE_MILLIS, engine -> engine.answers().subscribers(numbers, moment))
+        return cluster.askUntilAnswered(
+                        PROMISE, TIMEOUT_MILLIS, engine -> engine.answers().subscribers(numbers, moment))
                 .subscribers();
     }
 
     /** @param attempt gives the reason if it failed */
-    private void persist(String what, Supplier<Optional<String>> attempt) {
-        long deadline = cluster.now() + PATIENCE_MILLIS;
+    private void retryUntilAnswered(String what, Supplier<Optional<String>> attempt) {
+        long deadline = cluster.now() + TIMEOUT_MILLIS;
         for (Optional<String> failure = attempt.get(); failure.isPresent(); failure = attempt.get()) {
             if (cluster.now() > deadline) {
                 throw new Violation(PROMISE, "no node answers " + what + ": " + failure.get());

@@ -1,18 +1,20 @@
 package dev.tercet.simulation;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One batch, and all that its producer ever learnt about it. */
 final class Batch {
     /** @param stamp null unless acknowledged */
-    record Attempt(long sentMillis, long repliedMillis, @Nullable Long stamp, boolean refused) {}
+    record Attempt(
+            long sentMillis, long repliedMillis, @Nullable Long stamp, boolean refused) {}
 
     /** @param stamp null if the reply was that the batch is not saved */
-    record Lookup(long askedMillis, long repliedMillis, @Nullable Long stamp) {}
+    record Lookup(
+            long askedMillis, long repliedMillis, @Nullable Long stamp) {}
 
     final int site;
     final @Nullable String producer;
@@ -23,7 +25,7 @@ final class Batch {
     final long marker;
 
     /** It reuses the producer and sequence of a batch that was already acknowledged. */
-    final boolean isImpostor;
+    final boolean reusesSequence;
 
     /** When each attempt that is still without an outcome was sent. */
     final List<Long> awaited = new ArrayList<>();
@@ -32,15 +34,16 @@ final class Batch {
     final List<Lookup> lookups = new ArrayList<>();
 
     /** The stamp from which the marker is counted once all faults have ended, or null if it is not. */
-    @Nullable Long countedFrom;
+    @Nullable
+    Long countedFrom;
 
-    Batch(int site, @Nullable String producer, long sequence, long[] ends, boolean isImpostor) {
+    Batch(int site, @Nullable String producer, long sequence, long[] ends, boolean reusesSequence) {
         this.site = site;
         this.producer = producer;
         this.sequence = sequence;
         this.ends = ends;
         this.marker = ends[0];
-        this.isImpostor = isImpostor;
+        this.reusesSequence = reusesSequence;
     }
 
     Optional<Attempt> acknowledgement() {

@@ -21,11 +21,11 @@ final class BatchChecks {
         return breaches(history, batch -> batch.wasOnlyRefused() && batch.countedFrom != null);
     }
 
-    /** And other content under a saved sequence is never taken. */
+    /** A retry gets the original stamp, and other content under a saved sequence is never accepted. */
     static Stream<String> retryReturnsTheStamp(History history) {
         return breaches(
                 history,
-                batch -> batch.isImpostor
+                batch -> batch.reusesSequence
                         ? batch.acknowledgement().isPresent() || batch.countedFrom != null
                         : batch.attempts.stream()
                                         .map(Batch.Attempt::stamp)
@@ -46,8 +46,9 @@ final class BatchChecks {
                                     .mapToLong(Batch.Attempt::sentMillis)
                                     .min()
                                     .orElseThrow();
-                            return acknowledged.stamp() < firstSent - STAMP_ERROR_MILLIS
-                                    || acknowledged.stamp() > acknowledged.repliedMillis() + STAMP_ERROR_MILLIS;
+                            long stamp = Objects.requireNonNull(acknowledged.stamp());
+                            return stamp < firstSent - STAMP_ERROR_MILLIS
+                                    || stamp > acknowledged.repliedMillis() + STAMP_ERROR_MILLIS;
                         })
                         .isPresent());
     }
@@ -65,13 +66,13 @@ final class BatchChecks {
     /** A batch that counts may be denied only while it could still have been on its way. */
     private static boolean deniesTooLate(History history, Batch batch, Batch.Lookup denial) {
         long askedMillis = denial.askedMillis();
+        long countedFrom = Objects.requireNonNull(batch.countedFrom);
         boolean wasKnown = batch.attempts.stream()
                         .anyMatch(attempt -> attempt.stamp() != null && attempt.repliedMillis() < askedMillis)
                 || batch.lookups.stream()
                         .anyMatch(lookup -> lookup.stamp() != null && lookup.repliedMillis() < askedMillis)
                 || history.answers.stream()
-                        .anyMatch(answer ->
-                                answer.receivedMillis() < askedMillis && answer.watermark() >= batch.countedFrom);
+                        .anyMatch(answer -> answer.receivedMillis() < askedMillis && answer.watermark() >= countedFrom);
         boolean wasFinal = history.retirements.stream()
                 .anyMatch(retired -> retired.sites().contains(batch.site)
                         && retired.covers(askedMillis, denial.repliedMillis())

@@ -1,7 +1,5 @@
 package dev.tercet.simulation;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.tercet.api.Operations;
 import dev.tercet.engine.Engine;
 import dev.tercet.fakes.Machine;
@@ -13,6 +11,7 @@ import dev.tercet.runtime.Platform;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +20,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,7 +41,7 @@ final class Cluster {
         }
     }
 
-    static final long OPERATOR_PATIENCE_MILLIS = 60_000;
+    static final long OPERATOR_TIMEOUT_MILLIS = 60_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
     private static final long CLIENT_TIMEOUT_MILLIS = 20_000;
@@ -50,17 +50,17 @@ final class Cluster {
     final World world;
     final Scenario scenario;
     final RandomGenerator random;
-    private final UnaryOperator<Platform> sabotage;
+    private final UnaryOperator<Platform> plantedBug;
     private final Map<String, Engine> engines = new HashMap<>();
     private final Set<Integer> lostSites = new TreeSet<>();
     private Topology topology;
 
-    Cluster(World world, Scenario scenario, UnaryOperator<Platform> sabotage) {
+    Cluster(World world, Scenario scenario, UnaryOperator<Platform> plantedBug) {
         this.scenario = scenario;
         this.world = world;
         this.random = world.random();
         this.topology = world.topology();
-        this.sabotage = sabotage;
+        this.plantedBug = plantedBug;
         if (scenario.hasFallibleVoters()) {
             world.makeVotersFallible(new ProductVoterRule(this));
         }
@@ -115,7 +115,7 @@ final class Cluster {
         }
         LOG.info("Booting {}", machine.name());
         Platform platform = machine.boot(scenario.tuning());
-        Engine engine = new Engine(sabotage.apply(platform), topology, machine.name());
+        Engine engine = new Engine(plantedBug.apply(platform), topology, machine.name());
         engines.put(machine.name(), engine);
         platform.scope().spawn("main", () -> {
             try {
@@ -169,8 +169,8 @@ final class Cluster {
     }
 
     /** Asks one live node after another until one answers. Not getting an answer breaks the promise. */
-    <T> T insist(String promise, long patienceMillis, Function<Engine, T> request) {
-        long deadline = now() + patienceMillis;
+    <T> T askUntilAnswered(String promise, long timeoutMillis, Function<Engine, T> request) {
+        long deadline = now() + timeoutMillis;
         while (true) {
             Machine machine = pick(liveMachines());
             Reply<T> reply = ask(machine, request);
@@ -186,7 +186,7 @@ final class Cluster {
 
     /** Gives an operator's order, which some node must accept in time. */
     void order(String promise, Consumer<Operations> order) {
-        insist(promise, OPERATOR_PATIENCE_MILLIS, engine -> {
+        askUntilAnswered(promise, OPERATOR_TIMEOUT_MILLIS, engine -> {
             order.accept(engine.operations());
             return true;
         });

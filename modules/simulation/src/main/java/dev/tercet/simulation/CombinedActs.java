@@ -1,6 +1,6 @@
 package dev.tercet.simulation;
 
-import static dev.tercet.simulation.Faults.tell;
+import static dev.tercet.simulation.Faults.announce;
 
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
@@ -57,13 +57,13 @@ final class CombinedActs {
     void ioErrors() {
         for (int round = 1 + cluster.random.nextInt(2); round > 0; round--) {
             List<Machine> machines = someMachines();
-            tell(harm.failCalls(machines));
+            announce(harm.failCalls(machines));
             pause(4_000);
             if (cluster.oneIn(2)) {
                 machines.stream().filter(_ -> !cluster.oneIn(4)).forEach(cluster::boot);
             }
             pause(cluster.oneIn(3) ? 90_000 : 6_000);
-            tell(harm.heal(machines));
+            announce(harm.heal(machines));
             cluster.heal();
             pause(15_000);
         }
@@ -78,13 +78,13 @@ final class CombinedActs {
     void badDisksAtAColdStart() {
         if (cluster.oneIn(2)) {
             // Some voters and replicas fall behind.
-            tell(faults.split(someSites((cluster.sites() - 1) / 2)));
+            announce(faults.split(someSites((cluster.sites() - 1) / 2)));
             pause(8_000);
         }
         coldStart(() -> {
-            world.machines(anySite()).forEach(machine -> tell(faults.spoilDisk(machine)));
+            world.machines(anySite()).forEach(machine -> announce(faults.replaceOrCorruptDisk(machine)));
             if (cluster.oneIn(3)) {
-                tell(harm.failCalls(someMachines()));
+                announce(harm.failCalls(someMachines()));
             }
         });
     }
@@ -93,7 +93,7 @@ final class CombinedActs {
     void damageThenLoss() {
         int site = anySite();
         for (int step = 1 + cluster.random.nextInt(6); step > 0; step--) {
-            tell(harm.damage(cluster.pick(world.machines(site))));
+            announce(harm.damage(cluster.pick(world.machines(site))));
             pause(3_000);
         }
         hasHiddenDamage = true;
@@ -109,7 +109,7 @@ final class CombinedActs {
             Map<String, Integer> before = flips.isEmpty() ? Map.of() : harm.sizes(machine);
             cluster.sleep(APART_MILLIS);
             Map<String, Integer> after = harm.sizes(machine);
-            flips.add(() -> tell(harm.flipBits(machine, before, after)));
+            flips.add(() -> announce(harm.flipBits(machine, before, after)));
             cluster.sleep(APART_MILLIS);
         }
         // The lanes drop those records meanwhile, or else they would be a further copy.
@@ -130,22 +130,22 @@ final class CombinedActs {
         Runnable putRight = switch (cluster.random.nextInt(3)) {
             case 0 -> {
                 machine.swapDisks(other);
-                tell(machine.name() + " and " + other.name() + " swap disks");
+                announce(machine.name() + " and " + other.name() + " swap disks");
                 yield () -> machine.swapDisks(other);
             }
             case 1 -> {
                 machine.rollBack(other.backUp());
-                tell(machine.name() + " gets a copy of the disk of " + other.name());
+                announce(machine.name() + " gets a copy of the disk of " + other.name());
                 yield machine::wipe;
             }
             default -> {
                 machine.rollBack(ForeignCluster.diskOf(cluster, machine.name()));
-                tell(machine.name() + " gets the disk of its namesake in another cluster");
+                announce(machine.name() + " gets the disk of its namesake in another cluster");
                 yield machine::wipe;
             }
         };
         if (!cluster.oneIn(3)) {
-            tell(harm.flipBits(machine, Map.of(), harm.sizes(machine)));
+            announce(harm.flipBits(machine, Map.of(), harm.sizes(machine)));
         }
         if (cluster.oneIn(3)) {
             coldStart(() -> {});
@@ -153,7 +153,7 @@ final class CombinedActs {
         cluster.heal();
         cluster.sleep(10_000);
         pause(20_000);
-        tell("the operator puts the disks right");
+        announce("the operator puts the disks right");
         putRight.run();
     }
 
@@ -164,7 +164,7 @@ final class CombinedActs {
         for (int site : wrong) {
             steps.add(() -> {
                 world.machines(site).forEach(machine -> machine.setClockOffset(errorMillis));
-                tell("the clocks of site " + site + " are off by " + errorMillis + " ms");
+                announce("the clocks of site " + site + " are off by " + errorMillis + " ms");
             });
         }
         // Mostly the right clocks are cut off, so that the wrong ones outnumber those that remain.
@@ -173,7 +173,7 @@ final class CombinedActs {
                 .filter(site -> anyMayBeCut || !wrong.contains(site))
                 .limit(cluster.sites() / 2)
                 .toList();
-        steps.add(() -> tell(faults.split(side)));
+        steps.add(() -> announce(faults.split(side)));
         switch (cluster.random.nextInt(4)) {
             case 0 -> steps.add(() -> coldStart(() -> {}));
             case 1 -> steps.add(() -> someMachines().forEach(cluster::boot));
@@ -186,7 +186,7 @@ final class CombinedActs {
         cluster.sleep(8_000);
         pause(15_000);
         if (cluster.oneIn(2)) {
-            tell("the network heals");
+            announce("the network heals");
             world.heal();
             pause(10_000);
         }
@@ -197,7 +197,9 @@ final class CombinedActs {
         if (cluster.oneIn(2)) {
             replan();
         } else {
-            doomed.stream().filter(_ -> !cluster.oneIn(3)).forEach(machine -> tell(faults.spoilDisk(machine)));
+            doomed.stream()
+                    .filter(_ -> !cluster.oneIn(3))
+                    .forEach(machine -> announce(faults.replaceOrCorruptDisk(machine)));
             cluster.heal();
         }
         new Storm(cluster, faults, false)
@@ -205,8 +207,8 @@ final class CombinedActs {
                 .perhaps(1, _ -> harm.heal(cluster.liveMachines()))
                 .perhaps(2, _ -> harm.slowSyncs(someMachines()))
                 .perhaps(2, _ -> harm.damage(cluster.pick(doomed)))
-                .perhaps(3, _ -> faults.spoilDisk(cluster.pick(doomed)))
-                .blow();
+                .perhaps(3, _ -> faults.replaceOrCorruptDisk(cluster.pick(doomed)))
+                .run();
         hasHiddenDamage = true;
     }
 
@@ -217,7 +219,7 @@ final class CombinedActs {
     void lossAtADeletion() {
         if (!cluster.oneIn(4)) {
             List<Integer> prompt = someSites(cluster.random.nextInt(2));
-            tell(harm.slowFileSyncs(
+            announce(harm.slowFileSyncs(
                     cluster.liveMachines().stream()
                             .filter(machine -> !prompt.contains(machine.site()))
                             .toList(),
@@ -238,7 +240,7 @@ final class CombinedActs {
             cluster.sleep(DELETION_WAIT_MILLIS);
             deletion.complete("nothing was deleted");
         });
-        tell(world.scheduler().await(deletion));
+        announce(world.scheduler().await(deletion));
         destroySite(anySite());
     }
 
@@ -246,13 +248,13 @@ final class CombinedActs {
     private void destroySite(int site) {
         world.machines(site).forEach(Machine::losePower);
         world.machines(site).forEach(Machine::wipe);
-        tell("site " + site + " is destroyed");
+        announce("site " + site + " is destroyed");
         if (cluster.canSpareASite() && cluster.oneIn(2)) {
             String name = cluster.topology().siteName(site);
             cluster.giveUp(site);
             cluster.heal();
             cluster.order("retires", operations -> operations.retire(name));
-            tell("site " + name + " is retired");
+            announce("site " + name + " is retired");
             recovery.healAndAwait();
             cluster.order("restores", operations -> operations.restore(name));
             cluster.takeBack(site);
@@ -261,7 +263,7 @@ final class CombinedActs {
 
     /** All power fails, and the nodes come back one by one. */
     private void coldStart(Runnable whileDown) {
-        tell(faults.cutPower(cluster.liveMachines()));
+        announce(faults.cutPower(cluster.liveMachines()));
         whileDown.run();
         long gapMillis = cluster.pick(List.of(10L, 1_000L, 4_000L));
         for (Machine machine : shuffled(cluster.liveMachines())) {
@@ -272,7 +274,7 @@ final class CombinedActs {
 
     private void replan() {
         cluster.order("replans", operations -> operations.replan(null));
-        tell("a new plan is ordered");
+        announce("a new plan is ordered");
     }
 
     /** All of them, those of one site, or one. */

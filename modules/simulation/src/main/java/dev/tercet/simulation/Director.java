@@ -1,6 +1,6 @@
 package dev.tercet.simulation;
 
-import static dev.tercet.simulation.Faults.tell;
+import static dev.tercet.simulation.Faults.announce;
 
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Plays the acts: makes the faults, does the operator's part, and notes what may be demanded meanwhile. */
+/** Plays the acts: injects the faults, does what an operator would, and records which promises apply meanwhile. */
 final class Director {
     private static final Logger LOG = LoggerFactory.getLogger(Director.class);
 
@@ -36,11 +36,11 @@ final class Director {
         this.combined = new CombinedActs(cluster, faults);
     }
 
-    /** Now and then the faults do not wait for the cluster to be founded. */
+    /** Starts the cluster. In one run in ten, faults begin before it has been founded. */
     void open() {
         if (cluster.oneIn(10)) {
             cluster.heal();
-            new Storm(cluster, faults, false).blow();
+            new Storm(cluster, faults, false).run();
         }
         recovery.healAndAwait();
     }
@@ -52,21 +52,23 @@ final class Director {
         awaitFreshAnswer();
         LOG.info("Act {}", act);
         switch (act) {
-            case NODE_FAULT -> mildly(this::failNode);
-            case LINK_FAULT -> mildly(() -> lasting(faults.spoilLink()));
+            case NODE_FAULT -> demandFreshness(this::failNode);
+            case LINK_FAULT -> demandFreshness(() -> lasting(faults.breakLink()));
             case CLOCK_FAULT ->
-                mildly(() -> lasting(cluster.canSpareASite() ? faults.stepClocks(anySite()) : "nothing happens"));
+                demandFreshness(
+                        () -> lasting(cluster.canSpareASite() ? faults.stepClocks(anySite()) : "nothing happens"));
             case PARTIAL_PARTITION -> partitionPartly();
             case CUT -> cut();
-            case STORM -> new Storm(cluster, faults, true).blow();
-            case SITE_DISKS -> world.machines(anySite()).forEach(machine -> tell(faults.spoilDisk(machine)));
+            case STORM -> new Storm(cluster, faults, true).run();
+            case SITE_DISKS ->
+                world.machines(anySite()).forEach(machine -> announce(faults.replaceOrCorruptDisk(machine)));
             case OUTAGE -> outage();
             case REPLAN -> replan();
             case RETIRE -> {
                 if (cluster.canSpareASite()) {
                     new Retirement(cluster, faults, history).play();
                 } else {
-                    new Storm(cluster, faults, true).blow();
+                    new Storm(cluster, faults, true).run();
                 }
             }
             case IO_ERRORS -> combined.ioErrors();
@@ -113,8 +115,8 @@ final class Director {
         }
     }
 
-    /** With no site to spare, one voter or one link is all that stands between the cluster and a freeze. */
-    private void mildly(Supplier<String> fault) {
+    /** Demands freshness during the fault, unless the cluster has so few sites that one voter or link can freeze it. */
+    private void demandFreshness(Supplier<String> fault) {
         long fromMillis = cluster.now();
         String what = fault.get();
         if (cluster.canSpareASite()) {
@@ -124,26 +126,26 @@ final class Director {
     }
 
     private String lasting(String fault) {
-        tell(fault);
+        announce(fault);
         cluster.sleep(LASTING_FAULT_MILLIS);
         return fault;
     }
 
     private String failNode() {
         Machine machine = cluster.pick(cluster.liveMachines());
-        String fault = tell(faults.stopNode(machine));
+        String fault = announce(faults.stopNode(machine));
         cluster.sleep(cluster.oneIn(2) ? LASTING_FAULT_MILLIS : cluster.random.nextLong(6_000));
-        return cluster.oneIn(2) ? fault + ", then " + tell(faults.spoilDisk(machine)) : fault;
+        return cluster.oneIn(2) ? fault + ", then " + announce(faults.replaceOrCorruptDisk(machine)) : fault;
     }
 
     private void partitionPartly() {
         Supplier<String> fault = () -> faults.losePeers(cluster.pick(cluster.liveMachines()));
         if (cluster.oneIn(5)) {
-            tell(fault.get());
-            tell(fault.get());
-            new Storm(cluster, faults, true).blow();
+            announce(fault.get());
+            announce(fault.get());
+            new Storm(cluster, faults, true).run();
         } else {
-            mildly(() -> lasting(fault.get()));
+            demandFreshness(() -> lasting(fault.get()));
         }
     }
 
@@ -165,11 +167,11 @@ final class Director {
     private void outage() {
         List<Machine> down =
                 cluster.oneIn(2) ? world.machines(anySite()) : List.of(cluster.pick(cluster.liveMachines()));
-        tell(faults.cutPower(down));
+        announce(faults.cutPower(down));
         cluster.sleep(OUTAGE_MILLIS);
         cluster.heal();
         cluster.sleep(cluster.random.nextLong(6_000));
-        tell(faults.cutPower(down));
+        announce(faults.cutPower(down));
     }
 
     private void replan() {
@@ -179,14 +181,14 @@ final class Director {
             cluster.boot(added);
         }
         Topology wanted = added == null ? null : cluster.topology();
-        tell("generation "
-                + cluster.insist(
+        announce("generation "
+                + cluster.askUntilAnswered(
                         "replans",
-                        Cluster.OPERATOR_PATIENCE_MILLIS,
+                        Cluster.OPERATOR_TIMEOUT_MILLIS,
                         engine -> engine.operations().replan(wanted))
                 + " is planned");
         if (cluster.oneIn(2)) {
-            new Storm(cluster, faults, true).blow();
+            new Storm(cluster, faults, true).run();
         } else {
             recovery.healAndAwait();
             history.mildFaults.add(new History.Span("a new plan", fromMillis, cluster.now(), cluster.liveSites()));

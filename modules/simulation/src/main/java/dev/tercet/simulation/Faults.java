@@ -1,11 +1,11 @@
 package dev.tercet.simulation;
 
-import java.util.Objects;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,7 +56,7 @@ final class Faults {
     }
 
     /** Kills the node too. */
-    String spoilDisk(Machine machine) {
+    String replaceOrCorruptDisk(Machine machine) {
         Machine.Backup backup = backups.get(machine.name());
         return machine.name()
                 + switch (cluster.random.nextInt(backup == null ? 2 : 4)) {
@@ -71,7 +71,7 @@ final class Faults {
         return machine.name() + " runs out of disk";
     }
 
-    String spoilLink() {
+    String breakLink() {
         int a = cluster.pick(cluster.liveSites());
         int b = cluster.pick(
                 cluster.liveSites().stream().filter(site -> site != a).toList());
@@ -84,7 +84,7 @@ final class Faults {
                 };
     }
 
-    /** One node loses whole sites, or a neighbour, or any of its peers. Its neighbours lose nothing else. */
+    /** One node loses whole sites, or a neighbour, or any of its peers. No other connection is affected. */
     String losePeers(Machine machine) {
         List<Machine> peers =
                 cluster.liveMachines().stream().filter(peer -> peer != machine).toList();
@@ -144,7 +144,7 @@ final class Faults {
         return machine.name() + " computes and writes slowly";
     }
 
-    static String tell(String event) {
+    static String announce(String event) {
         LOG.info("Fault: {}", event);
         return event;
     }

@@ -4,7 +4,7 @@ import dev.tercet.api.Moment;
 import java.util.ArrayList;
 import java.util.List;
 
-/** All that clients sent and got back, and the spans in which the faults were mild or known enough to promise more. */
+/** All that clients sent and got back, and the periods in which the faults were mild enough for further promises to apply. */
 final class History {
     record Answer(
             String node,
@@ -31,7 +31,7 @@ final class History {
         }
     }
 
-    /** False if the run broke off, so that nobody found out what became of the batches in doubt. */
+    /** False if the run ended early, so that nobody found out what became of the batches in doubt. */
     boolean isAudited;
 
     final List<Batch> batches = new ArrayList<>();
@@ -47,6 +47,6 @@ final class History {
     /** The other side of each cut, where it had a quorum. */
     final List<Span> majorities = new ArrayList<>();
 
-    /** From the operator's being told that the site is retired until it was restored. */
+    /** From the moment when a site's retirement was confirmed until the site was restored. */
     final List<Span> retirements = new ArrayList<>();
 }

@@ -5,6 +5,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.runtime.Scope;
+import java.util.Objects;
 
 /** Every site's producers. They retry, give up, repeat themselves, reuse sequences, and ask what became of batches. */
 final class Producers {
@@ -43,7 +44,7 @@ final class Producers {
     private void produce(int site) {
         for (long sequence = 0; !stopped; sequence += 1 + cluster.random.nextInt(2)) {
             // Only history can show when a batch without a producer was saved.
-            boolean anonymous = cluster.oneIn(10) && !Shapes.forgetsSoon(cluster.topology());
+            boolean anonymous = cluster.oneIn(10) && !Shapes.hasShortHistory(cluster.topology());
             String producer = anonymous ? null : "p" + cluster.random.nextInt(3);
             Batch batch = new Batch(site, producer, sequence, traffic.nextBatch(), false);
             history.batches.add(batch);
@@ -80,7 +81,7 @@ final class Producers {
     }
 
     private void revisit(Batch old) {
-        if (old.producer == null || old.isImpostor) {
+        if (old.producer == null || old.reusesSequence) {
             return;
         }
         switch (cluster.random.nextInt(3)) {
@@ -88,9 +89,9 @@ final class Producers {
             case 1 -> lookUp(old);
             default -> {
                 if (old.acknowledgement().isPresent()) {
-                    Batch impostor = new Batch(old.site, old.producer, old.sequence, traffic.nextBatch(), true);
-                    history.batches.add(impostor);
-                    send(impostor);
+                    Batch conflicting = new Batch(old.site, old.producer, old.sequence, traffic.nextBatch(), true);
+                    history.batches.add(conflicting);
+                    send(conflicting);
                 }
             }
         }
@@ -109,7 +110,7 @@ final class Producers {
                 sentMillis, cluster.now(), reply.isOk() ? reply.get().stamp() : null, refused));
     }
 
-    /** Returns whether a node could tell. */
+    /** Returns whether the node knew what became of the batch. */
     boolean lookUp(Batch batch) {
         return lookUp(batch, cluster.pick(cluster.world.machines()));
     }
@@ -117,8 +118,9 @@ final class Producers {
     boolean lookUp(Batch batch, Machine machine) {
         long askedMillis = cluster.now();
         String site = cluster.topology().siteName(batch.site);
+        String producer = Objects.requireNonNull(batch.producer);
         Cluster.Reply<Long> reply =
-                cluster.ask(machine, engine -> engine.ingest().stampOf(site, batch.producer, batch.sequence));
+                cluster.ask(machine, engine -> engine.ingest().stampOf(site, producer, batch.sequence));
         return (reply.isOk() || reply.error() == ErrorCode.NOT_FOUND)
                 && batch.lookups.add(new Batch.Lookup(askedMillis, cluster.now(), reply.value()));
     }

@@ -6,12 +6,12 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A frozen T is always safe, so after the faults the cluster must also catch up, and say that its copies are whole. */
+/** A frozen T is always safe, so after the faults the cluster must also catch up, and report that it is redundant. */
 final class Recovery {
     static final String PROMISE = "catches up";
 
     private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
-    private static final long PATIENCE_MILLIS = 120_000;
+    private static final long TIMEOUT_MILLIS = 120_000;
 
     /** Status comes from gossip, so for a moment it may still describe the time before the heal. */
     private static final long GOSSIP_MILLIS = 3_000;
@@ -28,7 +28,7 @@ final class Recovery {
         long healedMillis = cluster.now();
         cluster.sleep(GOSSIP_MILLIS);
         for (Optional<String> lack = lack(healedMillis); lack.isPresent(); lack = lack(healedMillis)) {
-            if (cluster.now() - healedMillis > PATIENCE_MILLIS) {
+            if (cluster.now() - healedMillis > TIMEOUT_MILLIS) {
                 throw new Violation(PROMISE, lack.get());
             }
             cluster.sleep(500);

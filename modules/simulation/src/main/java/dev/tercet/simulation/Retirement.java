@@ -1,11 +1,11 @@
 package dev.tercet.simulation;
 
-import static dev.tercet.simulation.Faults.tell;
+import static dev.tercet.simulation.Faults.announce;
 
 import dev.tercet.fakes.Machine;
 import java.util.List;
 
-/** A site is lost, perhaps at a bad moment, and retired. It may reappear, and may be restored. */
+/** A site is lost, perhaps during a storm, and retired. It may reappear, and may be restored. */
 final class Retirement {
     private final Cluster cluster;
     private final Faults faults;
@@ -27,12 +27,12 @@ final class Retirement {
         lose();
         cluster.order("retires", operations -> operations.retire(name));
         long retiredMillis = cluster.now();
-        tell("site " + name + " is retired");
+        announce("site " + name + " is retired");
         if (cluster.oneIn(2)) {
             reappear();
         }
         if (cluster.oneIn(3)) {
-            new Storm(cluster, faults, false).blow();
+            new Storm(cluster, faults, false).run();
             cluster.heal();
         }
         boolean restores = cluster.oneIn(2);
@@ -44,18 +44,18 @@ final class Retirement {
         if (restores) {
             machines.forEach(cluster.oneIn(3) ? Machine::kill : Machine::wipe);
             cluster.order("restores", operations -> operations.restore(name));
-            tell("site " + name + " is restored");
+            announce("site " + name + " is restored");
             cluster.takeBack(site);
         }
     }
 
     private void lose() {
         if (cluster.oneIn(2)) {
-            new Storm(cluster, faults, false).blow();
+            new Storm(cluster, faults, false).run();
         }
         cluster.giveUp(site);
         cluster.heal();
-        tell(
+        announce(
                 switch (cluster.random.nextInt(5)) {
                     case 0, 1 -> faults.cutPower(machines);
                     case 2, 3 -> faults.split(List.of(site));
@@ -66,7 +66,7 @@ final class Retirement {
 
     private void reappear() {
         cluster.sleep(cluster.random.nextLong(5_000));
-        tell("site " + name + " reappears");
+        announce("site " + name + " reappears");
         cluster.world.heal();
         machines.forEach(faults::reviveNode);
     }

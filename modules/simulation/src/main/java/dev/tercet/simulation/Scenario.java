@@ -59,6 +59,11 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
         return new Scenario(seed, topology, acts, Tuning.from(Draw.random(random, tiny)), tiny);
     }
 
+    /** Tiny buffers limit throughput, so a cramped tuning keeps every promise except the 15 s. */
+    boolean promises(String promise) {
+        return !cramped || !promise.equals(Checker.FRESH_THROUGH_ONE_FAULT.name());
+    }
+
     /** Only the combined acts know how to harm no more voters at once than the registry survives. */
     boolean hasFallibleVoters() {
         return acts.stream().allMatch(act -> act.family == Family.COMBINED);

@@ -4,7 +4,7 @@ import dev.tercet.simulation.History.Span;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** What must go on working during a fault. Saying nothing would pass every other checker. */
+/** What must go on working during a fault. A cluster that never replied would pass every other checker. */
 final class ServiceChecks {
     static final long FRESH_MILLIS = 15_000;
 
@@ -25,7 +25,7 @@ final class ServiceChecks {
                 .orElse(0);
     }
 
-    /** How old the best T that the site's analysts had been given ever grew. */
+    /** The greatest age, during the span, of the newest T that the site's analysts had received. */
     private static long worstAgeMillis(History history, Span span, int site) {
         long best = 0;
         long worstAge = 0;

@@ -10,12 +10,12 @@ import java.util.stream.IntStream;
 
 /** Draws a cluster: mostly small, since small ones run fast and leave the protocol the least room. */
 final class Shapes {
-    /** Tallies take snapshots and trim their logs only once history has expired, which a run must live to see. */
+    /** Tallies take snapshots and trim their logs only once history has expired, which must happen within a run. */
     private static final int SHORT_HISTORY_S = 6;
 
     private Shapes() {}
 
-    static boolean forgetsSoon(Topology topology) {
+    static boolean hasShortHistory(Topology topology) {
         return topology.settings().historyS() == SHORT_HISTORY_S;
     }
 

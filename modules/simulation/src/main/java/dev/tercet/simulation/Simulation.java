@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One seed: a cluster, its clients, a few acts of faults, and then the judgement. */
+/** One seed: a cluster, its clients, a few acts of faults, and then the checks of what the clients saw. */
 final class Simulation {
     /**
      * @param trace the same whenever the seed is run again
@@ -50,15 +50,16 @@ final class Simulation {
         return run(Scenario.of(seed), UnaryOperator.identity());
     }
 
-    /** @param sabotage stands between each engine and its platform */
-    static Outcome run(Scenario scenario, UnaryOperator<Platform> sabotage) {
+    /** @param plantedBug stands between each engine and its platform */
+    static Outcome run(Scenario scenario, UnaryOperator<Platform> plantedBug) {
         try (World world = new World(scenario.seed(), scenario.topology())) {
             VirtualLog.follow(world);
             LOG.info("Playing {} on {}", scenario, scenario.topology());
-            Simulation simulation = new Simulation(new Cluster(world, scenario, sabotage));
+            Simulation simulation = new Simulation(new Cluster(world, scenario, plantedBug));
             History history = simulation.history;
             List<Violation> violations = Stream.concat(
                             simulation.perform(scenario.acts()).stream(), Checker.judge(history).stream())
+                    .filter(violation -> scenario.promises(violation.promise()))
                     .toList();
             return new Outcome(
                     scenario,
@@ -71,7 +72,7 @@ final class Simulation {
         }
     }
 
-    /** Returns what broke the run off, if anything did. */
+    /** Returns the violation that ended the run early, if there was one. */
     private List<Violation> perform(List<Act> acts) {
         World world = cluster.world;
         try {

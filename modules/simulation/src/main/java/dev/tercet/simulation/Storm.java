@@ -30,7 +30,7 @@ final class Storm {
         harms.add(faults::stopNode);
         perhaps(2, faults::stopNode);
         perhaps(2, machine -> faults.cutPower(List.of(machine)) + ", and " + faults.reviveNode(machine));
-        perhaps(2, _ -> faults.spoilLink());
+        perhaps(2, _ -> faults.breakLink());
         perhaps(3, machine -> faults.split(List.of(machine.site())));
         perhaps(
                 4,
@@ -50,7 +50,8 @@ final class Storm {
             perhaps(
                     2,
                     _ -> doomed.stream()
-                            .map(machine -> faults.spoilDisk(machine) + ", and " + faults.reviveNode(machine))
+                            .map(machine ->
+                                    faults.replaceOrCorruptDisk(machine) + ", and " + faults.reviveNode(machine))
                             .collect(Collectors.joining("; ")));
         }
     }
@@ -63,14 +64,14 @@ final class Storm {
         return this;
     }
 
-    void blow() {
-        long paceMillis = cluster.pick(List.of(500L, 2_000L, 3_000L, 5_000L));
+    void run() {
+        long maxGapMillis = cluster.pick(List.of(500L, 2_000L, 3_000L, 5_000L));
         for (int step = 6 + cluster.random.nextInt(18); step > 0; step--) {
-            Faults.tell(cluster.oneIn(2) ? relent() : cluster.pick(harms).apply(cluster.pick(targets)));
+            Faults.announce(cluster.oneIn(2) ? healSome() : cluster.pick(harms).apply(cluster.pick(targets)));
             if (cluster.oneIn(6)) {
                 faults.backUp();
             }
-            cluster.sleep(cluster.random.nextLong(paceMillis));
+            cluster.sleep(cluster.random.nextLong(maxGapMillis));
         }
     }
 
@@ -83,7 +84,7 @@ final class Storm {
         return machine.name() + " is asked for a new plan";
     }
 
-    private String relent() {
+    private String healSome() {
         if (cluster.oneIn(2)) {
             cluster.world.heal();
             return "the network heals";
@@ -91,6 +92,6 @@ final class Storm {
         return cluster.liveMachines().stream()
                 .filter(machine -> !machine.isRunning() && !cluster.oneIn(4))
                 .map(faults::reviveNode)
-                .collect(Collectors.joining(", ", "relief: ", ""));
+                .collect(Collectors.joining(", ", "recovering: ", ""));
     }
 }

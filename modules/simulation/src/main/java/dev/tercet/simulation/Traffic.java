@@ -13,6 +13,7 @@ final class Traffic {
     private static final int CROWD = 14;
     private static final int MAX_EDGES = 6;
     private static final int GIANT_EDGES = 30_000;
+    private static final int CRAMPED_GIANT_EDGES = 300;
     private static final int GIANT_ONE_IN = 4_000;
     private static final int BULK_EDGES = 90;
     private static final int BULK_NUMBERS_PER_REGION = 50;
@@ -50,7 +51,7 @@ final class Traffic {
             ends[i] = edge[first];
             ends[i + 1] = edge[1 - first];
         }
-        boolean isBulky = Shapes.forgetsSoon(cluster.topology()) || cluster.oneIn(15);
+        boolean isBulky = Shapes.hasShortHistory(cluster.topology()) || cluster.oneIn(15);
         LongStream more = cluster.oneIn(GIANT_ONE_IN) ? giant() : isBulky ? bulk() : LongStream.empty();
         return LongStream.concat(LongStream.of(ends), more).toArray();
     }
@@ -64,9 +65,10 @@ final class Traffic {
                         + cluster.random.nextInt(BULK_NUMBERS_PER_REGION)));
     }
 
-    /** Too large for one ledger entry. Its numbers are strangers, far apart so that they do not pack well. */
+    /** Too large for one ledger entry. Its numbers are random and far apart, so that they do not compress well. */
     private LongStream giant() {
-        return cluster.random.longs(2 * GIANT_EDGES, Numbers.MAX / 10, Numbers.MAX);
+        return cluster.random.longs(
+                2 * (cluster.scenario.cramped() ? CRAMPED_GIANT_EDGES : GIANT_EDGES), Numbers.MAX / 10, Numbers.MAX);
     }
 
     /** The first number is a hub, which everybody calls. */
