@@ -54,7 +54,7 @@ final class Ensemble {
                     boolean expected = document(key).version() == expectedVersion;
                     if (expected) {
                         documents.put(key, next);
-                        voting.committed(followersOf(leader()));
+                        voting.committed(leader == null ? List.of() : followersOf(leader));
                     }
                     return expected;
                 });
