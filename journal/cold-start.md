@@ -37,7 +37,7 @@ Four nodes a site still miss from cold: 2,311 ms after a rehearsal of 28 s, with
 - Nodes dial each other on joining, so that a first question does not pay for a connection. This was not measured alone.
 
 Compiling without uncommon traps, the parallel collector, and skipping bytecode verification showed no gain above the noise
-of single runs. With only the first compiler tier, 20 nodes' warm answers were slower. The AOT cache was not tried.
+of single runs. With only the first compiler tier, 20 nodes' warm answers were slower.
 
 ## Result
 
@@ -51,3 +51,20 @@ Defaults, 15 s of traffic, the auditor unchanged. Every check held, and nothing 
 | no | 32 s | 1,166 ms | 198 ms | 298 ms |
 
 In the two slower runs the virtual CPUs waited 244 s and 166 s for the host's; in the others, 62 s and 1 s.
+
+## The JDK's AOT cache
+
+The warm-up costs about 420 lines, a second set of fakes inside the product, and 20 s at the start of a new cluster. JDK 25 can load classes
+and method profiles from a cache instead, so we tried that in its place ([experiments/aot-cache](../experiments/aot-cache/README.md)). The cache was
+96 MB, and was trained on a real node under load. At `602a7a3`, three ways ran in turn on an otherwise idle 32-core machine, each with
+2M records/s for 12 s from the first moment. Every answer was verified, and nothing was refused.
+
+| Three runs each | Record-to-answer p99, ms | Acknowledgement p99, ms | Busy cores | Whole run, with the start |
+|---|--:|--:|--:|--:|
+| Nothing | 5,538; 4,366; 3,165 | 3,094; 2,571; 973 | 24 to 26 | 33 to 37 s |
+| AOT cache | 2,971; 3,045; 2,494 | 614; 662; 276 | 21 to 24 | 30 to 31 s |
+| **Warm-up** | **1,932; 1,640; 1,209** | **334; 280; 223** | 16 to 21 | 52 to 53 s |
+
+The machine's host was busy during the first two runs of the first and last rows, which flatters the cache. It helps, but it missed the 2 s in
+every run, and the warm-up met them in every run. In JDK 25 the cache holds no compiled code, so the optimising compiler still does its work while the
+load is arriving. The cache would also need a training run under load for every build and JDK. **The warm-up stays.** Try again when the JDK caches compiled code.
