@@ -26,7 +26,6 @@ import java.util.stream.Stream;
  * callers' tasks, which outlive it.
  */
 final class Lane {
-    private static final long STALLED_MILLIS = 6_000;
     private static final long UPKEEP_MILLIS = 250;
     private static final long OBSERVE_MILLIS = 100;
     private static final long KEEP_RECEIPTS_MILLIS = 2 * 3_600_000;
@@ -35,15 +34,14 @@ final class Lane {
     private final Membership membership;
     private final Settings settings;
     private final IngestTuning tuning;
-    private final Outlook outlook;
+    private final ClusterHealth health;
     private final LaneId id;
     private final Scope scope;
     private final ReplicatedLog log;
     private final CompletableFuture<Void> permitted;
     private final Stamper stamper;
     private final LaneFeed feed;
-    private final Door door;
-    private final Admission admission;
+    private final LaneGate gate;
     private final Mix mix;
     private final Signal loaded;
     private final Map<BatchId, Stamper.Append> inFlight = new HashMap<>();
@@ -55,7 +53,7 @@ final class Lane {
     Lane(
             Platform platform,
             Membership membership,
-            Outlook outlook,
+            ClusterHealth health,
             LaneId id,
             Scope scope,
             ReplicatedLog log,
@@ -65,16 +63,15 @@ final class Lane {
         this.membership = membership;
         this.settings = membership.record().settings();
         this.tuning = platform.tuning().ingest();
-        this.outlook = outlook;
+        this.health = health;
         this.id = id;
         this.scope = scope;
         this.log = log;
         stamper = new Stamper(scheduler, membership, log);
         feed = new LaneFeed(scheduler, membership, log);
-        door = new Door(scheduler, log::unconfirmedBytes, stamper::stalledMillis);
         long configuredPerS =
                 membership.record().topology().sites().get(id.site()).recordsPerS() / settings.lanesPerSite();
-        admission = new Admission(platform, outlook, id, door, configuredPerS);
+        gate = new LaneGate(platform, health.controller, health.throughput, id, configuredPerS, stamper);
         mix = new Mix(scheduler, membership.record().sites());
         loaded = new Signal(scheduler);
     }
@@ -89,7 +86,7 @@ final class Lane {
             });
             CompletableFuture<Void> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
             while (!log.isClosed() && !isSuperseded()) {
-                admission.observe();
+                gate.observe(health.watermark());
                 Stream.of(permitted, confirming, keeping)
                         .filter(CompletableFuture::isDone)
                         .forEach(scheduler::await);
@@ -98,7 +95,7 @@ final class Lane {
             throw new TercetException(ErrorCode.FENCED, "another node has taken it over");
         } finally {
             log.close();
-            admission.shut();
+            gate.close();
             loaded.fire();
         }
     }
@@ -126,7 +123,7 @@ final class Lane {
         }
         if (!isKnown(batch.id())) {
             checkRoom();
-            admission.awaitTurn(batch.bytes().length, stampBy);
+            gate.awaitTurn(batch.bytes().length, stampBy);
         }
         return settings.stampOf(
                 isKnown(batch.id()) ? originalEpoch(batch, deadline) : awaitSaved(append(batch), deadline));
@@ -134,7 +131,7 @@ final class Lane {
 
     /** @param batch null for one without a producer */
     boolean refuses(BatchId batch) {
-        return receipts != null && !isKnown(batch) && admission.refusesAtOnce();
+        return receipts != null && !isKnown(batch) && gate.refusesAtOnce();
     }
 
     /** Null if the batch is not saved, and this lane was still the writer after the question came. */
@@ -161,8 +158,8 @@ final class Lane {
     }
 
     private void checkRoom() {
-        outlook.checkRoom();
-        if (stamper.stalledMillis() > STALLED_MILLIS) {
+        health.checkRoom();
+        if (stamper.stalledMillis() > tuning.logStuckMillis) {
             throw new TercetException(
                     ErrorCode.NO_SECOND_SITE,
                     log.partner() + " is not taking the second copy, and no other site has taken its place");
@@ -183,7 +180,7 @@ final class Lane {
                     ErrorCode.BUFFERS_FULL, "lane " + id + " cannot remember more batches; send fewer and larger ones");
         }
         Stamper.Append append = stamper.stamp(batch);
-        admission.admitted(settings.stampOf(append.epoch()), batch.records());
+        gate.stamped(settings.stampOf(append.epoch()), batch.records());
         if (batch.id() != null) {
             inFlight.put(batch.id(), append);
         }
@@ -215,7 +212,7 @@ final class Lane {
         byte[] edges = batch == null ? StoredBatch.SEAL : batch.edges();
         feed.confirmed(record, edges);
         lastConfirmMillis = scheduler.monotonicMillis() - append.atMillis();
-        door.confirmed(append.inFlightBytes(), lastConfirmMillis);
+        gate.confirmed(append.inFlightBytes(), lastConfirmMillis);
         if (batch != null) {
             records += batch.records();
             mix.add(edges);

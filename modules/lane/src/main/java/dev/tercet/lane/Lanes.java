@@ -1,5 +1,6 @@
 package dev.tercet.lane;
 
+import dev.tercet.runtime.Counter;
 import dev.tercet.api.Ingest;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Courier;
@@ -47,7 +48,7 @@ public final class Lanes implements Ingest {
     private final IngestTuning tuning;
     private final Feeds feeds;
     private final EdgeCodec codec;
-    private final Outlook outlook;
+    private final ClusterHealth health;
     private final Owner owner;
     private int nextLane;
 
@@ -59,8 +60,8 @@ public final class Lanes implements Ingest {
         this.tuning = platform.tuning().ingest();
         this.feeds = feeds;
         codec = new EdgeCodec(membership.homes());
-        outlook = new Outlook(scheduler, membership);
-        owner = new Owner(platform, membership, feeds, outlook);
+        health = new ClusterHealth(platform, membership);
+        owner = new Owner(platform, membership, feeds, health);
     }
 
     public void start() {
@@ -89,7 +90,7 @@ public final class Lanes implements Ingest {
                 return new Receipt(deliver(lane, stored, deadline), stored.records());
             } catch (TercetException failure) {
                 if (failure.code() == ErrorCode.FALLING_BEHIND) {
-                    outlook.noteOverload();
+                    health.controller.noteRefusal();
                 }
                 boolean unknown = failure.code().mayHaveLanded();
                 if (unknown) {
@@ -97,15 +98,26 @@ public final class Lanes implements Ingest {
                 }
                 boolean again = unknown ? stored.id() != null : failure.code() == ErrorCode.NOT_READY;
                 if (!again || deadline.remainingMillis() < tuning.confirmMillis) {
-                    throw doubt != null ? doubt : failure;
+                    throw doubt != null ? doubt : counted(failure);
                 }
                 Optional<LaneWait> wait = membership.laneWait(lane.site(), lane.index());
                 if (wait.isPresent()) {
-                    throw doubt != null ? doubt : stuck(lane, wait.get());
+                    throw doubt != null ? doubt : counted(stuck(lane, wait.get()));
                 }
             }
+            platform.counters().increment(Counter.BATCH_RETRIES);
             scheduler.sleep(POLL_MILLIS);
         }
+    }
+
+    private TercetException counted(TercetException refusal) {
+        switch (refusal.code()) {
+            case FALLING_BEHIND -> platform.counters().increment(Counter.BACKLOG_REFUSALS);
+            case NOT_READY -> platform.counters().increment(Counter.NOT_READY_REFUSALS);
+            case BUFFERS_FULL, MEMORY_FULL, DISK_FULL, NO_SECOND_SITE -> platform.counters().increment(Counter.CAPACITY_REFUSALS);
+            default -> {}
+        }
+        return refusal;
     }
 
     private TercetException stuck(LaneId lane, LaneWait wait) {
@@ -122,12 +134,11 @@ public final class Lanes implements Ingest {
     /** Asks only for a while after a refusal. It is the lane that is asked, since a resend must still get its stamp. */
     @Override
     public void checkRoom(String producer, long sequence) {
-        if (!outlook.isOverloaded()) {
+        if (!health.controller.isRefusing()) {
             return;
         }
         if (wouldRefuse(new Question(laneFor(producer), producer == null ? null : BatchId.of(producer, sequence)))) {
-            outlook.noteOverload();
-            throw Admission.refusal(outlook);
+            throw counted(health.controller.refusal());
         }
     }
 
@@ -162,7 +173,7 @@ public final class Lanes implements Ingest {
 
     /** What is too full for more batches to be taken, in words. */
     public List<String> shortages() {
-        return outlook.shortages();
+        return health.shortages();
     }
 
     /** Edges an hour, by ingesting site and class. A lane that does not reply counts as silent. */
@@ -215,7 +226,7 @@ public final class Lanes implements Ingest {
         String node = localOwner(id).orElse(null);
         if (node == null) {
             if (membership.isSettled()) {
-                outlook.checkRoom();
+                health.checkRoom();
             }
             String from = membership
                     .lane(id.site(), id.index())

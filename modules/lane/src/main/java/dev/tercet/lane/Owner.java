@@ -1,5 +1,6 @@
 package dev.tercet.lane;
 
+import dev.tercet.runtime.Counter;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.LaneWait;
@@ -36,19 +37,19 @@ final class Owner {
     private final Scheduler scheduler;
     private final Membership membership;
     private final Feeds feeds;
-    private final Outlook outlook;
+    private final ClusterHealth health;
     private final Assignment assignment;
     private final int life;
     private final Set<LaneId> attempted = new TreeSet<>();
     private final Map<String, LaneWait> waitsByLog = new TreeMap<>();
     private final Map<LaneId, Lane> running = new TreeMap<>();
 
-    Owner(Platform platform, Membership membership, Feeds feeds, Outlook outlook) {
+    Owner(Platform platform, Membership membership, Feeds feeds, ClusterHealth health) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.membership = membership;
         this.feeds = feeds;
-        this.outlook = outlook;
+        this.health = health;
         assignment = new Assignment(scheduler, membership);
         life = membership.record().lives().get(membership.site());
     }
@@ -60,7 +61,7 @@ final class Owner {
         membership.reporter().laneWaits(() -> List.copyOf(waitsByLog.values()));
         platform.scope().spawn("lane owner", () -> {
             while (true) {
-                outlook.refresh();
+                health.refresh();
                 review();
                 scheduler.sleep(REVIEW_MILLIS);
             }
@@ -94,8 +95,8 @@ final class Owner {
     }
 
     private void review() {
-        List<LaneId> wanted = assignment.wanted(outlook.lagMillis() < CALM_LAG_MILLIS);
-        if (membership.isSettled() && outlook.hasSecondSite() && !isRetired()) {
+        List<LaneId> wanted = assignment.wanted(health.lagMillis() < CALM_LAG_MILLIS);
+        if (membership.isSettled() && health.hasSecondSite() && !isRetired()) {
             for (LaneId id : wanted) {
                 if (attempted.add(id)) {
                     platform.scope().spawn("lane " + id, () -> attempt(id));
@@ -131,8 +132,9 @@ final class Owner {
         ReplicatedLog log = takeOver(id, scope, id.logKey(), new ReplicatedLog.Rolling(ROLL_MILLIS, rollBytes));
         // If the site is retired after this, the survivors' takeover comes after ours, and fences it.
         CompletableFuture<Void> permitted = scope.async(this::awaitPermission);
-        Lane lane = new Lane(platform, membership, outlook, id, scope, log, permitted);
+        Lane lane = new Lane(platform, membership, health, id, scope, log, permitted);
         running.put(id, lane);
+        platform.counters().increment(Counter.LANE_TAKEOVERS);
         feeds.offer(scope, FeedId.lane(id.site(), id.index()), lane.feed());
         LOG.info(
                 "Took over lane {} in {} ms, with {} as partner",

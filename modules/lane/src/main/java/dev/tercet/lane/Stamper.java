@@ -65,6 +65,15 @@ final class Stamper {
         return unconfirmed.isEmpty() ? 0 : scheduler.monotonicMillis() - unconfirmed.getFirst().atMillis;
     }
 
+    long unconfirmedBytes() {
+        return log.unconfirmedBytes();
+    }
+
+    /** The node that takes the second copies. */
+    String partner() {
+        return log.partner();
+    }
+
     /** While the log is stalled, seals would only pile up; one covers all the epochs before it. */
     void sealOnTime() {
         while (true) {

@@ -12,6 +12,16 @@ public enum Counter {
     // Logs.
 
     // Ingest.
+    ADMISSION_NORMAL("Times that admission returned to its normal state"),
+    ADMISSION_SHEDDING("Times that admission began to shed load"),
+    ADMISSION_FAILOVER("Times that admission began to allow for a failover"),
+    ADMISSION_OUTAGE("Times that admission began to allow for an outage"),
+    ADMISSION_CATCHING_UP("Times that admission began to allow for T catching up"),
+    BACKLOG_REFUSALS("Batches refused because counting was too far behind"),
+    CAPACITY_REFUSALS("Batches refused for lack of memory, disk, buffer space, bandwidth or a second site"),
+    NOT_READY_REFUSALS("Batches refused because their lane had no leader, or its leader could not stamp them"),
+    BATCH_RETRIES("Attempts that were repeated because a lane's leader was missing or silent"),
+    LANE_TAKEOVERS("Times that this node became the leader of a lane"),
 
     // Disks and repair.
     FILES_SET_ASIDE("Files that were moved to set-aside/, because their label was damaged or named another file"),

@@ -11,6 +11,9 @@ public final class IngestTuning extends DerivedSection {
     /** The longest that a healthy log takes to confirm a batch. No new attempt is started with less time left. */
     public final long confirmMillis = deadlines.refusalMillis / 5;
 
+    /** A log that has confirmed nothing for this long has failed to find a new partner, and refuses batches at once. */
+    public final long logStuckMillis = 2 * deadlines.lateMillis;
+
     IngestTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder(
