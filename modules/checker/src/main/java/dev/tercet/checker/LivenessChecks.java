@@ -124,6 +124,15 @@ final class LivenessChecks {
         List<Span> excused = excused(absent.or(fault -> fault.kind() == Fault.Kind.FULL));
         long gapMs = checkGaps(Promise.INGEST_GOES_ON, site, new Span(run.from(), run.until()), replies, excused);
         verdict.add("longest gap in acknowledgements at " + site + ", ms", gapMs);
+        // Reported, not judged: it includes the upload, the recorder's own delays, and any pause of the node itself.
+        verdict.add(
+                "longest wait for a batch's reply at " + site + ", ms",
+                history.attempts().stream()
+                        .map(Attempt::reply)
+                        .filter(reply -> reply.site().equals(site) && reply.status() > 0)
+                        .mapToLong(reply -> reply.received() - reply.sent())
+                        .max()
+                        .orElse(0));
     }
 
     private void checkAnswers(Run run, String site, Predicate<Fault> absent) {

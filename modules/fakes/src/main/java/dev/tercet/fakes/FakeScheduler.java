@@ -28,6 +28,7 @@ final class FakeScheduler implements Scheduler {
     int slowness = 1;
     private boolean alive = true;
     private boolean paused;
+    private int pauses;
 
     FakeScheduler(Loop loop, String name, LongSupplier wallClock, Consumer<String> onHalt) {
         this.onHalt = onHalt;
@@ -183,7 +184,12 @@ final class FakeScheduler implements Scheduler {
         return paused;
     }
 
+    int pauses() {
+        return pauses;
+    }
+
     void pause() {
+        pauses++;
         paused = true;
     }
 

@@ -1,5 +1,6 @@
 package dev.tercet.fakes;
 
+import java.util.function.BooleanSupplier;
 import dev.tercet.runtime.Counters;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.tuning.Tuning;
@@ -147,6 +148,16 @@ public final class Machine {
     /** Up, and not paused. */
     public boolean isRunning() {
         return isUp() && !process.isPaused();
+    }
+
+    /** Tells later whether the node has been running all the time since this call. */
+    public BooleanSupplier watchRunning() {
+        if (!isRunning()) {
+            return () -> false;
+        }
+        FakeScheduler watched = process;
+        int pauses = watched.pauses();
+        return () -> watched.isAlive() && watched.pauses() == pauses;
     }
 
     /** As SIGKILL: peers see their connections break, and what was written stays written. */

@@ -108,7 +108,8 @@ final class ClusterHealth {
     private Optional<TercetException> shortage(Report report) {
         if (report.memoryBytes() >= tuning.maxMemoryShare * report.memoryBudgetBytes()) {
             return Optional.of(
-                    new TercetException(ErrorCode.MEMORY_FULL, report.node() + " is near its memory budget"));
+                    new TercetException(ErrorCode.MEMORY_FULL, report.node() + " is near its memory budget; restart it with a larger `--memory-mb`,"
+ + " or add machines with `tercet replan --config FILE`"));
         }
         if (report.diskFreeBytes() < tuning.minFreeDiskBytes) {
             return Optional.of(

@@ -28,7 +28,6 @@ import java.util.stream.Stream;
 final class Lane {
     private static final long UPKEEP_MILLIS = 250;
     private static final long OBSERVE_MILLIS = 100;
-    private static final long KEEP_RECEIPTS_MILLIS = 2 * 3_600_000;
 
     private final Scheduler scheduler;
     private final Membership membership;
@@ -141,6 +140,9 @@ final class Lane {
             scheduler.await(stamper.barrier(), deadline.remainingMillis());
         }
         RetryTable.Receipt receipt = receipts.find(batch);
+        if (receipt == null && !receipts.isComplete()) {
+            throw new TercetException(ErrorCode.NOT_READY, "both copies of some receipts of its lane are lost");
+        }
         return receipt == null ? null : settings.stampOf(receipt.epoch());
     }
 
@@ -175,9 +177,8 @@ final class Lane {
         if (log.isClosed() || !isHome || !permitted.isDone() || permitted.isCompletedExceptionally()) {
             throw new TercetException(ErrorCode.NOT_READY, membership.self() + " takes no batches for lane " + id);
         }
-        if (batch.id() != null && receipts.isFull()) {
-            throw new TercetException(
-                    ErrorCode.BUFFERS_FULL, "lane " + id + " cannot remember more batches; send fewer and larger ones");
+        if (batch.id() != null) {
+            receipts.checkRoomFor(batch.id());
         }
         Stamper.Append append = stamper.stamp(batch);
         gate.stamped(settings.stampOf(append.epoch()), batch.records());
@@ -200,7 +201,7 @@ final class Lane {
     }
 
     private void awaitReceipts(Deadline deadline) {
-        loaded.await(() -> receipts != null || log.isClosed(), deadline.remainingMillis());
+        loaded.await(() -> receipts != null || log.isClosed() || membership.laneWait(id.site(), id.index()).isPresent(), deadline.remainingMillis());
         if (receipts == null) {
             throw new TercetException(
                     ErrorCode.NOT_READY, membership.self() + " is reading the receipts of lane " + id);
@@ -232,7 +233,7 @@ final class Lane {
             Progress progress = membership.progress();
             log.trimBelow(Math.min(progress.archived(), receipts.savedThrough()));
             if (!membership.record().isRetired(id.site())) {
-                receipts.forgetBelow(progress.watermark() - membership.record().epochs(KEEP_RECEIPTS_MILLIS));
+                receipts.forgetBelow(progress.watermark() - membership.record().epochs(tuning.keepReceiptsMillis));
             }
             scheduler.sleep(UPKEEP_MILLIS);
         }

@@ -80,9 +80,8 @@ public final class Lanes implements Ingest {
      */
     @Override
     public Receipt save(Batch batch) {
-        long seed = membership.record().seed();
-        StoredBatch stored = scheduler.offload(() -> StoredBatch.encode(batch, codec, seed));
         Deadline deadline = Deadline.after(scheduler, tuning.replyMillis);
+        StoredBatch stored = encode(batch, deadline.minus(tuning.confirmMillis));
         TercetException doubt = null;
         while (true) {
             LaneId lane = laneFor(batch.producer());
@@ -107,6 +106,17 @@ public final class Lanes implements Ingest {
             }
             platform.counters().increment(Counter.BATCH_RETRIES);
             scheduler.sleep(POLL_MILLIS);
+        }
+    }
+
+    private StoredBatch encode(Batch batch, Deadline deadline) {
+        long seed = membership.record().seed();
+        CompletableFuture<StoredBatch> encoded =
+                platform.scope().async(() -> scheduler.offload(() -> StoredBatch.encode(batch, codec, seed)));
+        try {
+            return scheduler.await(encoded, deadline.remainingMillis());
+        } catch (TercetException tooSlow) {
+            throw counted(new TercetException(ErrorCode.NOT_READY, membership.self() + " is too busy to encode the batch"));
         }
     }
 

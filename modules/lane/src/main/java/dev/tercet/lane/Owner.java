@@ -1,5 +1,6 @@
 package dev.tercet.lane;
 
+import java.util.function.Consumer;
 import dev.tercet.runtime.Counter;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.membership.ClusterRecord;
@@ -121,15 +122,17 @@ final class Owner {
                 pauseMillis += scheduler.random().nextLong(DEPOSED_MILLIS);
             }
         }
+        waitsByLog.remove(id.logKey());
+        waitsByLog.remove(id.receiptsKey());
         scheduler.sleep(pauseMillis);
         attempted.remove(id);
     }
 
     private void own(LaneId id, Scope scope) {
         long startMillis = scheduler.monotonicMillis();
-        CompletableFuture<Receipts> receipts = scope.async(() -> new Receipts(scheduler, takeOverReceipts(id, scope)));
+        CompletableFuture<Receipts> receipts = scope.async(() -> new Receipts(platform, takeOverReceipts(id, scope), reporter(id, id.receiptsKey())));
         long rollBytes = Math.min((membership.record().settings().backlogMb() << 20) / 8, MAX_ROLL_BYTES);
-        ReplicatedLog log = takeOver(id, scope, id.logKey(), new ReplicatedLog.Rolling(ROLL_MILLIS, rollBytes));
+        ReplicatedLog log = ReplicatedLog.takeOver(platform, membership, scope, id.logKey(), new ReplicatedLog.Rolling(ROLL_MILLIS, rollBytes), reporter(id, id.logKey()));
         // If the site is retired after this, the survivors' takeover comes after ours, and fences it.
         CompletableFuture<Void> permitted = scope.async(this::awaitPermission);
         Lane lane = new Lane(platform, membership, health, id, scope, log, permitted);
@@ -144,27 +147,17 @@ final class Owner {
         lane.run(receipts);
     }
 
-    /** Tells the cluster whenever the takeover is waiting for a node that is down. */
-    private ReplicatedLog takeOver(LaneId id, Scope scope, String key, ReplicatedLog.Rolling rolling) {
-        try {
-            return ReplicatedLog.takeOver(
-                    platform,
-                    membership,
-                    scope,
-                    key,
-                    rolling,
-                    nodes -> waitsByLog.compute(
-                            key, (_, _) -> nodes.isEmpty() ? null : new LaneWait(id.site(), id.index(), nodes)));
-        } finally {
-            waitsByLog.remove(key);
-        }
+    /** Passes the absent nodes that one of the lane's two logs is waiting for on to gossip. */
+    private Consumer<List<String>> reporter(LaneId id, String key) {
+        return nodes -> waitsByLog.compute(
+                key, (_, _) -> nodes.isEmpty() ? null : new LaneWait(id.site(), id.index(), nodes));
     }
 
     /** Losing this log to a passing failure would cost the lane a second takeover. */
     private ReplicatedLog takeOverReceipts(LaneId id, Scope scope) {
         while (true) {
             try {
-                return takeOver(id, scope, id.receiptsKey(), Receipts.ROLLING);
+                return ReplicatedLog.takeOver(platform, membership, scope, id.receiptsKey(), Receipts.ROLLING, reporter(id, id.receiptsKey()));
             } catch (TercetException failed) {
                 scheduler.sleep(RETRY_MILLIS);
             }

@@ -1,5 +1,8 @@
 package dev.tercet.lane;
 
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Counters;
+import dev.tercet.runtime.Counter;
 import dev.tercet.log.LogReader;
 import dev.tercet.log.LogRecord;
 import dev.tercet.log.ReplicatedLog;
@@ -28,7 +31,6 @@ final class Receipts {
     private static final Logger LOG = LoggerFactory.getLogger(Receipts.class);
     private static final byte VERSION = 1;
     private static final int RECEIPT_BYTES = 32;
-    private static final int CAPACITY = 2_000_000;
     private static final long RETRY_MILLIS = 200;
     private static final long BUSY_PERIOD_MILLIS = 2_000;
     private static final long IDLE_PERIOD_MILLIS = 5_000;
@@ -37,14 +39,24 @@ final class Receipts {
 
     private final Scheduler scheduler;
     private final ReplicatedLog log;
-    private final RetryTable table = new RetryTable();
+    private final RetryTable table;
+    private final Counters counters;
+    private final Consumer<List<String>> waitingFor;
+    private long lostThrough = ReplicatedLog.NO_MARK;
     private long firstUnsaved;
     private long savedThrough = ReplicatedLog.NO_MARK;
     private long savedMillis;
 
-    /** Reads all receipts, waiting for as long as some cannot be read. */
-    Receipts(Scheduler scheduler, ReplicatedLog log) {
-        this.scheduler = scheduler;
+    /**
+     * Reads all receipts, waiting for as long as some cannot be read but may still exist.
+     *
+     * @param waitingFor is told which absent nodes the reading waits for, and when there are none
+     */
+    Receipts(Platform platform, ReplicatedLog log, Consumer<List<String>> waitingFor) {
+        this.scheduler = platform.scheduler();
+        this.counters = platform.counters();
+        this.waitingFor = waitingFor;
+        this.table = new RetryTable(platform.tuning().ingest().maxReceipts);
         this.log = log;
         readAll(log.read(ReplicatedLog.NO_MARK), record -> {
             decode(record.bytes()).forEach(this::add);
@@ -59,7 +71,7 @@ final class Receipts {
         if (lane.trimmedMark() >= savedThrough && lane.trimmedMark() != ReplicatedLog.NO_MARK) {
             // A whole ownership has come and gone between this node's two takeovers, so this append will be fenced.
             scheduler.await(log.append(log.mark(), encode(List.of())));
-            LOG.error("the receipts after epoch {} are lost, so retries of those batches get new stamps", savedThrough);
+            noteLoss(lane.trimmedMark());
         }
         readAll(lane.read(savedThrough), record -> {
             if (!StoredBatch.isSeal(record)) {
@@ -78,8 +90,20 @@ final class Receipts {
         }
     }
 
-    boolean isFull() {
-        return table.size() >= CAPACITY;
+    /** Fails if the batch's producer has used up its share of the table. */
+    void checkRoomFor(BatchId id) {
+        if (!table.hasRoomFor(id)) {
+            throw new TercetException(
+                    ErrorCode.BUFFERS_FULL,
+                    "this producer has no room for another receipt: of the " + table.size()
+                            + " batches that its lane remembers from the last two hours, it sent "
+                            + table.sizeOfProducer(id) + "; send fewer and larger batches, or leave out the producer");
+        }
+    }
+
+    /** False while a batch without a receipt may have been saved nonetheless. */
+    boolean isComplete() {
+        return lostThrough == ReplicatedLog.NO_MARK;
     }
 
     boolean isRedundant() {
@@ -106,6 +130,9 @@ final class Receipts {
 
     void forgetBelow(long epoch) {
         table.forgetBelow(epoch);
+        if (epoch > lostThrough + 1) {
+            lostThrough = ReplicatedLog.NO_MARK;
+        }
         // A receipt can be one epoch ahead of its record's mark, and the last record is needed for its mark.
         log.trimBelow(Math.min(epoch - 1, savedThrough));
     }
@@ -122,9 +149,14 @@ final class Receipts {
             try {
                 record = reader.next();
             } catch (TercetException unreadable) {
+                if (unreadable.code() == ErrorCode.NOT_FOUND) {
+                    noteLoss(reader.skipSegment());
+                }
+                waitingFor.accept(reader.absentNodes());
                 scheduler.sleep(RETRY_MILLIS);
                 continue;
             }
+            waitingFor.accept(List.of());
             if (record == null) {
                 return;
             }
@@ -132,12 +164,19 @@ final class Receipts {
         }
     }
 
+    /** No wait brings them back, and a batch that is saved twice changes no count, so the lane goes on. */
+    private void noteLoss(long throughMark) {
+        lostThrough = Math.max(lostThrough, throughMark);
+        counters.increment(Counter.RECEIPT_GAPS);
+        LOG.error("Both copies of some receipts up to epoch {} are lost. Resends of those batches get new stamps.", throughMark);
+    }
+
     static byte[] encode(List<RetryTable.Receipt> receipts) {
         ByteBuffer out =
                 ByteBuffer.allocate(1 + RECEIPT_BYTES * receipts.size()).put(VERSION);
         for (RetryTable.Receipt receipt : receipts) {
-            out.putLong(receipt.id().high())
-                    .putLong(receipt.id().low())
+            out.putLong(receipt.id().producer())
+                    .putLong(receipt.id().batch())
                     .putLong(receipt.contentHash())
                     .putLong(receipt.epoch());
         }

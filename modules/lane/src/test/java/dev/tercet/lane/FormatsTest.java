@@ -23,7 +23,7 @@ class FormatsTest {
 
     @Test
     void theRetryTableAgreesWithAMapAsItGrowsAndForgets() {
-        RetryTable table = new RetryTable();
+        RetryTable table = new RetryTable(20_000);
         Map<BatchId, RetryTable.Receipt> model = new HashMap<>();
         for (long epoch = 0; epoch < 20_000; epoch++) {
             BatchId id = BatchId.of("p", random.nextInt(5_000));

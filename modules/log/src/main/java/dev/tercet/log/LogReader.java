@@ -33,12 +33,15 @@ public final class LogReader {
     }
 
     /**
-     * The next record, or null if none is confirmed yet. Fails with TRIMMED if trimming has overtaken the reader, and
-     * otherwise if neither copy can be read just now; it may then be called again.
+     * The next record, or null if none is confirmed yet. Fails with TRIMMED if trimming has overtaken the reader, with NOT_FOUND if both
+     * bookies have lost the record, and otherwise if neither copy can be read just now; it may then be called again.
      */
     public LogRecord next() {
         for (Segment segment = locate(); segment != null; segment = locate()) {
             if (reader == null || reader.ledger() != segment.ledger()) {
+                if (segment.nodes().stream().allMatch(bookies::isDown)) {
+                    throw new TercetException(ErrorCode.NOT_READY, segment.nodes() + " hold the records, and are down");
+                }
                 reader = new SegmentReader(platform, catalog, segment, bookies.nearestFirst(segment.nodes()));
             }
             if (entryId == 0) {
@@ -59,6 +62,22 @@ public final class LogReader {
             }
         }
         return null;
+    }
+
+    /** Gives up the rest of the segment whose next record is lost, and returns the last mark in it. */
+    public long skipSegment() {
+        parts.clear();
+        entryId = current().last() + 1;
+        return current().mark();
+    }
+
+    /** Those that are down, of the nodes that hold the next record. */
+    public List<String> absentNodes() {
+        return current().nodes().stream().filter(bookies::isDown).toList();
+    }
+
+    private Segment current() {
+        return catalog.closed().getOrDefault(number, appender.confirmed());
     }
 
     /** The segment that holds the next entry, or null at the end of the log. */

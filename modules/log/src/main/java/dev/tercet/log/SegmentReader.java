@@ -1,5 +1,7 @@
 package dev.tercet.log;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Ledgers;
@@ -70,7 +72,9 @@ final class SegmentReader {
         return low;
     }
 
+    /** Fails with NOT_FOUND only if every bookie has said that it lacks the entry. */
     private Entry readFirstOf(long entryId, long step, long last) {
+        Set<String> lacking = new HashSet<>();
         for (int attempt = 0; ; attempt++) {
             for (long id = reads.isEmpty() ? entryId : reads.lastKey() + step; id <= last; id += step) {
                 reads.put(id, read(platform.ledgers(), nodes.getFirst(), ledger, id));
@@ -81,9 +85,13 @@ final class SegmentReader {
                 return entry;
             } catch (TercetException failed) {
                 reads.clear();
-                Collections.rotate(nodes, 1);
-                if (attempt + 1 == ATTEMPTS || (nodes.size() == 1 && failed.code() == ErrorCode.NOT_FOUND)) {
+                boolean lacks = failed.code() == ErrorCode.NOT_FOUND;
+                if (lacks && lacking.add(nodes.getFirst()) && lacking.size() == nodes.size()) {
                     throw failed;
+                }
+                Collections.rotate(nodes, 1);
+                if (attempt + 1 == ATTEMPTS) {
+                    throw lacks ? new TercetException(ErrorCode.NO_REPLY, failed.getMessage()) : failed;
                 }
             }
         }

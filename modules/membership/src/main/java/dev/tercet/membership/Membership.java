@@ -284,6 +284,7 @@ public final class Membership {
         return liveReports().stream()
                 .flatMap(report -> report.laneWaits().stream())
                 .filter(wait -> wait.site() == laneSite && wait.index() == index)
+                .filter(wait -> !wait.nodes().stream().allMatch(this::isAlive))
                 .findFirst();
     }
 

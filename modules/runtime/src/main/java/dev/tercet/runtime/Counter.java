@@ -21,6 +21,7 @@ public enum Counter {
     CAPACITY_REFUSALS("Batches refused for lack of memory, disk, buffer space, bandwidth or a second site"),
     NOT_READY_REFUSALS("Batches refused because their lane had no leader, or its leader could not stamp them"),
     BATCH_RETRIES("Attempts that were repeated because a lane's leader was missing or silent"),
+    RECEIPT_GAPS("Stretches of a lane's receipts that were lost at both sites, and were skipped"),
     LANE_TAKEOVERS("Times that this node became the leader of a lane"),
 
     // Disks and repair.

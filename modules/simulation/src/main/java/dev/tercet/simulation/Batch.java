@@ -37,6 +37,9 @@ final class Batch {
     @Nullable
     Long countedFrom;
 
+    /** The longest wait for a reply from a node that was running all the while. */
+    long longestWaitMillis;
+
     Batch(int site, @Nullable String producer, long sequence, long[] ends, boolean reusesSequence) {
         this.site = site;
         this.producer = producer;

@@ -9,6 +9,8 @@ import java.util.stream.Stream;
 final class BatchChecks {
     static final long STAMP_ERROR_MILLIS = 2_000;
 
+    static final long REPLY_MILLIS = 5_000;
+
     private BatchChecks() {}
 
     static Stream<String> acknowledgedSurvives(History history) {
@@ -51,6 +53,11 @@ final class BatchChecks {
                                     || stamp > acknowledged.repliedMillis() + STAMP_ERROR_MILLIS;
                         })
                         .isPresent());
+    }
+
+    /** No fault elsewhere is an excuse: the reply may be a refusal, or say that the batch is in doubt. */
+    static Stream<String> repliesInTime(History history) {
+        return breaches(history, batch -> batch.longestWaitMillis > REPLY_MILLIS);
     }
 
     static Stream<String> lookupIsFinal(History history) {

@@ -10,6 +10,7 @@ enum Checker {
     REFUSED_NEVER_COUNTS(BatchChecks::refusedNeverCounts),
     RETRY_RETURNS_THE_STAMP(BatchChecks::retryReturnsTheStamp),
     STAMP_IS_TIMELY(BatchChecks::stampIsTimely),
+    REPLIES_IN_TIME(BatchChecks::repliesInTime),
     LOOKUP_IS_FINAL(BatchChecks::lookupIsFinal),
     LONE_SITE_ACKNOWLEDGES_NOTHING(BatchChecks::loneSiteAcknowledgesNothing),
     FREEZES_WHEN_CUT(AnswerChecks::freezesWhenCut),

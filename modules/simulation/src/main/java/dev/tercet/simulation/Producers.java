@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import java.util.function.BooleanSupplier;
 import dev.tercet.api.Ingest;
 import dev.tercet.fakes.Machine;
 import dev.tercet.model.Edges;
@@ -101,9 +102,12 @@ final class Producers {
         long sentMillis = cluster.now();
         batch.awaited.add(sentMillis);
         Ingest.Batch request = new Ingest.Batch(batch.producer, batch.sequence, Edges.wrap(batch.ends.clone()));
-        Cluster.Reply<Ingest.Receipt> reply = cluster.ask(
-                cluster.pick(cluster.world.machines(batch.site)),
-                engine -> engine.ingest().save(request));
+        Machine machine = cluster.pick(cluster.world.machines(batch.site));
+        BooleanSupplier keptRunning = machine.watchRunning();
+        Cluster.Reply<Ingest.Receipt> reply = cluster.ask(machine, engine -> engine.ingest().save(request));
+        if (keptRunning.getAsBoolean()) {
+            batch.longestWaitMillis = Math.max(batch.longestWaitMillis, cluster.now() - sentMillis);
+        }
         batch.awaited.remove(Long.valueOf(sentMillis));
         boolean refused = reply.error() != null && reply.error() != ErrorCode.IN_DOUBT;
         batch.attempts.add(new Batch.Attempt(

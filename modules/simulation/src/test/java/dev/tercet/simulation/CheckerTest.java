@@ -64,6 +64,12 @@ class CheckerTest {
     }
 
     @Test
+    void aBatchIsKeptWaiting() {
+        triangle.longestWaitMillis = 5_001;
+        assertBreaksOnly(Checker.REPLIES_IN_TIME);
+    }
+
+    @Test
     void aRefusedBatchCounts() {
         Batch refused = batch(7, 8);
         attempt(refused, 3_000, null);

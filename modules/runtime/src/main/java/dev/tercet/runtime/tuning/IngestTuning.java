@@ -14,6 +14,12 @@ public final class IngestTuning extends DerivedSection {
     /** A log that has confirmed nothing for this long has failed to find a new partner, and refuses batches at once. */
     public final long logStuckMillis = 2 * deadlines.lateMillis;
 
+    /** Resends keep their stamp for at least an hour. Receipts are kept until T has passed them by twice that. */
+    public final long keepReceiptsMillis = 2 * 3_600_000;
+
+    /** The receipts that one lane keeps: about 100 MB, or 270 batches a second. */
+    public final int maxReceipts = 2_000_000;
+
     IngestTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder(
