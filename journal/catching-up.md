@@ -59,17 +59,17 @@ each slice needs disk for its credits, up to `backlog_mb`.
 Not tried: letting twins share the work while T is far behind, one sifting and tallying and the other closing. The profile
 promises 1.25 to 1.7 times, for a second way of working that only an outage would exercise.
 
-## The ration
+## The cap
 
 **The limit was missed when Oslo, the busiest site, was the one that was down.** In run 5 the restarts took 65 s, of which T moved in
 about 15, and T reached the moment of the return after 163 s. From there it moved at only 1.3 to 2.4 times the clock. Those
-epochs hold Oslo's own backlog: `Ration` lets *each* of a site's two lanes take 1.25 times the *site's* rate, so Oslo took
+epochs hold Oslo's own backlog: the cap on a lane's rate let *each* of a site's two lanes take 1.25 times the *site's* rate, so Oslo took
 1M records/s where it usually takes 0.4M, and had to count them all before T could be fresh.
 
 Run 6 tried the cure, without changing code: configured with half its true `records_per_s`, a site's two lanes together get 1.25
 times its real rate. T then went through the epochs after the return at about 2.9 times the clock, and stayed within 6 s once
 the backlog was let in at 1M/s. Nobody else was refused. Those speeds would make about 200 s of a ten-minute outage, but that is
-**extrapolated** from a smaller graph. `Ration` now divides the site's rate among its lanes.
+**extrapolated** from a smaller graph. The cap now divides the site's rate among its lanes.
 
 Run 7, by [the second check](second-check.md), was meant to repeat run 5, but Oslo was started late, after 867 s. T was 13.2 s old 264 s after that, and
 under 4.5 s old at each 5 s sample of the next 150 s. Oslo took about 460,000 records/s until then, and 1.1 to 2.3M/s afterwards. The others were never refused.

@@ -1,6 +1,5 @@
 package dev.tercet.fakes;
 
-import java.util.function.BooleanSupplier;
 import dev.tercet.runtime.Counters;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.tuning.Tuning;
@@ -11,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.tercet.lane;
 
-import dev.tercet.model.TercetException;
-import dev.tercet.model.ErrorCode;
 import dev.tercet.lane.ClusterHealth.Stall;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Counter;
 import dev.tercet.runtime.Counters;
 import dev.tercet.runtime.Platform;

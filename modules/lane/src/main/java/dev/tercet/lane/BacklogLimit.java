@@ -32,7 +32,9 @@ final class BacklogLimit {
     BacklogLimit(AdmissionTuning tuning, int threads, long nowMillis) {
         this.tuning = tuning;
         startRecords = Math.clamp(
-                (threads - BUSY_THREADS) * tuning.startRecordsPerThread, tuning.minStartRecords, tuning.maxStartRecords);
+                (threads - BUSY_THREADS) * tuning.startRecordsPerThread,
+                tuning.minStartRecords,
+                tuning.maxStartRecords);
         newestCounted = new Totals(nowMillis, 0, 0);
         busyMillis = nowMillis - tuning.idleMillis;
     }

@@ -58,12 +58,14 @@ final class ClusterHealth {
         List<Report> reports = membership.liveReports();
         refusal = hasSecondSite()
                 ? reports.stream().flatMap(report -> shortage(report).stream()).findFirst()
-                : Optional.of(new TercetException(ErrorCode.NO_SECOND_SITE, "no other site is within reach to take a second copy"));
+                : Optional.of(new TercetException(
+                        ErrorCode.NO_SECOND_SITE, "no other site is within reach to take a second copy"));
         for (LaneId id : LaneId.all(membership.record())) {
             membership.lane(id.site(), id.index()).ifPresent(lane -> throughput.hear(id, lane.report()));
         }
         if (watermark() > lastWatermark) {
-            throughput.watermarkMoved(membership.progress().watermark(), nowMillis - movedMillis, !controller.hasAllowance());
+            throughput.watermarkMoved(
+                    membership.progress().watermark(), nowMillis - movedMillis, !controller.hasAllowance());
             lastWatermark = watermark();
             movedMillis = nowMillis;
         }
@@ -85,7 +87,8 @@ final class ClusterHealth {
             shortage(report).map(TercetException::getMessage).ifPresent(found::add);
             report.lanes().stream()
                     .filter(lane -> lane.backlogBytes() >= limitBytes)
-                    .map(lane -> new LaneId(lane.site(), lane.index()).name(membership.record().topology()))
+                    .map(lane -> new LaneId(lane.site(), lane.index())
+                            .name(membership.record().topology()))
                     .forEach(lane -> found.add("the buffer of lane " + lane + " is full"));
         }
         return found;
@@ -107,9 +110,10 @@ final class ClusterHealth {
 
     private Optional<TercetException> shortage(Report report) {
         if (report.memoryBytes() >= tuning.maxMemoryShare * report.memoryBudgetBytes()) {
-            return Optional.of(
-                    new TercetException(ErrorCode.MEMORY_FULL, report.node() + " is near its memory budget; restart it with a larger `--memory-mb`,"
- + " or add machines with `tercet replan --config FILE`"));
+            return Optional.of(new TercetException(
+                    ErrorCode.MEMORY_FULL,
+                    report.node() + " is near its memory budget; restart it with a larger `--memory-mb`,"
+                            + " or add machines with `tercet replan --config FILE`"));
         }
         if (report.diskFreeBytes() < tuning.minFreeDiskBytes) {
             return Optional.of(
@@ -142,15 +146,20 @@ final class ClusterHealth {
 
     private Stall diagnose() {
         ClusterRecord record = membership.record();
-        Generation answering = record.generation(membership.progress().generation()).orElse(record.newest());
+        Generation answering =
+                record.generation(membership.progress().generation()).orElse(record.newest());
         if (membership.isSettled()
                 && IntStream.range(0, record.sites())
-                        .anyMatch(site -> !record.isRetired(site) && !membership.isReachable(site) && answering.parts(site) > 0)) {
+                        .anyMatch(site -> !record.isRetired(site)
+                                && !membership.isReachable(site)
+                                && answering.parts(site) > 0)) {
             return Stall.SITE;
         }
-        long counted = answering.allParts().stream().mapToLong(this::counted).min().orElseThrow();
+        long counted =
+                answering.allParts().stream().mapToLong(this::counted).min().orElseThrow();
         return Math.abs(counted - membership.progress().watermark()) > record.epochs(1_500)
-                        || LaneId.all(record).stream().anyMatch(id -> Assignment.owner(membership, id).isEmpty())
+                        || LaneId.all(record).stream()
+                                .anyMatch(id -> Assignment.owner(membership, id).isEmpty())
                 ? Stall.ROLE
                 : Stall.NONE;
     }

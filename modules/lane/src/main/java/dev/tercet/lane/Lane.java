@@ -201,7 +201,11 @@ final class Lane {
     }
 
     private void awaitReceipts(Deadline deadline) {
-        loaded.await(() -> receipts != null || log.isClosed() || membership.laneWait(id.site(), id.index()).isPresent(), deadline.remainingMillis());
+        loaded.await(
+                () -> receipts != null
+                        || log.isClosed()
+                        || membership.laneWait(id.site(), id.index()).isPresent(),
+                deadline.remainingMillis());
         if (receipts == null) {
             throw new TercetException(
                     ErrorCode.NOT_READY, membership.self() + " is reading the receipts of lane " + id);

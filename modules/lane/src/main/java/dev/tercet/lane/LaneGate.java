@@ -8,7 +8,6 @@ import dev.tercet.runtime.Signal;
 import dev.tercet.runtime.tuning.AdmissionTuning;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.LongSupplier;
 
 /**
  * The queue in which one lane's batches wait for a stamp. A stamped batch holds T back until it is saved and counted;
@@ -70,7 +69,8 @@ final class LaneGate {
         queuedBytes += bytes;
         try {
             long holdMillis = deadline.remainingMillis();
-            if (!turn.await(() -> closed || (queue.getFirst() == turn && countingHasRoom() && logHasRoom()), holdMillis)) {
+            if (!turn.await(
+                    () -> closed || (queue.getFirst() == turn && countingHasRoom() && logHasRoom()), holdMillis)) {
                 // A batch that spent most of its time waiting for a leader is no sign of overload.
                 throw holdMillis < lateMillis
                         ? new TercetException(ErrorCode.NOT_READY, "the lane's leader was not ready in time")
@@ -125,7 +125,9 @@ final class LaneGate {
 
     private TercetException refusal() {
         return countingHasRoom()
-                ? new TercetException(ErrorCode.BUFFERS_FULL, "batches arrive faster than " + stamper.partner() + " takes their second copies")
+                ? new TercetException(
+                        ErrorCode.BUFFERS_FULL,
+                        "batches arrive faster than " + stamper.partner() + " takes their second copies")
                 : controller.refusal();
     }
 

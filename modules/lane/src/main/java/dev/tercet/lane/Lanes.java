@@ -1,6 +1,5 @@
 package dev.tercet.lane;
 
-import dev.tercet.runtime.Counter;
 import dev.tercet.api.Ingest;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Courier;
@@ -11,6 +10,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
 import dev.tercet.route.Feeds;
+import dev.tercet.runtime.Counter;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Rpc;
 import dev.tercet.runtime.Scheduler;
@@ -116,7 +116,8 @@ public final class Lanes implements Ingest {
         try {
             return scheduler.await(encoded, deadline.remainingMillis());
         } catch (TercetException tooSlow) {
-            throw counted(new TercetException(ErrorCode.NOT_READY, membership.self() + " is too busy to encode the batch"));
+            throw counted(
+                    new TercetException(ErrorCode.NOT_READY, membership.self() + " is too busy to encode the batch"));
         }
     }
 
@@ -124,7 +125,8 @@ public final class Lanes implements Ingest {
         switch (refusal.code()) {
             case FALLING_BEHIND -> platform.counters().increment(Counter.BACKLOG_REFUSALS);
             case NOT_READY -> platform.counters().increment(Counter.NOT_READY_REFUSALS);
-            case BUFFERS_FULL, MEMORY_FULL, DISK_FULL, NO_SECOND_SITE -> platform.counters().increment(Counter.CAPACITY_REFUSALS);
+            case BUFFERS_FULL, MEMORY_FULL, DISK_FULL, NO_SECOND_SITE ->
+                platform.counters().increment(Counter.CAPACITY_REFUSALS);
             default -> {}
         }
         return refusal;

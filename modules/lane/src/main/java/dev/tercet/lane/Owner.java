@@ -1,7 +1,5 @@
 package dev.tercet.lane;
 
-import java.util.function.Consumer;
-import dev.tercet.runtime.Counter;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.LaneWait;
@@ -11,6 +9,7 @@ import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.route.FeedId;
 import dev.tercet.route.Feeds;
+import dev.tercet.runtime.Counter;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Registry;
 import dev.tercet.runtime.Scheduler;
@@ -21,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -130,9 +130,16 @@ final class Owner {
 
     private void own(LaneId id, Scope scope) {
         long startMillis = scheduler.monotonicMillis();
-        CompletableFuture<Receipts> receipts = scope.async(() -> new Receipts(platform, takeOverReceipts(id, scope), reporter(id, id.receiptsKey())));
+        CompletableFuture<Receipts> receipts =
+                scope.async(() -> new Receipts(platform, takeOverReceipts(id, scope), reporter(id, id.receiptsKey())));
         long rollBytes = Math.min((membership.record().settings().backlogMb() << 20) / 8, MAX_ROLL_BYTES);
-        ReplicatedLog log = ReplicatedLog.takeOver(platform, membership, scope, id.logKey(), new ReplicatedLog.Rolling(ROLL_MILLIS, rollBytes), reporter(id, id.logKey()));
+        ReplicatedLog log = ReplicatedLog.takeOver(
+                platform,
+                membership,
+                scope,
+                id.logKey(),
+                new ReplicatedLog.Rolling(ROLL_MILLIS, rollBytes),
+                reporter(id, id.logKey()));
         // If the site is retired after this, the survivors' takeover comes after ours, and fences it.
         CompletableFuture<Void> permitted = scope.async(this::awaitPermission);
         Lane lane = new Lane(platform, membership, health, id, scope, log, permitted);
@@ -149,15 +156,21 @@ final class Owner {
 
     /** Passes the absent nodes that one of the lane's two logs is waiting for on to gossip. */
     private Consumer<List<String>> reporter(LaneId id, String key) {
-        return nodes -> waitsByLog.compute(
-                key, (_, _) -> nodes.isEmpty() ? null : new LaneWait(id.site(), id.index(), nodes));
+        return nodes ->
+                waitsByLog.compute(key, (_, _) -> nodes.isEmpty() ? null : new LaneWait(id.site(), id.index(), nodes));
     }
 
     /** Losing this log to a passing failure would cost the lane a second takeover. */
     private ReplicatedLog takeOverReceipts(LaneId id, Scope scope) {
         while (true) {
             try {
-                return ReplicatedLog.takeOver(platform, membership, scope, id.receiptsKey(), Receipts.ROLLING, reporter(id, id.receiptsKey()));
+                return ReplicatedLog.takeOver(
+                        platform,
+                        membership,
+                        scope,
+                        id.receiptsKey(),
+                        Receipts.ROLLING,
+                        reporter(id, id.receiptsKey()));
             } catch (TercetException failed) {
                 scheduler.sleep(RETRY_MILLIS);
             }

@@ -1,13 +1,13 @@
 package dev.tercet.lane;
 
-import dev.tercet.runtime.Platform;
-import dev.tercet.runtime.Counters;
-import dev.tercet.runtime.Counter;
 import dev.tercet.log.LogReader;
 import dev.tercet.log.LogRecord;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Counter;
+import dev.tercet.runtime.Counters;
+import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -168,7 +168,9 @@ final class Receipts {
     private void noteLoss(long throughMark) {
         lostThrough = Math.max(lostThrough, throughMark);
         counters.increment(Counter.RECEIPT_GAPS);
-        LOG.error("Both copies of some receipts up to epoch {} are lost. Resends of those batches get new stamps.", throughMark);
+        LOG.error(
+                "Both copies of some receipts up to epoch {} are lost. Resends of those batches get new stamps.",
+                throughMark);
     }
 
     static byte[] encode(List<RetryTable.Receipt> receipts) {

@@ -31,7 +31,9 @@ record StoredBatch(BatchId id, long contentHash, int records, byte[] bytes) {
         long contentHash = id == null ? 0 : hash(batch.records(), seed);
         byte[] edges = codec.encode(batch.records());
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + edges.length).put(VERSION);
-        out.put((byte) (id == null ? 0 : 1)).putLong(id == null ? 0 : id.producer()).putLong(id == null ? 0 : id.batch());
+        out.put((byte) (id == null ? 0 : 1))
+                .putLong(id == null ? 0 : id.producer())
+                .putLong(id == null ? 0 : id.batch());
         out.putLong(contentHash).putInt(batch.records().size()).put(edges);
         return new StoredBatch(id, contentHash, batch.records().size(), out.array());
     }

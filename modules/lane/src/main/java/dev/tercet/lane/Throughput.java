@@ -40,7 +40,8 @@ final class Throughput {
     void watermarkMoved(long epoch, long elapsedMillis, boolean typical) {
         for (Rate rate : lanes.values()) {
             long records = 0;
-            while (!rate.aboveWatermark.isEmpty() && rate.aboveWatermark.getFirst().sealed() <= epoch) {
+            while (!rate.aboveWatermark.isEmpty()
+                    && rate.aboveWatermark.getFirst().sealed() <= epoch) {
                 LaneReport report = rate.aboveWatermark.removeFirst();
                 records += rate.passedTerm == report.term() ? report.records() - rate.passedRecords : 0;
                 rate.passedTerm = report.term();
@@ -57,7 +58,8 @@ final class Throughput {
     }
 
     double shareOfBusiest(LaneId id) {
-        double busiestPerS = lanes.values().stream().mapToDouble(rate -> rate.perS).max().orElse(0);
+        double busiestPerS =
+                lanes.values().stream().mapToDouble(rate -> rate.perS).max().orElse(0);
         return busiestPerS < 1 ? 1 : perS(id) / busiestPerS;
     }
 }

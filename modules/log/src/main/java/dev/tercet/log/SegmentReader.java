@@ -1,14 +1,14 @@
 package dev.tercet.log;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Ledgers;
 import dev.tercet.runtime.Platform;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,12 +1,12 @@
 package dev.tercet.simulation;
 
-import java.util.function.BooleanSupplier;
 import dev.tercet.api.Ingest;
 import dev.tercet.fakes.Machine;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.runtime.Scope;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 
 /** Every site's producers. They retry, give up, repeat themselves, reuse sequences, and ask what became of batches. */
 final class Producers {
@@ -104,7 +104,8 @@ final class Producers {
         Ingest.Batch request = new Ingest.Batch(batch.producer, batch.sequence, Edges.wrap(batch.ends.clone()));
         Machine machine = cluster.pick(cluster.world.machines(batch.site));
         BooleanSupplier keptRunning = machine.watchRunning();
-        Cluster.Reply<Ingest.Receipt> reply = cluster.ask(machine, engine -> engine.ingest().save(request));
+        Cluster.Reply<Ingest.Receipt> reply =
+                cluster.ask(machine, engine -> engine.ingest().save(request));
         if (keptRunning.getAsBoolean()) {
             batch.longestWaitMillis = Math.max(batch.longestWaitMillis, cluster.now() - sentMillis);
         }
