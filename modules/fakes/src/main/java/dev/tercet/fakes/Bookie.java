@@ -4,7 +4,7 @@ import dev.tercet.runtime.Ledgers;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.random.RandomGenerator;
+import java.util.function.LongPredicate;
 
 /** The ledger entries on one machine's disk. After a restart it takes no appends to older ledgers, like a real one. */
 final class Bookie {
@@ -63,10 +63,9 @@ final class Bookie {
     }
 
     /** An entry that fails its checksum cannot be read, but the bookie knows that it once had it. */
-    void damage(RandomGenerator random) {
+    void damage(LongPredicate isHit) {
         ledgers.values()
-                .forEach(held ->
-                        held.entries.keySet().removeIf(entry -> random.nextInt(8) == 0 && held.damaged.add(entry)));
+                .forEach(held -> held.entries.keySet().removeIf(entry -> isHit.test(entry) && held.damaged.add(entry)));
     }
 
     long usedBytes() {

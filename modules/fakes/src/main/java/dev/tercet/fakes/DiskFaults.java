@@ -3,6 +3,7 @@ package dev.tercet.fakes;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * What can go wrong with one machine's disk while its process runs or not: passing errors, slow syncs, and damage that
@@ -92,7 +93,12 @@ public final class DiskFaults {
 
     /** About one ledger entry in eight fails its checksum from now on. */
     public void damageLedgers() {
-        machine.bookie.damage(loop.random);
+        damageLedgers(_ -> loop.oneIn(8));
+    }
+
+    /** In every ledger, the entries with these numbers fail their checksums from now on. */
+    public void damageLedgers(LongPredicate entries) {
+        machine.bookie.damage(entries);
     }
 
     boolean fails(DiskOperation operation) {

@@ -33,6 +33,8 @@ enum Act {
     DAMAGE_THEN_LOSS(Family.COMBINED, 2),
     /** All replicas at one site are damaged, in different records, and another site is destroyed at once. */
     DAMAGE_IN_EVERY_REPLICA(Family.COMBINED, 2),
+    /** Every site loses records and ledger entries that the others keep. Then all restart, replan, or meet a storm. */
+    DAMAGE_AT_EVERY_SITE(Family.COMBINED, 2),
     /** A node starts on the disk of another node or cluster, perhaps damaged, and perhaps at a cold start. */
     WRONG_DISK(Family.COMBINED, 3),
     /** A minority of sites agree on a wrong time while the sites are split, and nodes may restart. */

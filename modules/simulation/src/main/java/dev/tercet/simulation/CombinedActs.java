@@ -101,25 +101,53 @@ final class CombinedActs {
         destroySite(anySiteBut(site));
     }
 
-    /** Each node of one site is damaged in what it wrote in a period of its own, so every record has a good replica. */
+    /** Between them, the replicas at one site still have every record. */
     void damageInEveryReplica() {
         int site = anySite();
+        damageInDifferentRecords(world.machines(site).stream().map(List::of).toList(), 1);
+        if (cluster.oneIn(2)) {
+            world.machines(site).forEach(cluster::boot);
+        }
+        destroySite(anySiteBut(site));
+    }
+
+    /** The replicas at a site lose the same records, so only another site can repair them, and that one is damaged too. */
+    void damageAtEverySite() {
+        damageInDifferentRecords(
+                cluster.liveSites().stream().map(world::machines).toList(), 30);
+        if (cluster.oneIn(2)) {
+            announce("every site loses ledger entries that no other site loses");
+            cluster.liveMachines()
+                    .forEach(machine ->
+                            machine.disk().damageLedgers(entry -> entry % cluster.sites() == machine.site()));
+        }
+        switch (cluster.random.nextInt(3)) {
+            case 0 -> coldStart(() -> {});
+            case 1 -> replan();
+            default -> new Storm(cluster, faults, false).run();
+        }
+    }
+
+    /** Each group of machines is damaged in what it wrote during a period of its own. */
+    private void damageInDifferentRecords(List<List<Machine>> groups, int bitsPerFile) {
         List<Runnable> flips = new ArrayList<>();
-        for (Machine machine : shuffled(world.machines(site))) {
-            Map<String, Integer> before = flips.isEmpty() ? Map.of() : harm.sizes(machine);
+        for (List<Machine> group : shuffled(groups)) {
+            List<Map<String, Integer>> before = group.stream()
+                    .map(machine -> flips.isEmpty() ? Map.<String, Integer>of() : harm.sizes(machine))
+                    .toList();
             cluster.sleep(APART_MILLIS);
-            Map<String, Integer> after = harm.sizes(machine);
-            flips.add(() -> announce(harm.flipBits(machine, before, after)));
+            for (int i = 0; i < group.size(); i++) {
+                Machine machine = group.get(i);
+                Map<String, Integer> from = before.get(i);
+                Map<String, Integer> to = harm.sizes(machine);
+                flips.add(() -> announce(harm.flipBits(machine, from, to, bitsPerFile)));
+            }
             cluster.sleep(APART_MILLIS);
         }
         // The lanes drop those records meanwhile, or else they would be a further copy.
         pause(60_000);
         flips.forEach(Runnable::run);
         hasHiddenDamage = true;
-        if (cluster.oneIn(2)) {
-            world.machines(site).forEach(cluster::boot);
-        }
-        destroySite(anySiteBut(site));
     }
 
     /** A swap may span two sites, since nodes must leave the disks of others as they found them. */
@@ -145,7 +173,7 @@ final class CombinedActs {
             }
         };
         if (!cluster.oneIn(3)) {
-            announce(harm.flipBits(machine, Map.of(), harm.sizes(machine)));
+            announce(harm.flipBits(machine));
         }
         if (cluster.oneIn(3)) {
             coldStart(() -> {});
@@ -161,11 +189,9 @@ final class CombinedActs {
         long errorMillis = cluster.pick(CLOCK_ERRORS_MILLIS);
         List<Runnable> steps = new ArrayList<>();
         List<Integer> wrong = someSites((cluster.sites() - 1) / 2);
-        for (int site : wrong) {
-            steps.add(() -> {
-                world.machines(site).forEach(machine -> machine.setClockOffset(errorMillis));
-                announce("the clocks of site " + site + " are off by " + errorMillis + " ms");
-            });
+        steps.add(() -> setWrongClocks(wrong, errorMillis));
+        if (cluster.oneIn(3)) {
+            steps.add(() -> setWrongClocks(someSites(wrong.size()), errorMillis));
         }
         // Mostly the right clocks are cut off, so that the wrong ones outnumber those that remain.
         boolean anyMayBeCut = cluster.oneIn(3);
@@ -190,6 +216,12 @@ final class CombinedActs {
             world.heal();
             pause(10_000);
         }
+    }
+
+    /** All other clocks become right at the same instant, but their last readings are still on their way. */
+    private void setWrongClocks(List<Integer> sites, long errorMillis) {
+        world.machines().forEach(machine -> machine.setClockOffset(sites.contains(machine.site()) ? errorMillis : 0));
+        announce("the clocks of sites " + sites + ", and no others, are off by " + errorMillis + " ms");
     }
 
     void stormDuringRepair() {

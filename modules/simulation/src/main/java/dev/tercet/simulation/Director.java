@@ -75,6 +75,7 @@ final class Director {
             case BAD_DISKS_AT_A_COLD_START -> combined.badDisksAtAColdStart();
             case DAMAGE_THEN_LOSS -> combined.damageThenLoss();
             case DAMAGE_IN_EVERY_REPLICA -> combined.damageInEveryReplica();
+            case DAMAGE_AT_EVERY_SITE -> combined.damageAtEverySite();
             case WRONG_DISK -> combined.wrongDisk();
             case WRONG_CLOCKS_IN_A_SPLIT -> combined.wrongClocksInASplit();
             case STORM_DURING_REPAIR -> combined.stormDuringRepair();

@@ -72,7 +72,7 @@ final class DiskHarm {
                 machine.disk().spoilSector(path, offset);
                 yield "byte " + offset + " of " + path + " on " + machine.name() + " cannot be read";
             }
-            default -> flipBits(machine, Map.of(), sizes(machine));
+            default -> flipBits(machine);
         };
     }
 
@@ -82,17 +82,29 @@ final class DiskHarm {
         return sizes;
     }
 
-    /** Flips one bit in every file, among the bytes that it gained between two calls of {@link #sizes}. */
-    String flipBits(Machine machine, Map<String, Integer> before, Map<String, Integer> after) {
-        Map<String, Integer> flipped = new TreeMap<>();
+    /** Flips one bit in every file. */
+    String flipBits(Machine machine) {
+        return flipBits(machine, Map.of(), sizes(machine), 1);
+    }
+
+    /** Flips bits in every file, among the bytes that it gained between two calls of {@link #sizes}. */
+    String flipBits(Machine machine, Map<String, Integer> before, Map<String, Integer> after, int bitsPerFile) {
+        Map<String, List<Integer>> flipped = new TreeMap<>();
         sizes(machine).forEach((path, size) -> {
             int from = before.getOrDefault(path, 0);
             int to = Math.min(size, after.getOrDefault(path, 0));
             if (from < to) {
-                flipped.put(path, cluster.random.nextInt(from, to));
+                flipped.put(
+                        path,
+                        cluster.random
+                                .ints(bitsPerFile, from, to)
+                                .sorted()
+                                .boxed()
+                                .toList());
             }
         });
-        flipped.forEach(machine.disk()::flipBit);
+        flipped.forEach(
+                (path, offsets) -> offsets.forEach(offset -> machine.disk().flipBit(path, offset)));
         return "bits flip on " + machine.name() + " at " + flipped;
     }
 
