@@ -10,12 +10,16 @@ import dev.tercet.runtime.Scope;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one replica of a role running for each part that this node hosts, and deletes the files of all other parts. */
+/** Keeps one replica of a role running for each part that this node hosts, and deletes those of replaced generations. */
 public final class HostedParts<R extends HostedParts.Replica> {
+    public static final String SLICES = "slices";
+
+    private static final Pattern FOLDER_NAME = Pattern.compile("(\\d{1,9})-\\d+");
     private static final Logger LOG = LoggerFactory.getLogger(HostedParts.class);
 
     public interface Replica {
@@ -55,11 +59,10 @@ public final class HostedParts<R extends HostedParts.Replica> {
                         platform.scope().spawn(folder(part), () -> supervise(part));
                     }
                 }
-                int running = supervised.size();
-                deleteUnused();
-                membership.changed().await(() -> membership.record() != record || supervised.size() != running);
+                membership.changed().await(() -> membership.record() != record);
             }
         });
+        platform.scope().spawn("delete old " + role, this::keepDeletingOldGenerations);
     }
 
     /** Fails with NOT_READY if the part is not running here. */
@@ -103,21 +106,56 @@ public final class HostedParts<R extends HostedParts.Replica> {
         return membership.record().generation(part.generation()).isPresent();
     }
 
-    private void deleteUnused() {
-        Set<String> used = Set.copyOf(supervised.keySet());
+    private void keepDeletingOldGenerations() {
         Disk disk = platform.disk();
-        try {
-            platform.scheduler()
-                    .offload(() -> disk.list(role).stream()
-                            .map(name -> role + "/" + name)
-                            .filter(folder -> !used.contains(folder))
-                            .forEach(disk::delete));
-        } catch (TercetException e) {
-            LOG.warn("Could not delete old {}: {}", role, e.getMessage());
+        while (true) {
+            ClusterRecord record = membership.record();
+            int running = supervised.size();
+            for (String name : platform.scheduler().offload(() -> disk.list(role))) {
+                String folder = role + "/" + name;
+                if (isOfReplacedGeneration(name) && !supervised.containsKey(folder)) {
+                    membership.changed().await(this::isSuccessorVerified);
+                    platform.scheduler().offload(() -> disk.delete(folder));
+                }
+            }
+            membership.changed().await(() -> membership.record() != record || supervised.size() != running);
         }
     }
 
+    /**
+     * A generation that the registry has yet to hear of means that the registry has lost its newest state. The folder may
+     * then hold the only edges that are left, and a new generation with its number must not write into it.
+     */
+    private boolean isOfReplacedGeneration(String name) {
+        Matcher parsed = FOLDER_NAME.matcher(name);
+        if (!parsed.matches()) {
+            return false;
+        }
+        int generation = Integer.parseInt(parsed.group(1));
+        ClusterRecord record = membership.record();
+        if (generation > record.newest().id()) {
+            throw platform.scheduler()
+                    .halt(role + "/" + name + " is newer than any generation in the registry, which has lost data");
+        }
+        return generation < record.generations().getFirst().id();
+    }
+
+    /** Checked at the moment of deletion, since this node may have been away ever since the switch. */
+    private boolean isSuccessorVerified() {
+        Progress progress = membership.progress();
+        return membership
+                .record()
+                .generation(progress.generation())
+                .filter(answering -> answering.allParts().stream()
+                        .allMatch(part -> membership.hasVerifiedCopy(part, progress.archived())))
+                .isPresent();
+    }
+
     private String folder(Part part) {
+        return folder(role, part);
+    }
+
+    static String folder(String role, Part part) {
         return role + "/" + part.generation() + "-" + part.index();
     }
 }

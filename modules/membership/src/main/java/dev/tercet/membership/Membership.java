@@ -298,6 +298,14 @@ public final class Membership {
         return fromTwins(part, Report::tallies, TallyReport::part);
     }
 
+    /** Whether a live replica has the part's first-seen log on disk through the epoch, and has read it back. */
+    public boolean hasVerifiedCopy(Part part, long epoch) {
+        String folder = HostedParts.folder(HostedParts.SLICES, part);
+        return slices(part).stream()
+                .anyMatch(twin -> twin.report().durable() >= epoch
+                        && report(twin.node()).filter(report -> report.isVerified(folder)).isPresent());
+    }
+
     /** None once the generation has left the record. */
     public List<String> twins(Part part) {
         return record.generation(part.generation())

@@ -55,6 +55,11 @@ public record Report(
         return memoryBytes() >= memoryBudgetBytes;
     }
 
+    /** Whether the scrubber has nothing against the item of that name. */
+    boolean isVerified(String name) {
+        return scrubbed.stream().noneMatch(result -> result.name().equals(name) && result.problem() != null);
+    }
+
     static long memoryBytes(List<SliceReport> slices, List<TallyReport> tallies) {
         return slices.stream().mapToLong(SliceReport::memoryBytes).sum()
                 + tallies.stream().mapToLong(TallyReport::memoryBytes).sum();

@@ -2,58 +2,61 @@ package dev.tercet.route;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import dev.tercet.runtime.Disk;
-import dev.tercet.runtime.Scheduler;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.Signal;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /**
  * The epochs after {@link #start} and through {@link #through}, in checksummed files on this node's disk.
  *
  * <p>One task appends, while any others read, sync and trim; all of these may wait. A file is named for the epoch that
- * the one before it ends with, and that one is synced first, so only the last can be torn. Damage shows as CORRUPT when
- * it is read.
+ * the one before it ends with, and that one is synced first, so only the last can be torn.
+ *
+ * <p>Damage costs only the records that it touches. They become {@link #gaps}, where reads fail with CORRUPT until a
+ * {@link LogRepair} has filled them. The log itself never overwrites or deletes damaged bytes.
  */
 public final class EpochLog {
-    private static final long SEGMENT_BYTES = 64 << 20;
-    private static final int SEGMENT_RECORDS = 4096;
-    private static final int CACHED_INDEXES = 8;
     private static final int MARK_EVERY_EPOCHS = 10;
 
-    private final Scheduler scheduler;
-    private final Disk disk;
-    private final String folder;
+    private final LogFolder folder;
+    private final long segmentBytes;
+    private final int cachedIndexes;
     private final TreeSet<Long> segments = new TreeSet<>();
-    private final LinkedHashMap<Long, List<LogSegment.Place>> indexes = new LinkedHashMap<>();
-    private List<LogSegment.Place> tail;
+    private final LinkedHashMap<Long, LogSegment> intact = new LinkedHashMap<>();
+    /** Never the last file, so that a repair can rewrite them while appends go on. */
+    private final TreeMap<Long, LogSegment> damaged = new TreeMap<>();
+
+    private final Signal gapsChanged;
+    private final Signal tailFreed;
+    private LogSegment tail;
+    private boolean isTailBusy;
     private long through;
     private long durable;
-    private int openFiles;
+    private int replacements;
 
-    /** Reads what the folder holds. A new log starts after {@code startIfNew}. */
-    public EpochLog(Scheduler scheduler, Disk disk, String folder, long startIfNew) {
-        this.scheduler = scheduler;
-        this.disk = disk;
-        this.folder = folder;
-        scheduler.offload(() -> disk.list(folder)).stream()
+    /** Reads only the last file. The log starts after the given epoch, so missing first files are a gap. */
+    public EpochLog(Platform platform, String path, long start) {
+        this.folder = new LogFolder(platform.scheduler(), platform.disk(), path);
+        this.segmentBytes = platform.tuning().slice().logFileBytes;
+        this.cachedIndexes = platform.tuning().slice().cachedLogIndexes;
+        this.gapsChanged = new Signal(platform.scheduler());
+        this.tailFreed = new Signal(platform.scheduler());
+        folder.list().stream()
                 .filter(name -> name.matches("\\d{1,18}"))
                 .map(Long::valueOf)
                 .forEach(segments::add);
-        if (segments.isEmpty()) {
-            segments.add(startIfNew);
-        }
-        tail = withFile(segments.last(), file -> {
-            List<LogSegment.Place> places = LogSegment.scan(file, true);
-            file.sync();
-            return places;
-        });
-        through = written();
+        segments.add(start);
+        tail = scan(segments.last(), _ -> {});
+        folder.sync(name(tail.start()));
+        through = tail.through();
         durable = through;
+        if (!tail.gaps(through).isEmpty()) {
+            startNewFile();
+        }
     }
 
     public long start() {
@@ -64,8 +67,16 @@ public final class EpochLog {
         return through;
     }
 
+    /** The log is on disk through this epoch, with no known gap. */
     public long durable() {
-        return durable;
+        return damaged.isEmpty() ? durable : Math.min(durable, gaps().getFirst().after());
+    }
+
+    /** Those found so far, oldest first. */
+    public List<Gap> gaps() {
+        return damaged.values().stream()
+                .flatMap(segment -> gapsIn(segment).stream())
+                .toList();
     }
 
     /** After a failure, such as DISK_FULL, the same chunk may be appended again. */
@@ -74,32 +85,25 @@ public final class EpochLog {
                 || !chunk.items().isEmpty() && chunk.items().getFirst().epoch() <= through) {
             throw new IllegalStateException(folder + " already reaches epoch " + through);
         }
-        if (tail.size() >= SEGMENT_RECORDS || LogSegment.end(tail) >= SEGMENT_BYTES) {
-            sync();
-            remember(segments.last(), tail);
-            segments.add(written());
-            tail = new ArrayList<>();
-        }
-        List<Chunk.Item> records = new ArrayList<>(chunk.items());
-        if (chunk.through()
-                >= (records.isEmpty() ? written() : records.getLast().epoch()) + MARK_EVERY_EPOCHS) {
-            records.add(new Chunk.Item(chunk.through(), new byte[0]));
-        }
-        if (!records.isEmpty()) {
-            long end = LogSegment.end(tail);
-            tail.addAll(withFile(segments.last(), file -> LogSegment.write(file, end, records)));
-        }
-        through = chunk.through();
+        withTail(() -> {
+            if (tail.bytes() >= segmentBytes) {
+                startNewFile();
+            }
+            // Empty epochs at the end get a record only now and then, so that an idle log hardly grows.
+            long lastHeld = chunk.items().isEmpty() ? tail.through() : chunk.items().getLast().epoch();
+            long written = chunk.through() >= lastHeld + MARK_EVERY_EPOCHS ? chunk.through() : lastHeld;
+            if (written > tail.through()) {
+                tail.append(tail.through(), new Chunk(written, chunk.items()));
+            }
+            through = chunk.through();
+        });
     }
 
     /** Moves {@link #durable} up to {@link #through}, less a few empty epochs. */
     public void sync() {
-        long target = written();
+        long target = tail.through();
         if (target > durable) {
-            withFile(segments.last(), file -> {
-                file.sync();
-                return null;
-            });
+            folder.sync(name(tail.start()));
             durable = Math.max(durable, target);
         }
     }
@@ -109,73 +113,140 @@ public final class EpochLog {
         if (after < start()) {
             throw new TercetException(ErrorCode.TRIMMED, folder + " starts after epoch " + start());
         }
-        if (after >= written()) {
+        if (after >= tail.through()) {
             return Chunk.empty(Math.max(after, through));
         }
-        long segment = segments.floor(after);
-        List<LogSegment.Place> index = index(segment);
-        int found = Collections.binarySearch(
-                index, new LogSegment.Place(after, 0, 0), Comparator.comparingLong(LogSegment.Place::epoch));
-        int from = found >= 0 ? found + 1 : -found - 1;
-        int to = from + 1;
-        while (to < index.size() && index.get(to).offset() - index.get(from).offset() < maxBytes) {
-            to++;
-        }
-        List<LogSegment.Place> places = List.copyOf(index.subList(from, to));
-        return new Chunk(
-                places.getLast().epoch(), withFile(segment, file -> LogSegment.read(file, path(segment), places)));
+        return read(segment(segments.floor(after)), after, maxBytes);
     }
 
     /** Deletes whole files that hold nothing after the epoch. Skips its turn while files are in use. */
     public void trim(long epoch) {
-        while (openFiles == 0 && segments.size() > 1 && segments.higher(start()) <= epoch) {
+        while (!folder.isInUse() && segments.size() > 1 && segments.higher(start()) <= epoch) {
             long oldest = segments.removeFirst();
-            indexes.remove(oldest);
-            scheduler.offload(() -> disk.delete(path(oldest)));
+            intact.remove(oldest);
+            damaged.remove(oldest);
+            folder.delete(name(oldest));
         }
     }
 
-    private List<LogSegment.Place> index(long segment) {
-        if (segment == segments.last()) {
-            return tail;
-        }
-        List<LogSegment.Place> index = indexes.get(segment);
-        if (index == null) {
-            long last = segments.higher(segment);
-            index = withFile(segment, file -> LogSegment.scan(file, false));
-            if (index.isEmpty() || index.getLast().epoch() != last) {
-                throw new TercetException(ErrorCode.CORRUPT, path(segment) + " does not end with epoch " + last);
+    /** Reads every file back, and adds what is damaged to the {@link #gaps}. Not for a log that is being trimmed. */
+    public void verify(LongConsumer throttle) {
+        for (long start : List.copyOf(segments)) {
+            if (start != tail.start()) {
+                reindex(start, throttle);
+                continue;
             }
-            remember(segment, index);
-        }
-        return index;
-    }
-
-    private void remember(long segment, List<LogSegment.Place> index) {
-        indexes.put(segment, index);
-        if (indexes.size() > CACHED_INDEXES) {
-            indexes.pollFirstEntry();
+            LogSegment open = tail;
+            long end = open.through();
+            if (end > start && !scan(start, throttle).gaps(end).isEmpty()) {
+                findGaps(open);
+            }
         }
     }
 
-    private long written() {
-        return tail.isEmpty() ? segments.last() : tail.getLast().epoch();
-    }
-
-    private <T> T withFile(long segment, Function<Disk.File, T> work) {
-        openFiles++;
+    Chunk read(LogSegment segment, long after, int maxBytes) {
         try {
-            return scheduler.offload(() -> {
-                try (Disk.File file = disk.open(path(segment))) {
-                    return work.apply(file);
+            return segment.read(after, maxBytes);
+        } catch (TercetException e) {
+            if (e.code() == ErrorCode.CORRUPT && segment.resumesAfter(after) == after) {
+                findGaps(segment);
+            }
+            throw e;
+        }
+    }
+
+    LogFolder folder() {
+        return folder;
+    }
+
+    Signal gapsChanged() {
+        return gapsChanged;
+    }
+
+    List<LogSegment> damagedSegments() {
+        return List.copyOf(damaged.values());
+    }
+
+    List<Gap> gapsIn(LogSegment closed) {
+        return closed.gaps(segments.higher(closed.start()));
+    }
+
+    /** Puts a synced copy in the place of a file that is not the last, and keeps that file under another name. */
+    void replace(long start, String copy, String keptAs) {
+        // With a later file on disk, a crash between the two renames leaves a gap instead of a shorter log.
+        folder.sync(name(segments.higher(start)));
+        folder.replace(name(start), copy, keptAs);
+        replacements++;
+        reindex(start, _ -> {});
+    }
+
+    private void findGaps(LogSegment suspect) {
+        if (suspect == tail) {
+            withTail(() -> {
+                if (suspect == tail) {
+                    startNewFile();
                 }
             });
-        } finally {
-            openFiles--;
+        }
+        reindex(suspect.start(), _ -> {});
+    }
+
+    private LogSegment segment(long start) {
+        LogSegment known = start == tail.start() ? tail : damaged.getOrDefault(start, intact.get(start));
+        return known != null ? known : reindex(start, _ -> {});
+    }
+
+    private LogSegment reindex(long start, LongConsumer throttle) {
+        while (true) {
+            int replacedBefore = replacements;
+            LogSegment segment = scan(start, throttle);
+            if (replacements == replacedBefore) {
+                remember(segment);
+                return segment;
+            }
         }
     }
 
-    private String path(long segment) {
-        return folder + "/" + segment;
+    private LogSegment scan(long start, LongConsumer throttle) {
+        return LogSegment.scan(folder, name(start), start, throttle);
+    }
+
+    private void remember(LogSegment closed) {
+        if (!gapsIn(closed).isEmpty()) {
+            intact.remove(closed.start());
+            damaged.put(closed.start(), closed);
+        } else {
+            damaged.remove(closed.start());
+            intact.put(closed.start(), closed);
+            if (intact.size() > cachedIndexes) {
+                intact.pollFirstEntry();
+            }
+        }
+        gapsChanged.fire();
+    }
+
+    private void startNewFile() {
+        LogSegment closed = tail;
+        if (closed.through() > closed.start()) {
+            sync();
+            tail = new LogSegment(folder, name(closed.through()), closed.through());
+            segments.add(tail.start());
+            remember(closed);
+        }
+    }
+
+    private void withTail(Runnable change) {
+        tailFreed.await(() -> !isTailBusy);
+        isTailBusy = true;
+        try {
+            change.run();
+        } finally {
+            isTailBusy = false;
+            tailFreed.fire();
+        }
+    }
+
+    private static String name(long start) {
+        return Long.toString(start);
     }
 }

@@ -95,7 +95,7 @@ class DecoderFuzzTest {
                     // Damage to the last file is found as the log opens, and to an earlier one as it is read.
                     boolean isLast = round % 2 == 0;
                     scheduler.offload(() -> writeDamagedLog(disk, isLast));
-                    corrupt(() -> readAll(new EpochLog(scheduler, disk, "log", 0)));
+                    corrupt(() -> readAll(new EpochLog(machine.platform(), "log", 0)));
                 }
             });
         }
@@ -104,14 +104,10 @@ class DecoderFuzzTest {
     private void writeDamagedLog(Disk disk, boolean isLast) {
         disk.delete("log");
         try (Disk.File file = disk.open("log/0")) {
-            LogSegment.write(
-                    file,
-                    Long.BYTES,
-                    IntStream.rangeClosed(1, EPOCHS)
-                            .mapToObj(epoch -> new Chunk.Item(epoch, section(epoch)))
-                            .toList());
-            byte[] damaged = damage(file.read(0, (int) file.size()));
-            file.truncate(0);
+            List<Chunk.Item> items = IntStream.rangeClosed(1, EPOCHS)
+                    .mapToObj(epoch -> new Chunk.Item(epoch, section(epoch)))
+                    .toList();
+            byte[] damaged = damage(LogRecords.encode(0, new Chunk(EPOCHS, items)));
             file.append(damaged, 0, damaged.length);
         }
         if (!isLast) {

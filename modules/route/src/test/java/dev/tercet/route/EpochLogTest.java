@@ -3,6 +3,10 @@ package dev.tercet.route;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.SplittableRandom;
+import dev.tercet.runtime.tuning.Draw;
+import dev.tercet.runtime.tuning.Tuning;
+import dev.tercet.runtime.Platform;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -14,16 +18,18 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class EpochLogTest {
-    private static Chunk chunk(long epoch) {
+    private static final Tuning CRAMPED = Tuning.from(Draw.random(new SplittableRandom(1), true));
+
+    static Chunk chunk(long epoch) {
         byte[] body = ByteBuffer.allocate(Long.BYTES).putLong(epoch).array();
         return new Chunk(epoch, List.of(new Chunk.Item(epoch, Sections.of(1, body, body.length))));
     }
 
     private static EpochLog open(Machine machine) {
-        return new EpochLog(machine.platform().scheduler(), machine.platform().disk(), "log", 0);
+        return new EpochLog(machine.platform(), "log", 0);
     }
 
-    private static List<Long> epochs(EpochLog log) {
+    static List<Long> epochs(EpochLog log) {
         List<Long> epochs = new ArrayList<>();
         for (long cursor = log.start(); cursor < log.through(); ) {
             Chunk chunk = log.read(cursor, 1_000);
@@ -38,7 +44,7 @@ class EpochLogTest {
     }
 
     @Test
-    void powerLossKeepsAllThatWasSyncedAndLeavesNoGap() {
+    void powerLossKeepsAllThatWasSyncedAndHidesNoGap() {
         for (long seed = 0; seed < 50; seed++) {
             try (World world = new World(seed, Topologies.of(2, 1)).bootAll()) {
                 Machine machine = world.machine("a-1");
@@ -52,8 +58,9 @@ class EpochLogTest {
                 machine.boot();
                 machine.run(() -> {
                     EpochLog log = open(machine);
-                    assertThat(log.through()).isGreaterThanOrEqualTo(60);
+                    assertThat(log.durable()).isGreaterThanOrEqualTo(60);
                     log.append(chunk(log.through() + 3));
+                    new LogRepair(machine.platform(), log).fillGaps(gap -> Patch.of(gap, chunk(gap.after() + 3)));
                     assertThat(epochs(log))
                             .isEqualTo(LongStream.rangeClosed(1, log.through() / 3)
                                     .map(i -> 3 * i)
@@ -69,15 +76,51 @@ class EpochLogTest {
         try (World world = new World(1, Topologies.of(2, 1)).bootAll()) {
             Machine machine = world.machine("a-1");
             machine.run(() -> {
-                EpochLog log = open(machine);
-                LongStream.rangeClosed(1, 13_000).forEach(epoch -> log.append(chunk(epoch)));
-                log.trim(5_000);
-                assertThat(epochs(log)).startsWith(4_097L).endsWith(13_000L).hasSize(13_000 - 4_096);
+                EpochLog log = new EpochLog(withSmallFiles(machine), "log", 0);
+                LongStream.rangeClosed(1, 130).forEach(epoch -> log.append(chunk(epoch)));
+                log.trim(50);
+                assertThat(epochs(log)).startsWith(38L).endsWith(130L).hasSize(130 - 37);
                 assertThatThrownBy(() -> log.read(0, 1)).hasMessageContaining("starts after");
 
-                machine.platform().disk().delete("log/8192");
-                assertThatThrownBy(() -> epochs(open(machine))).hasMessageContaining("does not end with");
+                machine.platform().disk().delete("log/74");
+                EpochLog reopened = new EpochLog(machine.platform(), "log", 37);
+                assertThatThrownBy(() -> epochs(reopened)).hasMessageContaining("damaged after epoch 74");
+                assertThat(reopened.gaps()).containsExactly(new Gap(74, 111));
+                assertThat(reopened.durable()).isEqualTo(74);
             });
         }
+    }
+
+    /** A log that holds something in every epoch once began a new file every seven minutes, however small they were. */
+    @Test
+    void theNumberOfFilesGrowsWithTheBytesAndNotWithTime() {
+        try (World world = new World(1, Topologies.of(2, 1)).bootAll()) {
+            Machine machine = world.machine("a-1");
+            machine.run(() -> {
+                EpochLog log = open(machine);
+                LongStream.rangeClosed(1, 36_000).forEach(epoch -> log.append(chunk(epoch)));
+                assertThat(epochs(open(machine))).hasSize(36_000);
+            });
+            assertThat(machine.disk().files()).hasSize(1);
+        }
+    }
+
+    @Test
+    void openingALogReadsOnlyItsLastFile() {
+        try (World world = new World(1, Topologies.of(2, 1)).bootAll()) {
+            Machine machine = world.machine("a-1");
+            machine.run(() -> {
+                EpochLog log = new EpochLog(withSmallFiles(machine), "log", 0);
+                LongStream.rangeClosed(1, 130).forEach(epoch -> log.append(chunk(epoch)));
+            });
+            // On this disk, which nothing retries, reading a spoiled sector throws.
+            List.of("log/0", "log/37", "log/74").forEach(path -> machine.disk().spoilSector(path, 0));
+            assertThat(machine.call(() -> open(machine).through())).isEqualTo(130);
+        }
+    }
+
+    /** Each file takes 37 of the tests' records. */
+    static Platform withSmallFiles(Machine machine) {
+        return machine.platform().withTuning(CRAMPED);
     }
 }

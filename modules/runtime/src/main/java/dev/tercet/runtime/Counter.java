@@ -28,6 +28,7 @@ public enum Counter {
     FILES_SET_ASIDE("Files that were moved to set-aside/, because their label was damaged or named another file"),
     DISK_RETRIES("Disk calls that were repeated after an I/O error"),
     BAD_SECTOR_READS("Reads of a sector that stayed unreadable, and was treated as damage"),
+    LOG_FILES_REPAIRED("Damaged files of first-seen logs that were rewritten with patches from other copies"),
 
 // Tallies and queries.
 ;

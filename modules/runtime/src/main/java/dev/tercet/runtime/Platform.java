@@ -63,6 +63,11 @@ public record Platform(
                 scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);
     }
 
+    public Platform withTuning(Tuning tuning) {
+        return new Platform(
+                scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);
+    }
+
     public Platform withDisk(Disk disk) {
         return new Platform(
                 scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);

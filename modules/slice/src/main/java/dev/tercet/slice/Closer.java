@@ -1,5 +1,6 @@
 package dev.tercet.slice;
 
+import dev.tercet.runtime.tuning.SliceTuning;
 import dev.tercet.membership.Membership;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Credits;
@@ -18,13 +19,11 @@ import java.util.stream.IntStream;
  * Epochs that the tallies already have on disk are only loaded, which is how a restart avoids a recount.
  */
 final class Closer {
-    private static final long STEP_BYTES = 2 << 20;
-    private static final long FULL_MILLIS = 100;
-    private static final long SLACK_MILLIS = 5_000;
 
     private final Slice slice;
     private final Scheduler scheduler;
     private final Membership membership;
+    private final SliceTuning tuning;
     private final CreditLog credits;
     private final CreditCodec codec;
     private final long counted;
@@ -36,6 +35,7 @@ final class Closer {
         this.slice = slice;
         this.scheduler = slice.scheduler();
         this.membership = slice.membership();
+        this.tuning = slice.tuning();
         this.credits = credits;
         this.codec = new CreditCodec(
                 membership.homes(), slice.generation(), membership.record().seed());
@@ -56,17 +56,17 @@ final class Closer {
         Part own = slice.part();
         Merge merge = slice.merge(credits.through());
         // Never from the twin: an edge applied before it is sifted here would be missing from this log.
-        merge.add(slice.log(), Sections.ALL);
+        merge.add(slice.log()::readPatiently, Sections.ALL);
         for (Part other : slice.generation().allParts()) {
             if (other.site() == own.site() && !other.equals(own)) {
                 merge.add(FeedId.firstSeen(other), counted);
             }
         }
         while (true) {
-            close(slice.next(merge, credits.through(), STEP_BYTES, Scheduler.FOREVER));
+            close(slice.next(merge, credits.through(), tuning.stepBytes, Scheduler.FOREVER));
             slice.advanced().fire();
             while (!credits.makeRoom()) {
-                scheduler.sleep(FULL_MILLIS);
+                scheduler.sleep(slice.deadlines().pollMillis);
             }
         }
     }
@@ -117,7 +117,7 @@ final class Closer {
     /** A little more is kept than the tallies have on disk, so that a slower twin need not copy from the faster. */
     long creditAfter() {
         return Math.max(
-                slice.snapshots().ended(), tallied() - membership.record().epochs(SLACK_MILLIS));
+                slice.snapshots().ended(), tallied() - membership.record().epochs(tuning.creditSlackMillis));
     }
 
     private long tallied() {

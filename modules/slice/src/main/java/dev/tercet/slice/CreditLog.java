@@ -1,5 +1,6 @@
 package dev.tercet.slice;
 
+import dev.tercet.runtime.tuning.SliceTuning;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
 import dev.tercet.model.ErrorCode;
@@ -22,13 +23,12 @@ import org.slf4j.LoggerFactory;
  */
 final class CreditLog implements FeedSource {
     private static final Logger LOG = LoggerFactory.getLogger(CreditLog.class);
-    private static final long MEMORY_BYTES = 96 << 20;
-    private static final long MEMORY_MILLIS = 20_000;
-    private static final long SPARE_DISK_BYTES = 1 << 30;
 
+    private final Platform platform;
     private final Scheduler scheduler;
     private final Disk disk;
     private final Membership membership;
+    private final SliceTuning tuning;
     private final int generation;
     private final String folder;
     private final Runnable onDamage;
@@ -40,9 +40,11 @@ final class CreditLog implements FeedSource {
     private long spilledAfter;
 
     CreditLog(Platform platform, Membership membership, int generation, String folder, Runnable onDamage) {
+        this.platform = platform;
         this.scheduler = platform.scheduler();
         this.disk = platform.disk();
         this.membership = membership;
+        this.tuning = platform.tuning().slice();
         this.generation = generation;
         this.folder = folder;
         this.onDamage = onDamage;
@@ -74,13 +76,13 @@ final class CreditLog implements FeedSource {
     /** Returns whether another step's credits may be appended. */
     boolean makeRoom() {
         long tallied = membership.progress().talliedThrough(generation);
-        recent.shrink(MEMORY_BYTES, tallied);
+        recent.shrink(tuning.creditMemoryBytes, tallied);
         boolean haveWaited = through() - Math.max(tallied, recent.start())
-                > membership.record().epochs(MEMORY_MILLIS);
-        if (recent.bytes() > (haveWaited ? 0 : MEMORY_BYTES) && maySpill()) {
+                > membership.record().epochs(tuning.creditMemoryMillis);
+        if (recent.bytes() > (haveWaited ? 0 : tuning.creditMemoryBytes) && maySpill()) {
             spill();
         }
-        return recent.bytes() <= MEMORY_BYTES;
+        return recent.bytes() <= tuning.creditMemoryBytes;
     }
 
     @Override
@@ -112,14 +114,14 @@ final class CreditLog implements FeedSource {
         long bytes = spilledBytesByEpoch.values().stream().reduce(recent.bytes(), Long::sum);
         return record.generations().size() == 1
                 && bytes <= record.settings().backlogMb() << 20
-                && scheduler.offload(disk::freeBytes) > 2 * bytes + SPARE_DISK_BYTES;
+                && scheduler.offload(disk::freeBytes) > 2 * bytes + tuning.spareDiskBytes;
     }
 
     private void spill() {
         try {
             if (spilled == null) {
                 spilledAfter = recent.start();
-                spilled = new EpochLog(scheduler, disk, folder, spilledAfter);
+                spilled = new EpochLog(platform, folder, spilledAfter);
             } else if (spilled.through() < recent.start()) {
                 spilledAfter = recent.start();
             }

@@ -1,5 +1,6 @@
 package dev.tercet.slice;
 
+import dev.tercet.runtime.tuning.SliceTuning;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Sections;
@@ -21,7 +22,6 @@ import java.util.stream.IntStream;
  * its size. Long scans are shared between all who are waiting, and rest in between, so that counting goes on unharmed.
  */
 final class Dating {
-    private static final long SHORT_EPOCHS = 100;
     private static final int REST_FACTOR = 2;
 
     private record Wanted(Edges edges, long after, long through, CompletableFuture<long[]> epochs) {}
@@ -31,10 +31,12 @@ final class Dating {
     private final Scheduler scheduler;
     private final FirstSeenLog log;
     private final Homes homes;
+    private final long shortScanEpochs;
     private final List<Wanted> queue = new ArrayList<>();
     private final Signal queued;
 
-    Dating(Scheduler scheduler, FirstSeenLog log, Homes homes) {
+    Dating(Scheduler scheduler, FirstSeenLog log, Homes homes, SliceTuning tuning) {
+        this.shortScanEpochs = tuning.shortScanEpochs;
         this.scheduler = scheduler;
         this.log = log;
         this.homes = homes;
@@ -43,13 +45,19 @@ final class Dating {
 
     /** For each edge its epoch, if this log has it in (after, through]; otherwise 0. */
     long[] epochsOf(Edges edges, long after, long through) {
-        Wanted wanted = new Wanted(edges, after, through, new CompletableFuture<>());
-        if (through - after <= SHORT_EPOCHS) {
-            scan(List.of(wanted));
-        } else {
-            queue.add(wanted);
-            queued.fire();
+        if (through - after <= shortScanEpochs) {
+            return scanFor(edges, after, through);
         }
+        Wanted wanted = new Wanted(edges, after, through, new CompletableFuture<>());
+        queue.add(wanted);
+        queued.fire();
+        return scheduler.await(wanted.epochs);
+    }
+
+    /** As {@link #epochsOf}, but at once and in the caller's task, however long the scan is. */
+    long[] scanFor(Edges edges, long after, long through) {
+        Wanted wanted = new Wanted(edges, after, through, new CompletableFuture<>());
+        scan(List.of(wanted));
         return scheduler.await(wanted.epochs);
     }
 

@@ -1,40 +1,45 @@
 package dev.tercet.slice;
 
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Sections;
 import dev.tercet.model.TercetException;
 import dev.tercet.route.Chunk;
 import dev.tercet.route.EpochBuffer;
 import dev.tercet.route.EpochLog;
 import dev.tercet.route.FeedSource;
+import dev.tercet.route.Gap;
+import dev.tercet.route.LogRepair;
+import dev.tercet.route.Patch;
+import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
-import java.util.function.Consumer;
+import dev.tercet.runtime.tuning.SliceTuning;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The edges that this slice saw first, epoch by epoch: the permanent record, with its newest part also in memory. */
 final class FirstSeenLog implements FeedSource {
     private static final Logger LOG = LoggerFactory.getLogger(FirstSeenLog.class);
-    private static final long RECENT_BYTES = 16 << 20;
-    private static final long RECENT_EPOCHS = 200;
-    private static final long SYNC_MILLIS = 1_000;
 
     private final Scheduler scheduler;
+    private final SliceTuning tuning;
     private final EpochLog log;
+    private final LogRepair repair;
     private final EpochBuffer recent;
-    private final Consumer<TercetException> onDamage;
-    private boolean full;
+    private boolean isFailing;
 
-    FirstSeenLog(Scheduler scheduler, EpochLog log, Consumer<TercetException> onDamage) {
-        this.scheduler = scheduler;
+    FirstSeenLog(Platform platform, EpochLog log, LogRepair repair) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().slice();
         this.log = log;
+        this.repair = repair;
         this.recent = new EpochBuffer(scheduler, log.through());
-        this.onDamage = onDamage;
     }
 
     long through() {
         return recent.through();
     }
 
+    /** The log is on disk through this epoch, with no known gap. */
     long durable() {
         return log.durable();
     }
@@ -47,27 +52,21 @@ final class FirstSeenLog implements FeedSource {
     /** Waits out a full disk. Epochs after {@code applied} stay in memory. */
     void append(Chunk chunk, long applied) {
         while (!succeeds(() -> log.append(chunk))) {
-            scheduler.sleep(SYNC_MILLIS);
+            scheduler.sleep(tuning.syncMillis);
         }
         recent.append(chunk);
-        recent.dropThrough(applied - RECENT_EPOCHS);
-        recent.shrink(RECENT_BYTES, applied);
+        recent.dropThrough(applied - tuning.recentEpochs);
+        recent.shrink(tuning.recentBytes, applied);
     }
 
     void keepSyncing() {
         while (true) {
-            scheduler.sleep(SYNC_MILLIS);
+            scheduler.sleep(tuning.syncMillis);
             succeeds(log::sync);
         }
     }
 
-    /** Reads the start of the log, so that its checksums are checked. */
-    void verify(long through) {
-        for (long cursor = log.start(); cursor < through; ) {
-            cursor = read(cursor, 0, NO_SITE).through();
-        }
-    }
-
+    /** Fails with NOT_READY in a gap, so that the reader turns to the other replica until this one is repaired. */
     @Override
     public Chunk read(long after, long tags, int referencesFor) {
         try {
@@ -79,26 +78,37 @@ final class FirstSeenLog implements FeedSource {
                 // The epochs left memory during the wait. The next read finds them on disk.
                 return Chunk.empty(after);
             }
-            onDamage.accept(e);
-            throw e;
+            throw new TercetException(ErrorCode.NOT_READY, "the log is being repaired: " + e.getMessage());
         }
+    }
+
+    /** As {@link #read}, for a reader that has no other replica to turn to. In a gap it waits for the repair. */
+    Chunk readPatiently(long after, long tags, int referencesFor) {
+        try {
+            return read(after, tags, referencesFor);
+        } catch (TercetException inGap) {
+            scheduler.sleep(WAIT_MILLIS);
+            return Chunk.empty(after);
+        }
+    }
+
+    /** What this replica has of another's gap, or of its own. */
+    Patch patch(Gap gap) {
+        return recent.start() <= gap.after() && gap.after() < recent.through()
+                ? Patch.of(gap, recent.read(gap.after(), Sections.ALL, NO_SITE))
+                : repair.patch(gap);
     }
 
     private boolean succeeds(Runnable write) {
         try {
             write.run();
-            full = false;
-            return true;
+            isFailing = false;
         } catch (TercetException e) {
-            if (e.code() == ErrorCode.DISK_FULL) {
-                if (!full) {
-                    LOG.warn("The disk is full; the first-seen log waits");
-                }
-                full = true;
-            } else {
-                onDamage.accept(e);
+            if (!isFailing) {
+                LOG.warn("The first-seen log waits for the disk: {}", e.getMessage());
             }
-            return false;
+            isFailing = true;
         }
+        return !isFailing;
     }
 }

@@ -1,6 +1,6 @@
 package dev.tercet.slice;
 
-import dev.tercet.membership.ClusterRecord;
+import dev.tercet.runtime.tuning.SliceTuning;
 import dev.tercet.membership.Membership;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
@@ -15,16 +15,11 @@ import java.util.stream.IntStream;
 
 /** Merges the lanes by epoch and appends the edges never seen before to the first-seen log. Repeats end here. */
 final class Sieve {
-    private static final long STEP_BYTES = 2 << 20;
-    private static final long AHEAD_BYTES = 4 << 20;
-    private static final long ARCHIVE_SILENCE_MILLIS = 8_000;
-    private static final long FAR_AHEAD_MILLIS = 25_000;
-    private static final long STILL_AHEAD_MILLIS = 5_000;
-    private static final long RETRY_MILLIS = 200;
 
     private final Slice slice;
     private final Scheduler scheduler;
     private final Membership membership;
+    private final SliceTuning tuning;
     private final long held;
     private final EdgeCodec codec;
     private final Archives archives;
@@ -34,9 +29,9 @@ final class Sieve {
         this.slice = slice;
         this.scheduler = slice.scheduler();
         this.membership = slice.membership();
-        this.held = slice.plan().held().get(slice.part().site());
-        this.archives = new Archives(
-                membership, slice.part(), slice.generation().parts(slice.part().site()), held);
+        this.tuning = slice.tuning();
+        this.held = slice.held();
+        this.archives = slice.archives();
         this.codec = new EdgeCodec(membership.homes());
     }
 
@@ -54,7 +49,7 @@ final class Sieve {
                     siftLanes(merge);
                 }
             } catch (TercetException trimmed) {
-                scheduler.sleep(RETRY_MILLIS);
+                scheduler.sleep(slice.deadlines().retryMillis);
             }
         }
     }
@@ -64,14 +59,9 @@ final class Sieve {
     }
 
     private void siftLanes(Merge merge) {
-        ClusterRecord record = membership.record();
-        for (int site = 0; site < record.sites(); site++) {
-            for (int lane = 0; lane < record.settings().lanesPerSite(); lane++) {
-                merge.add(FeedId.lane(site, lane), held);
-            }
-        }
+        slice.addLanes(merge);
         while (!lanesAreGone() && shortcut().isEmpty()) {
-            sift(slice.next(merge, slice.log().through(), STEP_BYTES, 1_000));
+            sift(slice.next(merge, slice.log().through(), tuning.stepBytes, 1_000));
         }
     }
 
@@ -83,7 +73,7 @@ final class Sieve {
         }
         Map<FeedId, Long> sources = archives.reaching(membership.progress().archived());
         if (sources.isEmpty()) {
-            scheduler.sleep(RETRY_MILLIS);
+            scheduler.sleep(slice.deadlines().retryMillis);
         } else {
             siftArchives(merge, sources);
         }
@@ -93,22 +83,22 @@ final class Sieve {
     private Map<FeedId, Long> shortcut() {
         return scheduler.monotonicMillis() < lanesOnlyUntilMillis
                 ? Map.of()
-                : archives.reaching(slice.log().through() + membership.record().epochs(FAR_AHEAD_MILLIS));
+                : archives.reaching(slice.log().through() + membership.record().epochs(tuning.farAheadMillis));
     }
 
     private void siftArchives(Merge merge, Map<FeedId, Long> sources) {
         sources.forEach(merge::add);
         boolean moving = true;
         while (moving && (lanesAreGone() || areStillAhead(sources))) {
-            moving = sift(slice.next(merge, slice.log().through(), STEP_BYTES, ARCHIVE_SILENCE_MILLIS));
+            moving = sift(slice.next(merge, slice.log().through(), tuning.stepBytes, tuning.archiveSilenceMillis));
         }
         if (!moving) {
-            lanesOnlyUntilMillis = scheduler.monotonicMillis() + ARCHIVE_SILENCE_MILLIS;
+            lanesOnlyUntilMillis = scheduler.monotonicMillis() + tuning.archiveSilenceMillis;
         }
     }
 
     private boolean areStillAhead(Map<FeedId, Long> sources) {
-        long epoch = slice.log().through() + membership.record().epochs(STILL_AHEAD_MILLIS);
+        long epoch = slice.log().through() + membership.record().epochs(tuning.stillAheadMillis);
         return sources.keySet().stream().allMatch(feed -> archives.reaches(feed.part(), epoch));
     }
 
@@ -130,7 +120,7 @@ final class Sieve {
                     .toList());
         }
         log.append(new Chunk(step.through(), items), slice.applied());
-        slice.advanced().await(() -> log.bytesAfter(slice.applied()) < AHEAD_BYTES);
+        slice.advanced().await(() -> log.bytesAfter(slice.applied()) < tuning.aheadBytes);
         return true;
     }
 }

@@ -1,5 +1,11 @@
 package dev.tercet.slice;
 
+import dev.tercet.model.Numbers;
+import dev.tercet.route.LogRepair;
+import dev.tercet.route.Patch;
+import dev.tercet.route.Gap;
+import dev.tercet.runtime.tuning.Deadlines;
+import dev.tercet.runtime.tuning.SliceTuning;
 import dev.tercet.kernel.SliceGraph;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.HostedParts;
@@ -24,7 +30,6 @@ import dev.tercet.runtime.Scope;
 import dev.tercet.runtime.Signal;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -39,20 +44,19 @@ import org.slf4j.LoggerFactory;
  */
 final class Slice implements HostedParts.Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Slice.class);
-    private static final long LATE_MILLIS = 3_000;
-    private static final long GIVE_WAY_MILLIS = 2_000;
 
     private final Platform platform;
     private final Membership membership;
     private final Feeds feeds;
     private final Part part;
     private final Generation generation;
+    private final long seed;
     private final Scope scope;
     /** Whatever uses the graph. */
     private final Scope counting;
 
     private final String folder;
-    private final Set<Part> damaged;
+    private final Archives archives;
     private final Signal advanced;
     private final CreditLog credits;
     private FirstSeenLog log;
@@ -62,24 +66,17 @@ final class Slice implements HostedParts.Replica {
     private Closer closer;
     private long taken;
 
-    /** @param damaged the parts whose files must be thrown away before they start again */
-    Slice(
-            Platform platform,
-            Membership membership,
-            Feeds feeds,
-            Part part,
-            Scope scope,
-            String folder,
-            Set<Part> damaged) {
+    Slice(Platform platform, Membership membership, Feeds feeds, Part part, Scope scope, String folder) {
         this.platform = platform;
         this.membership = membership;
         this.feeds = feeds;
         this.part = part;
         this.generation = membership.record().generation(part.generation()).orElseThrow();
+        this.seed = membership.record().seed();
         this.scope = scope;
         this.counting = scope.child();
         this.folder = folder;
-        this.damaged = damaged;
+        this.archives = new Archives(membership, part, generation.parts(part.site()), held());
         this.advanced = new Signal(platform.scheduler());
         this.credits = new CreditLog(platform, membership, part.generation(), folder + "/credits", scope::close);
     }
@@ -87,7 +84,9 @@ final class Slice implements HostedParts.Replica {
     @Override
     public void run() {
         credits.deleteOldFiles();
-        log = new FirstSeenLog(scheduler(), openLog(), this::abandon);
+        EpochLog files = new EpochLog(platform, folder, membership.record().firstEpoch());
+        LogRepair repair = new LogRepair(platform, files);
+        log = new FirstSeenLog(platform, files, repair);
         graph = new SharedGraph(
                 scheduler(),
                 new SliceGraph(
@@ -96,14 +95,15 @@ final class Slice implements HostedParts.Replica {
                         part.site(),
                         part.index(),
                         generation.parts(part.site()),
-                        membership.record().seed(),
+seed,
                         platform.threads()));
-        dating = new Dating(scheduler(), log, membership.homes());
-        snapshots = new Snapshots(this, platform.disk(), folder + "/snapshots");
+        dating = new Dating(scheduler(), log, membership.homes(), tuning());
+        snapshots = new Snapshots(this, platform, folder + "/snapshots");
         closer = new Closer(this, credits);
         feeds.offer(scope, FeedId.firstSeen(part), log);
         feeds.offer(scope, FeedId.credits(part), credits);
-        scope.spawn("sync", log::keepSyncing);
+        new LogKeeper(this, folder, files, repair).start(scope);
+        scope.spawn("sync " + folder, log::keepSyncing);
         counting.spawn("dating", dating::keepScanning);
         counting.spawn("sieve", new Sieve(this)::run);
         scope.spawn("eviction", this::giveWay);
@@ -112,7 +112,7 @@ final class Slice implements HostedParts.Replica {
             try {
                 credits.dropThrough(snapshots.restore());
                 advanced.fire();
-                counting.spawn("snapshots", snapshots::keepTaking);
+                snapshots.start(counting);
                 closer.run();
             } catch (TercetException e) {
                 failure.completeExceptionally(e);
@@ -136,24 +136,12 @@ final class Slice implements HostedParts.Replica {
         graph.empty();
     }
 
-    private EpochLog openLog() {
-        if (damaged.contains(part)) {
-            scheduler().offload(() -> platform.disk().delete(folder));
-            damaged.remove(part);
+    /** What this replica's log has of a gap. */
+    Patch patch(Gap gap) {
+        if (log == null) {
+            throw new TercetException(ErrorCode.NOT_READY, membership.self() + " is opening " + folder);
         }
-        long firstEpoch = membership.record().firstEpoch();
-        EpochLog opened = new EpochLog(scheduler(), platform.disk(), folder, firstEpoch);
-        if (opened.start() != firstEpoch) {
-            damaged.add(part);
-            throw new TercetException(ErrorCode.CORRUPT, folder + " has lost its first file");
-        }
-        return opened;
-    }
-
-    private void abandon(TercetException damage) {
-        LOG.error("Rebuilding {} from other copies: {}", folder, damage.getMessage());
-        damaged.add(part);
-        scope.close();
+        return scheduler().await(scope.async(() -> log.patch(gap)));
     }
 
     Optional<SliceReport> report() {
@@ -200,9 +188,23 @@ final class Slice implements HostedParts.Replica {
         return feeds.merge(counting, after);
     }
 
+    /** Unlike {@link #merge}, it outlives the graph, as the log does. */
+    Merge mergeForRepair(long after) {
+        return feeds.merge(scope, after);
+    }
+
+    void addLanes(Merge merge) {
+        ClusterRecord record = membership.record();
+        for (int site = 0; site < record.sites(); site++) {
+            for (int lane = 0; lane < record.settings().lanesPerSite(); lane++) {
+                merge.add(FeedId.lane(site, lane), held());
+            }
+        }
+    }
+
     /** As {@link Merge#next}, but returns edges only when the graph has room for them. */
     Merge.Step next(Merge merge, long cursor, long maxBytes, long timeoutMillis) {
-        membership.changed().await(() -> !holdsUpTheAnswers(), GIVE_WAY_MILLIS);
+        membership.changed().await(() -> !holdsUpTheAnswers(), tuning().giveWayMillis);
         MemoryBudget memory = membership.memory();
         Merge.Step step = merge.next(memory.stepBytes(cursor, maxBytes), timeoutMillis);
         if (!step.epochs().isEmpty()) {
@@ -217,8 +219,8 @@ final class Slice implements HostedParts.Replica {
         ClusterRecord record = membership.record();
         Progress progress = membership.progress();
         return part.generation() > progress.generation()
-                && applied() < progress.watermark() - record.epochs(LATE_MILLIS)
-                && membership.clock().nowMillis() - record.settings().stampOf(progress.watermark()) > LATE_MILLIS
+                && applied() < progress.watermark() - record.epochs(deadlines().lateMillis)
+                && membership.clock().nowMillis() - record.settings().stampOf(progress.watermark()) > deadlines().lateMillis
                 && !membership.hasWatermarkStopped()
                 && record.generation(progress.generation()).stream()
                         .flatMap(answering -> answering.allParts().stream())
@@ -238,6 +240,28 @@ final class Slice implements HostedParts.Replica {
     /** Like {@link #entered}, for edges that are only sifted too. */
     long taken() {
         return Math.max(taken, snapshots.ended());
+    }
+
+    /** The classes of the edges that this site keeps. */
+    long held() {
+        return plan().held().get(part.site());
+    }
+
+    /** Whether the number hashes to this slice. */
+    boolean owns(long number) {
+        return Numbers.part(number, seed, generation.parts(part.site())) == part.index();
+    }
+
+    Archives archives() {
+        return archives;
+    }
+
+    SliceTuning tuning() {
+        return platform.tuning().slice();
+    }
+
+    Deadlines deadlines() {
+        return platform.tuning().deadlines();
     }
 
     Snapshots snapshots() {

@@ -2,11 +2,8 @@ package dev.tercet.slice;
 
 import dev.tercet.membership.HostedParts;
 import dev.tercet.membership.Membership;
-import dev.tercet.model.Part;
 import dev.tercet.route.Feeds;
 import dev.tercet.runtime.Platform;
-import java.util.HashSet;
-import java.util.Set;
 
 /** The slices that this node hosts. */
 public final class Slices {
@@ -15,13 +12,13 @@ public final class Slices {
 
     public Slices(Platform platform, Membership membership, Feeds feeds) {
         this.membership = membership;
-        Set<Part> damaged = new HashSet<>();
         this.hosted = new HostedParts<>(
                 platform,
                 membership,
-                "slices",
-                (part, scope, folder) -> new Slice(platform, membership, feeds, part, scope, folder, damaged));
+                HostedParts.SLICES,
+                (part, scope, folder) -> new Slice(platform, membership, feeds, part, scope, folder));
         new SliceQuestions(membership.network(), hosted);
+        Patches.serve(membership.network(), hosted);
         new SiteGraph(platform, membership);
     }
 

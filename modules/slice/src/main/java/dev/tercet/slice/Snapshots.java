@@ -1,5 +1,10 @@
 package dev.tercet.slice;
 
+import java.util.function.LongConsumer;
+import dev.tercet.runtime.Signal;
+import dev.tercet.runtime.Scope;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.tuning.SliceTuning;
 import dev.tercet.kernel.SliceGraph;
 import dev.tercet.membership.Membership;
 import dev.tercet.model.ErrorCode;
@@ -34,35 +39,36 @@ final class Snapshots {
     /** Where the seal goes, after any number of pieces. */
     private static final long SEAL = 1L << 40;
 
-    /** At most 20 MB/s, and a third of that on average, since the lanes' fsyncs share the disk. */
-    private static final int PIECE_BYTES = 2 << 20;
 
-    private static final long PIECE_MILLIS = 100;
     private static final int REST_FACTOR = 2;
-    private static final long LOOK_MILLIS = 10_000;
-    private static final long BUSY_LAG_MILLIS = 2_000;
     private static final double GROWTH = 1.125;
-    /** Twice what ingest needs to find free. */
-    private static final long SPARE_DISK_BYTES = 1L << 30;
 
     private record Seal(int format, long began, long ended) {}
 
     private final Slice slice;
     private final Scheduler scheduler;
     private final Membership membership;
+    private final SliceTuning tuning;
+    private final Platform platform;
     private final Disk disk;
     private final String folder;
     private final long loggedBefore;
+    private final Signal scrubEnded;
+    private String scrubbing;
+    private boolean wasJustRestored = true;
     private String sealed;
     private long restUntilMillis = Long.MIN_VALUE;
     private long savedBytes;
     private long ended;
 
-    Snapshots(Slice slice, Disk disk, String folder) {
+    Snapshots(Slice slice, Platform platform, String folder) {
         this.slice = slice;
         this.scheduler = slice.scheduler();
         this.membership = slice.membership();
-        this.disk = disk;
+        this.tuning = slice.tuning();
+        this.platform = platform;
+        this.disk = platform.disk();
+        this.scrubEnded = new Signal(scheduler);
         this.folder = folder;
         this.loggedBefore = slice.log().through();
     }
@@ -77,8 +83,8 @@ final class Snapshots {
         long began = 0;
         try {
             for (String name : scheduler.offload(() -> disk.list(folder))) {
-                EpochLog pieces = new EpochLog(scheduler, disk, folder + "/" + name, 0);
-                if (pieces.through() == SEAL) {
+                EpochLog pieces = new EpochLog(platform, folder + "/" + name, 0);
+                if (pieces.durable() == SEAL) {
                     began = restore(pieces);
                     sealed = began == 0 ? null : name;
                     break;
@@ -88,15 +94,48 @@ final class Snapshots {
             LOG.warn("Loading all edges from the logs, since the snapshot in {} failed: {}", folder, e.getMessage());
         }
         slice.graph().change(SliceGraph::finishRestoring);
-        // Loading the log would have found any damage to it, which must not lie unnoticed until it is needed.
-        slice.log().verify(began);
         savedBytes = began == 0 ? 0 : slice.graph().bytes();
         return began;
     }
 
-    void keepTaking() {
+    /** To be called once, after {@link #restore}. */
+    void start(Scope scope) {
+        membership.scrubber().register(scope, folder, this::scrub);
+        scope.spawn("snapshots", this::keepTaking);
+    }
+
+    /** A damaged snapshot is given up, so that a new one is taken before a restart needs it. */
+    private void scrub(LongConsumer throttle) {
+        String name = sealed;
+        if (wasJustRestored || name == null) {
+            // Restoring has just checked every piece.
+            wasJustRestored = false;
+            return;
+        }
+        scrubbing = name;
+        try {
+            EpochLog pieces = new EpochLog(platform, folder + "/" + name, 0);
+            pieces.verify(bytes -> {
+                // The rest of a snapshot that is about to be deleted must not keep its room taken.
+                if (name.equals(sealed)) {
+                    throttle.accept(bytes);
+                }
+            });
+            if (pieces.durable() != SEAL && name.equals(sealed)) {
+                sealed = null;
+                savedBytes = 0;
+                LOG.warn("Giving up the damaged snapshot in {}/{}", folder, name);
+                throw new TercetException(ErrorCode.CORRUPT, "it was damaged, and will be taken again");
+            }
+        } finally {
+            scrubbing = null;
+            scrubEnded.fire();
+        }
+    }
+
+    private void keepTaking() {
         while (true) {
-            scheduler.sleep(LOOK_MILLIS);
+            scheduler.sleep(tuning.snapshotLookMillis);
             try {
                 tend();
             } catch (TercetException e) {
@@ -143,11 +182,11 @@ final class Snapshots {
     private String take() {
         long began = slice.applied();
         String name = FIRST.equals(sealed) ? SECOND : FIRST;
-        EpochLog pieces = new EpochLog(scheduler, disk, folder + "/" + name, 0);
+        EpochLog pieces = new EpochLog(platform, folder + "/" + name, 0);
         for (OptionalLong next = OptionalLong.of(0); next.isPresent(); ) {
             pauseUntil(this::isAtEase);
             long from = next.getAsLong();
-            SliceGraph.Piece piece = slice.graph().use(graph -> graph.save(from, PIECE_BYTES));
+            SliceGraph.Piece piece = slice.graph().use(graph -> graph.save(from, tuning.snapshotPieceBytes));
             append(pieces, pieces.through() + 1, piece.bytes());
             next = piece.next();
         }
@@ -159,7 +198,7 @@ final class Snapshots {
 
     private void pauseUntil(BooleanSupplier condition) {
         do {
-            scheduler.sleep(PIECE_MILLIS);
+            scheduler.sleep(tuning.snapshotPieceMillis);
             if (spareDiskBytes() < 0) {
                 throw new TercetException(ErrorCode.DISK_FULL, "the disk is nearly full");
             }
@@ -173,14 +212,15 @@ final class Snapshots {
 
     private boolean isAtEase() {
         long stamp = membership.record().settings().stampOf(slice.applied());
-        return !slice.closer().isLoading() && membership.clock().nowMillis() - stamp < BUSY_LAG_MILLIS;
+        return !slice.closer().isLoading() && membership.clock().nowMillis() - stamp < tuning.busyLagMillis;
     }
 
     private long spareDiskBytes() {
-        return scheduler.offload(disk::freeBytes) - SPARE_DISK_BYTES;
+        return scheduler.offload(disk::freeBytes) - tuning.spareDiskBytes;
     }
 
     private void deleteOthers() {
+        scrubEnded.await(() -> scrubbing == null || scrubbing.equals(sealed));
         String kept = sealed;
         scheduler.offload(() -> disk.list(folder).stream()
                 .filter(name -> !name.equals(kept))
