@@ -71,6 +71,19 @@ groups:
         annotations:
           summary: "Something has had too few copies for 15 minutes; `tercet status` lists it."
 
+      - alert: TercetDataUnverified
+        expr: tercet_scrub_verified == 0
+        for: 1h
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.name }} on {{ $labels.instance }} has been damaged or unchecked for an hour; `tercet status` says which."
+
+      - alert: TercetDamageFound
+        expr: increase(tercet_scrub_times_damaged[1d]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Damage was found in {{ $labels.name }} on {{ $labels.instance }}. It is repaired from other copies, but the disk may be failing."
+
       - alert: TercetLinkDown
         expr: max by (from, to) (tercet_link_up) == 0
         for: 2m

@@ -2,13 +2,14 @@ package dev.tercet.api;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster as one node sees it.
  *
  * @param now the time that the sites agree on
  * @param heldBackBy what keeps T from being fresh; empty when nothing does
- * @param repairs what has fewer copies than it should; empty when redundancy is whole
+ * @param repairs what has fewer verified copies than it should; empty when redundancy is whole
  * @param shortages the memory, disks, buffers and machines for lack of which batches are refused
  * @param nextGeneration the one that is catching up, or null
  */
@@ -60,7 +61,21 @@ public record Status(
             long memoryBudgetBytes,
             long diskFreeBytes,
             long clockSkewMs,
-            long work) {}
+            long work,
+            List<Scrub> scrubs) {}
+
+    /**
+     * One thing that a node stores, and reads back in the background.
+     *
+     * @param checked when its last successful check began, or null if there was none since it was opened
+     * @param timesDamaged how often damage to it was found since the node started
+     * @param problem why it does not count as a verified copy, or null if it does
+     */
+    public record Scrub(
+            String name,
+            @Nullable Long checked,
+            int timesDamaged,
+            @Nullable String problem) {}
 
     /** One lane. Its counters restart when it moves to another node. */
     public record Buffer(

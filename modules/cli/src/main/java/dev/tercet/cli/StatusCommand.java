@@ -20,7 +20,7 @@ final class StatusCommand implements Callable<Integer> {
 
     @Option(
             names = {"-a", "--all"},
-            description = "Also list every node, lane and link.")
+            description = "Also list every node, lane and link, and when stored data was last checked.")
     private boolean all;
 
     @Option(names = "--check", description = "Exit with 1 unless T is fresh and redundancy is whole.")
@@ -48,7 +48,9 @@ final class StatusCommand implements Callable<Integer> {
         output.print(
                 last,
                 () -> summary(last) + "\n" + sites(last)
-                        + (all ? "\n" + nodes(last) + "\n" + lanes(last) + "\n" + links(last) : ""));
+                        + (all
+                                ? "\n" + nodes(last) + "\n" + lanes(last) + "\n" + links(last) + "\n" + scrubs(last)
+                                : ""));
         return ((check || wait) && !isWell(last) ? Exit.FAILED : Exit.DONE).code();
     }
 
@@ -148,6 +150,21 @@ final class StatusCommand implements Callable<Integer> {
         for (Status.Link link : status.links()) {
             table.row(
                     link.from(), link.to(), link.up() ? link.roundTripMs() + " ms" : "DOWN", Words.bytes(link.bytes()));
+        }
+        return table;
+    }
+
+    private static Table scrubs(Status status) {
+        Table table = new Table("NODE", "DATA", ">CHECKED", ">TIMES DAMAGED", "STATE");
+        for (Status.Node node : status.nodes()) {
+            for (Status.Scrub scrub : node.scrubs()) {
+                table.row(
+                        node.name(),
+                        scrub.name(),
+                        scrub.checked() == null ? "never" : age(status, scrub.checked()),
+                        Words.number(scrub.timesDamaged()),
+                        scrub.problem() == null ? "verified" : scrub.problem());
+            }
         }
         return table;
     }

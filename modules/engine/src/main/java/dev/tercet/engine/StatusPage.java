@@ -9,6 +9,7 @@ import dev.tercet.membership.Report;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
+import dev.tercet.runtime.Scrubber;
 import dev.tercet.runtime.tuning.EngineTuning;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +91,7 @@ final class StatusPage {
     private Status.Node node(String name, String site, long now, Diagnosis diagnosis) {
         Report report = membership.report(name).orElse(null);
         if (report == null || !membership.isAlive(name)) {
-            return new Status.Node(name, site, false, List.of(), 0, 0, 0, 0, 0, 0);
+            return new Status.Node(name, site, false, List.of(), 0, 0, 0, 0, 0, 0, List.of());
         }
         List<String> roles = Stream.concat(
                         report.lanes().stream().map(lane -> "lane " + diagnosis.laneName(lane.site(), lane.index())),
@@ -112,7 +113,13 @@ final class StatusPage {
                 report.memoryBudgetBytes(),
                 report.diskFreeBytes(),
                 report.clockSkewMillis(),
-                report.slices().stream().mapToLong(SliceReport::work).sum());
+                report.slices().stream().mapToLong(SliceReport::work).sum(),
+                report.scrubbed().stream().map(result -> scrub(result, now)).toList());
+    }
+
+    private static Status.Scrub scrub(Scrubber.Result result, long now) {
+        Long checked = result.ageSeconds() == Scrubber.Result.NEVER ? null : now - 1_000 * result.ageSeconds();
+        return new Status.Scrub(result.name(), checked, result.timesDamaged(), result.problem());
     }
 
     private List<Status.Buffer> buffers(int site, Diagnosis diagnosis) {

@@ -16,12 +16,14 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.runtime.Platform;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -86,19 +88,34 @@ final class Cluster implements AutoCloseable {
         return refusal.getMessage();
     }
 
-    /** Saves one batch in each epoch, at site a. */
+    /** Saves batches at site a, one after another. */
     void grow(int batches) {
         for (int batch = 0; batch < batches; batch++) {
-            int[] ends = random.ints(2 * BATCH_RECORDS, 0, SUBSCRIBERS).toArray();
-            Edges records =
-                    Edges.wrap(Arrays.stream(ends).mapToLong(Cluster::number).toArray());
-            lastStamp = call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records)))
-                    .stamp();
-            for (int i = 0; i < ends.length; i += 2) {
-                count(ends[i], ends[i + 1]);
-            }
+            lastStamp = world.await(saveBatch());
             world.runFor(100);
         }
+    }
+
+    /** Does not wait for one batch before it sends the next, so that no epoch is empty. */
+    void growInEveryEpoch(int batches) {
+        List<CompletableFuture<Long>> stamps = new ArrayList<>();
+        for (int batch = 0; batch < batches; batch++) {
+            stamps.add(saveBatch());
+            world.runFor(100);
+        }
+        stamps.forEach(stamp -> lastStamp = Math.max(lastStamp, world.await(stamp)));
+    }
+
+    private CompletableFuture<Long> saveBatch() {
+        int[] ends = random.ints(2 * BATCH_RECORDS, 0, SUBSCRIBERS).toArray();
+        for (int i = 0; i < ends.length; i += 2) {
+            count(ends[i], ends[i + 1]);
+        }
+        Edges records =
+                Edges.wrap(Arrays.stream(ends).mapToLong(Cluster::number).toArray());
+        Ingest ingest = engines.get("a-1").ingest();
+        return world.machine("a-1")
+                .start(() -> ingest.save(new Ingest.Batch(null, 0, records)).stamp());
     }
 
     <T> T call(String node, Function<Engine, T> request) {

@@ -11,12 +11,22 @@ record PermanentRecord(Machine machine, int generation) {
         return new PermanentRecord(machine, 0);
     }
 
+    boolean includes(String path) {
+        return path.matches(folder() + "\\d+");
+    }
+
+    boolean isSnapshot(String path) {
+        return path.matches(folder() + "snapshots/.*");
+    }
+
     List<String> files() {
-        return filesNamed("\\d+");
+        return machine.disk().files().stream().filter(this::includes).toList();
     }
 
     List<String> setAside() {
-        return filesNamed("\\d+\\..*");
+        return machine.disk().files().stream()
+                .filter(path -> path.matches(folder() + "\\d+\\..*"))
+                .toList();
     }
 
     /** The one with the most edges. */
@@ -40,9 +50,7 @@ record PermanentRecord(Machine machine, int generation) {
         machine.disk().write(path, bytes);
     }
 
-    private List<String> filesNamed(String pattern) {
-        return machine.disk().files().stream()
-                .filter(path -> path.matches("slices/" + generation + "-\\d+/" + pattern))
-                .toList();
+    private String folder() {
+        return "slices/" + generation + "-\\d+/";
     }
 }

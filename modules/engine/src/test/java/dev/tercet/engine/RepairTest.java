@@ -2,7 +2,6 @@ package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Arrays;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
@@ -11,8 +10,8 @@ import dev.tercet.membership.ClusterRecord;
 import dev.tercet.model.Json;
 import dev.tercet.model.Settings;
 import dev.tercet.runtime.Registry;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -22,12 +21,14 @@ import org.junit.jupiter.api.Test;
  */
 class RepairTest {
     /** After this, new edges have left the lanes and the nodes' buffers. */
-    private static final long COLD_MILLIS = 45_000;
+    private static final long COLD_MILLIS = 30_000;
 
     private static final long SCRUB_MILLIS = 40_000;
     private static final int KEEPER = 2;
+    /** Without this site, the keeper has the only copies of some edges. */
+    private static final int OTHER_HOLDER = 1;
 
-    private final Cluster cluster = new Cluster(5, Topologies.of(List.of(2, 4, 2, 2), Settings.DEFAULT)).startAll();
+    private final Cluster cluster = new Cluster(5, Topologies.of(List.of(2, 3, 2), Settings.DEFAULT)).startAll();
     private final World world = cluster.world;
     private final Machine first = world.machine("c-1");
     private final Machine second = world.machine("c-2");
@@ -41,41 +42,52 @@ class RepairTest {
     void aFlippedBitInColdDataIsReportedAndRepairedWhileTheNodeRuns() {
         growCold();
         PermanentRecord record = PermanentRecord.on(first);
-        byte[] intact = first.disk().read(record.mainFile());
 
+        long flippedMillis = world.nowMillis();
         record.flipBit(0.5);
 
         cluster.await(status -> !status.redundant(), SCRUB_MILLIS);
         assertThat(cluster.status().repairs()).singleElement().asString().contains("c-1", "damaged");
         cluster.awaitWhole(0);
-        assertThat(first.disk().read(record.mainFile())).startsWith(intact);
         assertThat(record.setAside()).isEmpty();
+        assertThat(cluster.node("c-1").scrubs())
+                .filteredOn(scrub -> scrub.timesDamaged() > 0)
+                .singleElement()
+                .matches(scrub -> scrub.problem() == null && scrub.checked() >= flippedMillis);
+
+        // Leave the repaired copy as the only one.
+        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
+        second.wipe();
+        cluster.start(second);
+        cluster.start(first);
+        retire(OTHER_HOLDER);
+        cluster.assertExact();
     }
 
     @Test
     void twoReplicasRepairEachOtherAfterTheOtherHolderIsRetired() {
         growCold();
-        int lost = onlyOtherHolder();
 
-        world.machines(lost).forEach(Machine::losePower);
+        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
         PermanentRecord.on(first).flipBit(0.3);
         PermanentRecord.on(second).flipBit(0.6);
 
-        retire(lost);
+        retire(OTHER_HOLDER);
         cluster.assertExact();
     }
 
     @Test
     void theyDoSoAfterAColdStartToo() {
         growCold();
-        int lost = onlyOtherHolder();
 
         world.machines().forEach(Machine::losePower);
         PermanentRecord.on(first).erase(0.1, 0.3);
         PermanentRecord.on(second).erase(0.5, 0.7);
-        world.machines().stream().filter(machine -> machine.site() != lost).forEach(cluster::start);
+        world.machines().stream()
+                .filter(machine -> machine.site() != OTHER_HOLDER)
+                .forEach(cluster::start);
 
-        retire(lost);
+        retire(OTHER_HOLDER);
         cluster.assertExact();
     }
 
@@ -86,7 +98,8 @@ class RepairTest {
         world.machines(KEEPER).forEach(machine -> PermanentRecord.on(machine).erase(0.3, 0.7));
         awaitRepair();
 
-        world.machines(1).forEach(machine -> PermanentRecord.on(machine).erase(0.3, 0.7));
+        world.machines(OTHER_HOLDER)
+                .forEach(machine -> PermanentRecord.on(machine).erase(0.3, 0.7));
         awaitRepair();
         assertRecountIsExact();
     }
@@ -95,14 +108,14 @@ class RepairTest {
     void whatEveryReplicaLostComesFromTheLanes() {
         // While a site is away the lanes keep everything, and the other sites count on.
         cluster.grow(5);
-        world.machines(3).forEach(Machine::losePower);
+        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
         world.runFor(10_000);
         cluster.grow(55);
         world.runFor(COLD_MILLIS);
 
         world.machines().forEach(Machine::losePower);
         world.machines().stream()
-                .filter(machine -> machine.site() != 3)
+                .filter(machine -> machine.site() != OTHER_HOLDER)
                 .forEach(machine -> PermanentRecord.on(machine).erase(0.4, 0.8));
         cluster.startAll().awaitWhole(0);
 
@@ -131,8 +144,7 @@ class RepairTest {
     @Test
     void aDamagedFileIsKeptUntilASecondSiteHasGoodCopies() {
         growCold();
-        int away = onlyOtherHolder();
-        world.cutSite(away);
+        world.cutSite(OTHER_HOLDER);
 
         PermanentRecord record = PermanentRecord.on(first);
         record.flipBit(0.5);
@@ -147,8 +159,11 @@ class RepairTest {
     @Test
     void aReplicaWithAFullDiskWaitsAndStillRepairsTheOther() {
         growCold();
-        world.machines(onlyOtherHolder()).forEach(Machine::losePower);
+        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
 
+        // The node gives up its snapshot for room, which is then taken too.
+        first.fillDisk(0);
+        world.runFor(15_000);
         first.fillDisk(0);
         PermanentRecord.on(first).flipBit(0.3);
         PermanentRecord.on(second).flipBit(0.6);
@@ -158,7 +173,7 @@ class RepairTest {
                 .noneMatch(repair -> repair.contains("on c-2 is not verified"));
 
         first.freeDisk();
-        retire(onlyOtherHolder());
+        retire(OTHER_HOLDER);
         cluster.assertExact();
     }
 
@@ -166,7 +181,10 @@ class RepairTest {
     void damageToBothGenerationsDuringAChangeOfPlanIsRepaired() {
         growCold();
 
-        world.machines().forEach(machine -> PermanentRecord.on(machine).flipBit(isFirstAtItsSite(machine) ? 0.3 : 0.6));
+        PermanentRecord.on(first).flipBit(0.3);
+        PermanentRecord.on(second).flipBit(0.6);
+        PermanentRecord.on(world.machine("a-1")).erase(0.1, 0.9);
+        PermanentRecord.on(world.machine("b-1")).erase(0.1, 0.9);
         cluster.operate(operations -> operations.replan(null));
         for (Machine machine : List.of(first, second)) {
             PermanentRecord next = new PermanentRecord(machine, 1);
@@ -188,12 +206,13 @@ class RepairTest {
         cluster.await(status -> status.generation() == 1, 120_000);
         world.runFor(10_000);
 
-        world.machines(3).forEach(Machine::losePower);
+        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
+        world.runFor(10_000);
         cluster.start(first);
         world.runFor(30_000);
         assertThat(PermanentRecord.on(first).files()).isNotEmpty();
 
-        world.machines(3).forEach(cluster::start);
+        world.machines(OTHER_HOLDER).forEach(cluster::start);
         assertThat(world.runUntil(() -> PermanentRecord.on(first).files().isEmpty(), 120_000))
                 .isTrue();
     }
@@ -204,15 +223,17 @@ class RepairTest {
         Registry.Document old = world.document(ClusterRecord.KEY);
         assertRecountIsExact();
 
-        world.machines().forEach(Machine::losePower);
         world.putDocument(ClusterRecord.KEY, old);
+        world.machines().forEach(Machine::losePower);
         cluster.startAll();
 
-        assertThat(new PermanentRecord(first, 1).files()).isNotEmpty();
-        assertThat(first.haltReason()).get().asString().contains("newer than any generation in the registry");
+        assertThat(world.machines())
+                .allMatch(machine -> !new PermanentRecord(machine, 1).files().isEmpty())
+                .anyMatch(machine -> machine.haltReason().orElse("").contains("newer than any generation"));
     }
 
     private void growCold() {
+        assertThat(classesOnlyAtKeeperAndOtherHolder()).isNotZero();
         cluster.grow(60);
         world.runFor(COLD_MILLIS);
     }
@@ -237,17 +258,12 @@ class RepairTest {
         cluster.assertExact();
     }
 
-    /** A site, other than the one that the tests ask, without which the keeper has the only copies of some edges. */
-    private int onlyOtherHolder() {
+    private long classesOnlyAtKeeperAndOtherHolder() {
         List<Long> held = Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class)
-                .generations()
-                .getFirst()
+                .newest()
                 .plan()
                 .held();
-        return IntStream.of(1, 3)
-                .filter(site -> (held.get(KEEPER) & held.get(site) & ~held.get(0) & ~held.get(4 - site)) != 0)
-                .findFirst()
-                .orElseThrow();
+        return held.get(KEEPER) & held.get(OTHER_HOLDER) & ~held.get(0);
     }
 
     private long permanentBytes() {
@@ -256,9 +272,5 @@ class RepairTest {
                         .mapToLong(path -> machine.disk().read(path).length)
                         .sum())
                 .sum();
-    }
-
-    private static boolean isFirstAtItsSite(Machine machine) {
-        return machine.name().endsWith("-1") || machine.name().endsWith("-3");
     }
 }

@@ -26,7 +26,10 @@ final class StatusGauges {
                 "How far T is behind the agreed time",
                 status -> (status.now() - status.watermark()) / 1e3);
         cluster("frozen", "1 while T stands still", status -> bit(status.state() == Status.State.FROZEN));
-        cluster("redundant", "1 while everything has all its copies", status -> bit(status.redundant()));
+        cluster(
+                "redundant",
+                "1 while everything has all its copies, and they are verified",
+                status -> bit(status.redundant()));
         cluster(
                 "repairs",
                 "Things that have fewer copies than they should",
@@ -54,6 +57,12 @@ final class StatusGauges {
         node("memory.budget.bytes", "What the graph and the tallies may hold", Status.Node::memoryBudgetBytes);
         node("disk.free.bytes", "Free in the data folder", Status.Node::diskFreeBytes);
         node("clock.skew.seconds", "This node's clock against the agreed time", node -> node.clockSkewMs() / 1e3);
+        scrub(
+                "scrub.checked.timestamp.seconds",
+                "When the last successful check of stored data began; 0 if there was none since it was opened",
+                scrub -> scrub.checked() == null ? 0 : scrub.checked() / 1e3);
+        scrub("scrub.verified", "1 unless it is damaged, unchecked or overdue", scrub -> bit(scrub.problem() == null));
+        scrub("scrub.times.damaged", "How often damage was found since the node started", Status.Scrub::timesDamaged);
         buffer("buffer.bytes", "Saved by a lane and not yet counted", Status.Buffer::bytes);
         buffer("buffer.limit.bytes", "Where a lane starts to refuse", Status.Buffer::limitBytes);
         link("link.up", "1 while the link carries traffic", link -> bit(link.up()));
@@ -80,6 +89,16 @@ final class StatusGauges {
                 status -> status.nodes().stream()
                         .filter(node -> node.name().equals(status.node()))
                         .map(node -> row(Tags.empty(), value.apply(node))));
+    }
+
+    private void scrub(String name, String description, Function<Status.Scrub, Number> value) {
+        add(
+                name,
+                description,
+                status -> status.nodes().stream()
+                        .filter(node -> node.name().equals(status.node()))
+                        .flatMap(node -> node.scrubs().stream())
+                        .map(scrub -> row(Tags.of("name", scrub.name()), value.apply(scrub))));
     }
 
     private void buffer(String name, String description, Function<Status.Buffer, Number> value) {

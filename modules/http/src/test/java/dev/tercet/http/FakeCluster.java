@@ -136,7 +136,18 @@ final class FakeCluster implements Ingest, Answers, Operations {
                 1,
                 2,
                 List.of(new Status.Site("oslo", true, false, watermark, watermark)),
-                List.of(new Status.Node("oslo-1", "oslo", true, List.of("voter"), 5, 10, 20, 30, 0, 7)),
+                List.of(new Status.Node(
+                        "oslo-1",
+                        "oslo",
+                        true,
+                        List.of("voter"),
+                        5,
+                        10,
+                        20,
+                        30,
+                        0,
+                        7,
+                        List.of(new Status.Scrub("slices/0-0", 1_000L, 2, "damaged")))),
                 List.of(new Status.Buffer("oslo/0", "oslo-1", "lagos", watermark, 1, 2, 3)),
                 List.of(new Status.Link("oslo", "lagos", 99, true, 120, 300)));
     }

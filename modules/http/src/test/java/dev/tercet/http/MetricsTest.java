@@ -21,6 +21,9 @@ class MetricsTest extends Served {
         assertThat(metric("tercet_held_back{kind=\"site\",name=\"lagos\"}")).isEqualTo(1);
         assertThat(metric("tercet_link_sent_bytes{from=\"oslo\",to=\"lagos\"}")).isEqualTo(99);
         assertThat(metric("tercet_redundant")).isZero();
+        assertThat(metric("tercet_scrub_checked_timestamp_seconds{name=\"slices/0-0\"}"))
+                .isEqualTo(1);
+        assertThat(metric("tercet_scrub_verified{name=\"slices/0-0\"}")).isZero();
     }
 
     @Test

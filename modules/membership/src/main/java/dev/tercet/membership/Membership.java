@@ -303,7 +303,9 @@ public final class Membership {
         String folder = HostedParts.folder(HostedParts.SLICES, part);
         return slices(part).stream()
                 .anyMatch(twin -> twin.report().durable() >= epoch
-                        && report(twin.node()).filter(report -> report.isVerified(folder)).isPresent());
+                        && report(twin.node())
+                                .filter(report -> report.isVerified(folder))
+                                .isPresent());
     }
 
     /** None once the generation has left the record. */

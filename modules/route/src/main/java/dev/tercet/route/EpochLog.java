@@ -90,7 +90,9 @@ public final class EpochLog {
                 startNewFile();
             }
             // Empty epochs at the end get a record only now and then, so that an idle log hardly grows.
-            long lastHeld = chunk.items().isEmpty() ? tail.through() : chunk.items().getLast().epoch();
+            long lastHeld = chunk.items().isEmpty()
+                    ? tail.through()
+                    : chunk.items().getLast().epoch();
             long written = chunk.through() >= lastHeld + MARK_EVERY_EPOCHS ? chunk.through() : lastHeld;
             if (written > tail.through()) {
                 tail.append(tail.through(), new Chunk(written, chunk.items()));

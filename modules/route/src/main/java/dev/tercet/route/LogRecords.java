@@ -60,7 +60,10 @@ final class LogRecords {
         long previous = after;
         for (Chunk.Item item : items) {
             int at = out.position();
-            out.putLong(previous).putLong(item.epoch()).putInt(item.payload().length).putInt(Crc.of(item.payload()));
+            out.putLong(previous)
+                    .putLong(item.epoch())
+                    .putInt(item.payload().length)
+                    .putInt(Crc.of(item.payload()));
             out.putInt(Crc.of(out.array(), at, CHECKED_BYTES)).put(item.payload());
             previous = item.epoch();
         }

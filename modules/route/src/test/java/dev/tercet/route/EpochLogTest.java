@@ -3,17 +3,17 @@ package dev.tercet.route;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.SplittableRandom;
-import dev.tercet.runtime.tuning.Draw;
-import dev.tercet.runtime.tuning.Tuning;
-import dev.tercet.runtime.Platform;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Sections;
+import dev.tercet.runtime.Platform;
+import dev.tercet.runtime.tuning.Draw;
+import dev.tercet.runtime.tuning.Tuning;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads everything that a node stores back in the background, so that damage is found while other copies still exist.
@@ -49,7 +50,11 @@ public final class Scrubber {
      * @param problem why it does not count as a verified copy, or null if it does
      */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    public record Result(String name, long ageSeconds, int timesDamaged, String problem) {
+    public record Result(
+            String name,
+            long ageSeconds,
+            int timesDamaged,
+            @Nullable String problem) {
         public static final long NEVER = -1;
     }
 
@@ -100,7 +105,7 @@ public final class Scrubber {
         private final Signal reported = new Signal(scheduler);
         private boolean wasChecked;
         private long checkedMillis;
-        private String problem = "not checked since it was opened";
+        private @Nullable String problem = "not checked since it was opened";
         private boolean isDamaged;
         private boolean mustCheckAgain;
         private long bytesRead;

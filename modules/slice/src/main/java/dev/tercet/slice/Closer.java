@@ -1,6 +1,5 @@
 package dev.tercet.slice;
 
-import dev.tercet.runtime.tuning.SliceTuning;
 import dev.tercet.membership.Membership;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Credits;
@@ -11,6 +10,7 @@ import dev.tercet.route.Chunk;
 import dev.tercet.route.FeedId;
 import dev.tercet.route.Merge;
 import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.tuning.SliceTuning;
 import java.util.List;
 import java.util.stream.IntStream;
 

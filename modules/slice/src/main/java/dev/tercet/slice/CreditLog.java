@@ -1,6 +1,5 @@
 package dev.tercet.slice;
 
-import dev.tercet.runtime.tuning.SliceTuning;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
 import dev.tercet.model.ErrorCode;
@@ -13,6 +12,7 @@ import dev.tercet.route.FeedSource;
 import dev.tercet.runtime.Disk;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.tuning.SliceTuning;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

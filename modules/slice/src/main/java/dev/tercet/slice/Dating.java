@@ -1,6 +1,5 @@
 package dev.tercet.slice;
 
-import dev.tercet.runtime.tuning.SliceTuning;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Sections;
@@ -9,6 +8,7 @@ import dev.tercet.route.Chunk;
 import dev.tercet.route.FeedSource;
 import dev.tercet.runtime.Scheduler;
 import dev.tercet.runtime.Signal;
+import dev.tercet.runtime.tuning.SliceTuning;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

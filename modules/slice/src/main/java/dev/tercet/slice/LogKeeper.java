@@ -48,8 +48,9 @@ final class LogKeeper {
                 logged = damage;
             }
             try {
+                List<Gap> tried = log.gaps();
                 repair.fillGaps(patches::find);
-                obstacle = log.gaps().isEmpty() ? "" : "; no replica within reach has them";
+                obstacle = log.gaps().stream().anyMatch(tried::contains) ? "; no replica within reach has them" : "";
             } catch (TercetException e) {
                 obstacle = "; the repair failed: " + e.getMessage();
             }
@@ -74,7 +75,7 @@ final class LogKeeper {
     private String describeGaps() {
         List<Gap> gaps = log.gaps();
         if (gaps.isEmpty()) {
-            return "it was repaired, and is being read back";
+            return "it was damaged, has been repaired, and is being read back";
         }
         return "records are damaged after epoch %d through %d (gaps: %d)%s"
                 .formatted(gaps.getFirst().after(), gaps.getLast().through(), gaps.size(), obstacle);

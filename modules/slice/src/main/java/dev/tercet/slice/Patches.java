@@ -136,7 +136,8 @@ final class Patches {
             Edges records = scheduler.offload(() -> ownShare(step.epochs().stream()
                     .flatMap(epoch -> epoch.payloads().stream())
                     .toList()));
-            long[] epochsSeen = slice.dating().scanFor(records, membership.record().firstEpoch(), gap.after());
+            long[] epochsSeen =
+                    slice.dating().scanFor(records, membership.record().firstEpoch(), gap.after());
             return Patch.of(gap, scheduler.offload(() -> deduplicate(step, records, epochsSeen)));
         } catch (TercetException unavailable) {
             return Patch.NONE;

@@ -1,6 +1,5 @@
 package dev.tercet.slice;
 
-import dev.tercet.runtime.tuning.SliceTuning;
 import dev.tercet.membership.Membership;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
@@ -9,6 +8,7 @@ import dev.tercet.route.Chunk;
 import dev.tercet.route.FeedId;
 import dev.tercet.route.Merge;
 import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.tuning.SliceTuning;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

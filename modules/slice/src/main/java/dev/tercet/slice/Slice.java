@@ -1,11 +1,5 @@
 package dev.tercet.slice;
 
-import dev.tercet.model.Numbers;
-import dev.tercet.route.LogRepair;
-import dev.tercet.route.Patch;
-import dev.tercet.route.Gap;
-import dev.tercet.runtime.tuning.Deadlines;
-import dev.tercet.runtime.tuning.SliceTuning;
 import dev.tercet.kernel.SliceGraph;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.HostedParts;
@@ -17,17 +11,23 @@ import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Generation;
+import dev.tercet.model.Numbers;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
 import dev.tercet.route.EpochLog;
 import dev.tercet.route.FeedId;
 import dev.tercet.route.Feeds;
+import dev.tercet.route.Gap;
+import dev.tercet.route.LogRepair;
 import dev.tercet.route.Merge;
+import dev.tercet.route.Patch;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
 import dev.tercet.runtime.Scope;
 import dev.tercet.runtime.Signal;
+import dev.tercet.runtime.tuning.Deadlines;
+import dev.tercet.runtime.tuning.SliceTuning;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -95,7 +95,7 @@ final class Slice implements HostedParts.Replica {
                         part.site(),
                         part.index(),
                         generation.parts(part.site()),
-seed,
+                        seed,
                         platform.threads()));
         dating = new Dating(scheduler(), log, membership.homes(), tuning());
         snapshots = new Snapshots(this, platform, folder + "/snapshots");
@@ -220,7 +220,8 @@ seed,
         Progress progress = membership.progress();
         return part.generation() > progress.generation()
                 && applied() < progress.watermark() - record.epochs(deadlines().lateMillis)
-                && membership.clock().nowMillis() - record.settings().stampOf(progress.watermark()) > deadlines().lateMillis
+                && membership.clock().nowMillis() - record.settings().stampOf(progress.watermark())
+                        > deadlines().lateMillis
                 && !membership.hasWatermarkStopped()
                 && record.generation(progress.generation()).stream()
                         .flatMap(answering -> answering.allParts().stream())

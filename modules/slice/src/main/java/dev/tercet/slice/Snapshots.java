@@ -1,10 +1,5 @@
 package dev.tercet.slice;
 
-import java.util.function.LongConsumer;
-import dev.tercet.runtime.Signal;
-import dev.tercet.runtime.Scope;
-import dev.tercet.runtime.Platform;
-import dev.tercet.runtime.tuning.SliceTuning;
 import dev.tercet.kernel.SliceGraph;
 import dev.tercet.membership.Membership;
 import dev.tercet.model.ErrorCode;
@@ -12,11 +7,16 @@ import dev.tercet.model.TercetException;
 import dev.tercet.route.Chunk;
 import dev.tercet.route.EpochLog;
 import dev.tercet.runtime.Disk;
+import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
+import dev.tercet.runtime.Scope;
+import dev.tercet.runtime.Signal;
 import dev.tercet.runtime.Wire;
+import dev.tercet.runtime.tuning.SliceTuning;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +38,6 @@ final class Snapshots {
     private static final String SECOND = "b";
     /** Where the seal goes, after any number of pieces. */
     private static final long SEAL = 1L << 40;
-
 
     private static final int REST_FACTOR = 2;
     private static final double GROWTH = 1.125;
