@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import java.util.function.Supplier;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Role;
 import dev.tercet.api.Token;
@@ -20,14 +21,19 @@ final class Gate {
     private final Tokens tokens;
     private final Operations operations;
     private final Executor background;
+    private final Quota anonymous;
     /** The ids of the tokens that this node has added to the cluster's list, or is adding. */
     private final Set<String> listed = ConcurrentHashMap.newKeySet();
 
-    /** @param tokens null to let everybody in */
-    Gate(Tokens tokens, Operations operations, Executor background) {
+    /**
+     * @param tokens null to let everybody in
+     * @param anonymous see {@link #beforeSignIn}
+     */
+    Gate(Tokens tokens, Operations operations, Executor background, Quota anonymous) {
         this.tokens = tokens;
         this.operations = operations;
         this.background = background;
+        this.anonymous = anonymous;
     }
 
     /** Fails with UNAUTHENTICATED unless the request has a token with a good signature. */
@@ -39,7 +45,20 @@ final class Gate {
         if (credentials == null || !credentials.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
             throw new TercetException(ErrorCode.UNAUTHENTICATED, "send a token as Authorization: Bearer TOKEN");
         }
-        return tokens.verify(credentials.substring(SCHEME.length()).strip());
+        String bearer = credentials.substring(SCHEME.length()).strip();
+        return tokens.isVerified(bearer) ? tokens.verify(bearer) : beforeSignIn(exchange, () -> tokens.verify(bearer));
+    }
+
+    /**
+     * Does costly work for a caller who is not known, within a quota for the caller's address. Such work is done one
+     * request at a time, and without the quota a flood would leave ever more threads waiting.
+     */
+    <T> T beforeSignIn(Exchange exchange, Supplier<T> work) {
+        try (Quota.Share _ = anonymous.take(exchange.client(), 1)) {
+            return work.get();
+        } catch (TercetException e) {
+            throw e.code() == ErrorCode.BUFFERS_FULL ? new TercetException(ErrorCode.OVERLOADED, e.getMessage()) : e;
+        }
     }
 
     /** Fails with UNAUTHENTICATED if the token has expired or is revoked, and with FORBIDDEN for the wrong role. */

@@ -20,26 +20,38 @@ final class OperatorEndpoints {
 
     private final Operations operations;
     private final RecentStatus status;
+    private final Gate gate;
     private final AuditLog audit;
     private final Metrics metrics;
 
-    OperatorEndpoints(Operations operations, RecentStatus status, AuditLog audit, Metrics metrics) {
+    OperatorEndpoints(Operations operations, RecentStatus status, Gate gate, AuditLog audit, Metrics metrics) {
         this.operations = operations;
         this.status = status;
+        this.gate = gate;
         this.audit = audit;
         this.metrics = metrics;
     }
 
     List<Route> routes() {
         return List.of(
-                Route.get("/v1/status", exchange -> exchange.reply(operations.status()), Role.values()),
+                Route.get("/v1/status", this::status, Role.values()),
                 Route.post("/v1/sites/{site}/retire", this::retire),
                 Route.post("/v1/sites/{site}/restore", this::restore),
                 Route.post("/v1/replan", this::replan),
                 Route.open("/livez", exchange -> exchange.reply(Map.of("live", true))),
                 Route.open("/readyz", this::ready),
-                Route.open("/metrics", exchange -> exchange.reply(Metrics.MEDIA_TYPE, metrics.scrape())),
+                Route.open("/metrics", this::metrics),
                 Route.open("/openapi.json", OperatorEndpoints::openApi));
+    }
+
+    /** Working out the status holds up the protocol for a moment, so only operators get a new one for each request. */
+    private void status(Exchange exchange) throws IOException {
+        exchange.reply(
+                exchange.token().role() == Role.OPERATOR ? operations.status() : status.get().orElseGet(operations::status));
+    }
+
+    private void metrics(Exchange exchange) throws IOException {
+        exchange.reply(Metrics.MEDIA_TYPE, gate.beforeSignIn(exchange, metrics::scrape));
     }
 
     private void retire(Exchange exchange) throws IOException {

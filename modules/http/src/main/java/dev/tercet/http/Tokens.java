@@ -44,6 +44,11 @@ public final class Tokens {
         return new Tokens(TokenKeys.readPublic(secrets.resolve(PUBLIC_KEY_FILE)));
     }
 
+    /** Whether {@link #verify} will return without checking a signature. */
+    boolean isVerified(String bearer) {
+        return verified.containsKey(bearer);
+    }
+
     /** Fails with UNAUTHENTICATED unless the issuer signed it. It may still be expired or revoked. */
     public Token verify(String bearer) {
         Token known = verified.get(bearer);

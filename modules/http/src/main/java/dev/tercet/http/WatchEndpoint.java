@@ -21,6 +21,8 @@ import java.util.function.BooleanSupplier;
  */
 final class WatchEndpoint {
     private static final Set<Role> ROLES = Set.of(Role.ANALYST);
+    /** A watch looks its subscribers up at every advance of T, so it takes one more place for this many of them. */
+    private static final int NUMBERS_PER_WATCHER = 50;
 
     private record Advance(
             long since,
@@ -69,7 +71,7 @@ final class WatchEndpoint {
         Long resumed = lastId == null || lastId.isEmpty()
                 ? null
                 : Parameters.parse("Last-Event-ID", lastId, 0, Long.MAX_VALUE);
-        try (Quota.Share _ = watchers.take(exchange.token().id(), 1)) {
+        try (Quota.Share _ = watchers.take(exchange.token().id(), 1 + numbers.size() / NUMBERS_PER_WATCHER)) {
             audit.lookUp(exchange.token(), exchange.client(), "watch", numbers);
             // Not the ticker's last count, which may be older than an answer that the client has had.
             Ticker.Reading<Answers.Count> first = Ticker.read(answers::count, moment);

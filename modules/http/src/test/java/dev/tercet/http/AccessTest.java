@@ -73,6 +73,23 @@ class AccessTest extends Served {
     }
 
     @Test
+    void onlyATokenThatIsNewToTheNodeNeedsRoomAmongTheAnonymous() throws IOException {
+        Limits noRoom = new Limits(4, 64 << 20, 16, 12, 8, 50_000, 600_000, 200);
+        Tokens tokens = Tokens.load(folder);
+        tokens.verify(operator);
+        try (ApiServer crowded = ApiServer.start(
+                        new ApiServer.Options("127.0.0.1", 0, null, tokens, folder.resolve("audit"), noRoom),
+                        new Backend(cluster, cluster, cluster));
+                Wiretap wire = new Wiretap(crowded.port())) {
+            for (String request : List.of(Wiretap.head("GET /v1/count", "forged"), Wiretap.head("GET /metrics", null))) {
+                assertThat(wire.send(request).reply().verdict()).isEqualTo("503 overloaded");
+            }
+            assertThat(wire.send(Wiretap.head("GET /v1/count", operator)).reply().status())
+                    .isEqualTo(200);
+        }
+    }
+
+    @Test
     void aNameCannotLeaveTheAuditFolderOrPassAsAnonymous() {
         for (String name : List.of("../kari", "..", "_anonymous", "kari\n", "")) {
             assertThatThrownBy(() -> issuer.issue(name, Role.ANALYST)).hasMessageContaining("a name is");

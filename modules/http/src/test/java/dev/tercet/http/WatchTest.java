@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -80,6 +81,12 @@ class WatchTest extends Served {
                 assertThat(events).isLessThan(20);
             }
         }
+    }
+
+    @Test
+    void aWatchOfManySubscribersCountsAsSeveral() throws IOException {
+        String numbers = String.join(",", Collections.nCopies(1_000, "47"));
+        assertThat(get("/v1/watch?numbers=" + numbers).verdict()).isEqualTo("429 buffers_full");
     }
 
     @Test
