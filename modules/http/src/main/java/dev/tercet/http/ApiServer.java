@@ -60,7 +60,11 @@ public final class ApiServer implements AutoCloseable {
         Connections connections = new Connections(limits.connections(), limits.timeoutMs());
         RecentStatus status = new RecentStatus(backend.operations());
         Metrics metrics = new Metrics(status, connections);
-        Gate gate = new Gate(options.tokens(), backend.operations(), requests, metrics.quota("anonymous requests", limits.connections() / 4));
+        Gate gate = new Gate(
+                options.tokens(),
+                backend.operations(),
+                requests,
+                metrics.quota("anonymous requests", limits.connections() / 4));
         IngestQuota quota = new IngestQuota(backend.operations(), requests);
         routes.addAll(new IngestEndpoints(backend.ingest(), quota, status, auditCounts, metrics, limits).routes());
         routes.addAll(new AnswerEndpoints(backend.answers(), audit, metrics, limits).routes());

@@ -1,6 +1,5 @@
 package dev.tercet.http;
 
-import java.util.function.Supplier;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Role;
 import dev.tercet.api.Token;
@@ -10,6 +9,7 @@ import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /** Decides who is calling, and whether they may. */
 final class Gate {

@@ -47,7 +47,9 @@ final class OperatorEndpoints {
     /** Working out the status holds up the protocol for a moment, so only operators get a new one for each request. */
     private void status(Exchange exchange) throws IOException {
         exchange.reply(
-                exchange.token().role() == Role.OPERATOR ? operations.status() : status.get().orElseGet(operations::status));
+                exchange.token().role() == Role.OPERATOR
+                        ? operations.status()
+                        : status.get().orElseGet(operations::status));
     }
 
     private void metrics(Exchange exchange) throws IOException {

@@ -81,10 +81,13 @@ class AccessTest extends Served {
                         new ApiServer.Options("127.0.0.1", 0, null, tokens, folder.resolve("audit"), noRoom),
                         new Backend(cluster, cluster, cluster));
                 Wiretap wire = new Wiretap(crowded.port())) {
-            for (String request : List.of(Wiretap.head("GET /v1/count", "forged"), Wiretap.head("GET /metrics", null))) {
+            for (String request :
+                    List.of(Wiretap.head("GET /v1/count", "forged"), Wiretap.head("GET /metrics", null))) {
                 assertThat(wire.send(request).reply().verdict()).isEqualTo("503 overloaded");
             }
-            assertThat(wire.send(Wiretap.head("GET /v1/count", operator)).reply().status())
+            assertThat(wire.send(Wiretap.head("GET /v1/count", operator))
+                            .reply()
+                            .status())
                     .isEqualTo(200);
         }
     }
