@@ -17,6 +17,7 @@ Each wait had a timeout of its own. A lane could take 3 + 5 + 5 + 8 = 21 s over 
   cannot: only their own lane can recognise a resend.
 - **The client probes `/livez`** while a reply is overdue, and gives the node up after 3 s of silence. A plain timeout of 5 s
   would have cut off a large upload on a slow link every time, and hedging would have doubled the load during an overload.
+- **A timeout covers the reply's body.** The JDK's ends with the headers, so any request hung for ever if its node paused just after them.
 
 `DeadlineTest` and `TercetClientTest` hold these. The simulation's `REPLIES_IN_TIME` holds the 5 s under every fault.
 
@@ -28,4 +29,4 @@ then refused 19 batches, because it needs 4.5 s. The reserve is now twice the lo
 We also left encoding outside the deadline, as too quick to matter. The new check failed at once, on nodes that compute slowly.
 
 **The price.** A batch that needs more than 4.8 s to cross a narrow link is now in doubt, where it once had 8 s; a resend
-with a producer waits for the same write. A failover that takes over 3.8 s now shows as refusals that producers retry.
+with a producer waits for the same write. A failover that takes over 4.3 s now shows as refusals that producers retry.

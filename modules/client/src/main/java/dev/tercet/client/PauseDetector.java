@@ -7,9 +7,9 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out within 4 s that a node is paused. Its kernel still accepts connections and bytes, so one request cannot
@@ -42,21 +42,15 @@ final class PauseDetector {
     /** Waits for the reply for as long as the node answers probes, and abandons the request otherwise. */
     <T> T await(CompletableFuture<T> reply) throws IOException {
         try {
-            try {
-                return reply.get(PROBE_EVERY.toMillis(), TimeUnit.MILLISECONDS);
-            } catch (TimeoutException overdue) {
-                do {
-                    CompletableFuture.anyOf(reply, probe()).get();
-                } while (!reply.isDone() && !paused);
+            for (CompletableFuture<Void> next = afterOneInterval(); ; next = probe()) {
+                Transport.result(CompletableFuture.anyOf(reply, next));
+                if (reply.isDone()) {
+                    return Transport.result(reply);
+                }
+                if (paused) {
+                    throw new HttpTimeoutException("it does not answer /livez either, and seems to be paused");
+                }
             }
-            if (!reply.isDone()) {
-                throw new HttpTimeoutException("it does not answer /livez either, and seems to be paused");
-            }
-            return reply.get();
-        } catch (ExecutionException e) {
-            throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
-        } catch (InterruptedException e) {
-            throw Backoff.interrupted();
         } finally {
             reply.cancel(true);
         }
@@ -67,12 +61,17 @@ final class PauseDetector {
         if (round.isDone()) {
             CompletableFuture<?> answered = transport
                     .sendAsync(HttpRequest.newBuilder(livez).timeout(PROBE_TIMEOUT), BodyHandlers.discarding())
-                    .handle((_, failure) ->
-                            paused = failure != null && failure.getCause() instanceof HttpTimeoutException);
-            round = CompletableFuture.allOf(
-                    answered,
-                    new CompletableFuture<>().completeOnTimeout(null, PROBE_EVERY.toMillis(), TimeUnit.MILLISECONDS));
+                    .handle((_, failure) -> paused = failure != null && isTimeout(failure.getCause()));
+            round = CompletableFuture.allOf(answered, afterOneInterval());
         }
         return round;
+    }
+
+    private static boolean isTimeout(@Nullable Throwable failure) {
+        return failure instanceof HttpTimeoutException || failure instanceof TimeoutException;
+    }
+
+    private static CompletableFuture<Void> afterOneInterval() {
+        return new CompletableFuture<Void>().completeOnTimeout(null, PROBE_EVERY.toMillis(), TimeUnit.MILLISECONDS);
     }
 }

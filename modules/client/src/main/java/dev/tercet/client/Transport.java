@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -17,6 +18,9 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -40,25 +44,39 @@ public final class Transport {
     }
 
     <T> HttpResponse<T> send(HttpRequest.Builder request, HttpResponse.BodyHandler<T> handler) throws IOException {
-        HttpRequest built = authorized(request);
+        return result(sendAsync(request, handler));
+    }
+
+    /**
+     * The request's timeout covers the reply's body too. The JDK's own ends with the headers, so a node that paused just
+     * after sending them would be waited for without end. Cancelling the future abandons the request.
+     */
+    <T> CompletableFuture<HttpResponse<T>> sendAsync(HttpRequest.Builder request, HttpResponse.BodyHandler<T> handler) {
+        if (token != null) {
+            request.setHeader("Authorization", "Bearer " + token);
+        }
+        HttpRequest built = request.build();
+        CompletableFuture<HttpResponse<T>> exchange =
+                byScheme.computeIfAbsent(built.uri().getScheme(), this::open).sendAsync(built, handler);
+        return exchange.copy()
+                .orTimeout(built.timeout().orElseThrow().toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((_, _) -> exchange.cancel(true));
+    }
+
+    /** Waits for a reply, and fails as a blocking call would. */
+    static <T> T result(CompletableFuture<T> reply) throws IOException {
         try {
-            return clientFor(built).send(built, handler);
+            return reply.get();
+        } catch (ExecutionException e) {
+            throw switch (e.getCause()) {
+                case IOException failure -> failure;
+                case TimeoutException _ -> new HttpTimeoutException("request timed out");
+                case null, default -> new IOException(e.getCause());
+            };
         } catch (InterruptedException e) {
+            reply.cancel(true);
             throw Backoff.interrupted();
         }
-    }
-
-    <T> CompletableFuture<HttpResponse<T>> sendAsync(HttpRequest.Builder request, HttpResponse.BodyHandler<T> handler) {
-        HttpRequest built = authorized(request);
-        return clientFor(built).sendAsync(built, handler);
-    }
-
-    private HttpRequest authorized(HttpRequest.Builder request) {
-        return (token == null ? request : request.setHeader("Authorization", "Bearer " + token)).build();
-    }
-
-    private HttpClient clientFor(HttpRequest request) {
-        return byScheme.computeIfAbsent(request.uri().getScheme(), this::open);
     }
 
     private HttpClient open(String scheme) {

@@ -13,19 +13,23 @@ import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class TercetClientTest {
     private static final Edges BATCH = Edges.wrap(1, 2, 2, 3);
@@ -88,6 +92,22 @@ class TercetClientTest {
             assertThat(client.save("p", 1, BATCH, setbacks::add).stamp()).isEqualTo(700);
             assertThat(setbacks.getFirst()).contains(paused.url().toString(), "seems to be paused");
             assertThat(paused.send("p", 2, NodeClient.pack(BATCH))).isInstanceOf(Attempt.Refused.class);
+        }
+    }
+
+    @Test
+    @Timeout(40)
+    void aNodeThatPausesInTheMiddleOfItsReplyIsGivenUp() throws Exception {
+        try (ServerSocket server = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            NodeClient node = new NodeClient(
+                    new Transport(null, null), URI.create("http://127.0.0.1:" + server.getLocalPort()), "oslo");
+            CompletableFuture<Boolean> live = CompletableFuture.supplyAsync(node::isLive, Thread::startVirtualThread);
+            try (Socket connection = server.accept()) {
+                connection
+                        .getOutputStream()
+                        .write("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n{".getBytes(StandardCharsets.US_ASCII));
+                assertThat(live.get()).isFalse();
+            }
         }
     }
 

@@ -96,7 +96,7 @@ public final class Lanes implements Ingest {
                     doubt = new TercetException(ErrorCode.IN_DOUBT, failure.getMessage());
                 }
                 boolean again = unknown ? stored.id() != null : failure.code() == ErrorCode.NOT_READY;
-                if (!again || deadline.remainingMillis() < tuning.confirmMillis) {
+                if (!again || deadline.remainingMillis() < tuning.lastAttemptMillis) {
                     throw doubt != null ? doubt : counted(failure);
                 }
                 Optional<LaneWait> wait = membership.laneWait(lane.site(), lane.index());

@@ -8,8 +8,11 @@ public final class IngestTuning extends DerivedSection {
     /** A batch's whole time, two hops short of the promise. Every wait draws on it, so the waits cannot add up to more. */
     public final long replyMillis = deadlines.refusalMillis - 2 * hopMillis;
 
-    /** The longest that a healthy log takes to confirm a batch. No new attempt is started with less time left. */
+    /** The longest that a healthy log takes to confirm a batch. */
     public final long confirmMillis = deadlines.refusalMillis / 5;
+
+    /** No attempt is started with less time left than this, since it could only end in doubt. */
+    public final long lastAttemptMillis = confirmMillis / 2;
 
     /** A log that has confirmed nothing for this long has failed to find a new partner, and refuses batches at once. */
     public final long logStuckMillis = 2 * deadlines.lateMillis;
