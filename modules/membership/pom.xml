@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.tercet</groupId>
+      <artifactId>tercet-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
       <artifactId>tercet-runtime</artifactId>
     </dependency>
     <dependency>

@@ -7,12 +7,12 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "replan", description = "Adopt new machines, or a plan that suits the measured traffic, while running.")
+@Command(name = "replan", description = "Adopt new machines, new addresses, or a plan that suits the measured traffic.")
 final class ReplanCommand implements Runnable {
     @Option(
             names = {"--config", "--topology"},
             paramLabel = "FILE",
-            description = "A configuration with new nodes or links.")
+            description = "A configuration with new nodes, links or addresses.")
     private Path config;
 
     @Mixin
@@ -26,6 +26,6 @@ final class ReplanCommand implements Runnable {
         int generation = target.client().replan(config == null ? null : TopologyFile.read(config));
         output.print(
                 Map.of("generation", generation),
-                () -> "Generation " + generation + " takes over once it has caught up: see tercet status --wait.");
+                () -> "The newest plan is generation " + generation + ". `tercet status --wait` returns once it answers.");
     }
 }

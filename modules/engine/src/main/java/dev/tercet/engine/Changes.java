@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.membership.Frontier;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.Revocation;
@@ -108,7 +109,7 @@ final class Changes {
                     change(record -> record.generations().getFirst().id() < answering
                             ? record.withoutGenerationsBefore(answering)
                             : record);
-                } else if (new Frontier(membership, seen.newest()).isStuck()) {
+                } else if (new Frontier(membership.peers(), seen.newest()).isStuck()) {
                     LOG.warn(
                             "A tally of generation {} is lost on every twin; recounting",
                             seen.newest().id());

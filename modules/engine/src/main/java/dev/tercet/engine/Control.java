@@ -1,5 +1,7 @@
 package dev.tercet.engine;
 
+import dev.tercet.membership.AgreedClock;
+import dev.tercet.membership.ClusterState;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
@@ -18,7 +20,9 @@ import java.util.stream.Stream;
 
 /** The operator's side of a node that has joined. */
 final class Control implements Operations {
-    private final Membership membership;
+    private final ClusterState state;
+    private final AgreedClock clock;
+    private final Redundancy redundancy;
     private final Lanes lanes;
     private final Changes changes;
     private final StatusPage page;
@@ -26,12 +30,15 @@ final class Control implements Operations {
     private volatile List<Revocation> revocations;
 
     Control(Platform platform, Topology configured, Membership membership, Lanes lanes, Answers answers) {
-        this.membership = membership;
+        long lateMillis = platform.tuning().deadlines().lateMillis;
+        this.state = membership.state();
+        this.clock = membership.clock();
+        this.redundancy = new Redundancy(state, membership.peers(), membership.links(), lateMillis);
         this.lanes = lanes;
-        this.changes = new Changes(platform, membership, new RecountBudget(platform, membership, answers));
-        this.page = new StatusPage(configured, platform.tuning().engine(), membership, lanes);
-        this.tokens = new TokenRegistry(platform.scheduler(), platform.registry(), membership.clock()::nowMillis);
-        this.revocations = membership.record().revocations();
+        this.changes = new Changes(platform, membership, new RecountBudget(platform, membership.peers(), answers));
+        this.page = new StatusPage(lateMillis, configured, membership, redundancy, lanes::shortages);
+        this.tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);
+        this.revocations = state.record().revocations();
         platform.scope().spawn("tidy", changes::keepTidy);
         platform.scope().spawn("chronicle", new Chronicle(platform.scheduler(), membership, page)::run);
         platform.scope().spawn("token watch", this::followRevocations);
@@ -44,13 +51,12 @@ final class Control implements Operations {
 
     @Override
     public boolean isReady() {
-        Diagnosis diagnosis = new Diagnosis(membership);
-        Progress progress = membership.progress();
-        return progress.watermark() > membership.record().firstEpoch()
-                && membership.clock().isKnown()
-                && membership.record().partsOf(membership.self()).stream()
+        Progress progress = state.progress();
+        return progress.watermark() > state.record().firstEpoch()
+                && clock.isKnown()
+                && state.record().partsOf(state.self()).stream()
                         .filter(part -> part.generation() == progress.generation())
-                        .allMatch(part -> diagnosis.isCurrent(part, membership.self()));
+                        .allMatch(part -> redundancy.isCurrent(part, state.self()));
     }
 
     @Override
@@ -94,9 +100,9 @@ final class Control implements Operations {
         // Listed tokens are revoked by id, which depends on no clock. The name covers those that were never used.
         changes.revoke(Stream.concat(
                         covered.stream().map(token -> new Revocation(token.id(), null)),
-                        Stream.of(new Revocation(idOrName, membership.clock().nowMillis())))
+                        Stream.of(new Revocation(idOrName, clock.nowMillis())))
                 .toList());
-        revocations = membership.record().revocations();
+        revocations = state.record().revocations();
         return covered;
     }
 
@@ -112,9 +118,9 @@ final class Control implements Operations {
 
     private void followRevocations() {
         while (true) {
-            ClusterRecord record = membership.record();
+            ClusterRecord record = state.record();
             revocations = record.revocations();
-            membership.changed().await(() -> membership.record() != record);
+            state.changed().await(() -> state.record() != record);
         }
     }
 }

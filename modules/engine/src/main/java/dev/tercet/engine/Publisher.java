@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.membership.Frontier;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.Progress;
@@ -79,7 +80,7 @@ final class Publisher {
         Frontier answering = null;
         Map<Integer, Long> tallied = new TreeMap<>(present.tallied());
         for (Generation generation : record.generations()) {
-            Frontier frontier = new Frontier(membership, generation);
+            Frontier frontier = new Frontier(membership.peers(), generation);
             if (generation.id() == present.generation() || answering != null && hasCaughtUp(frontier, present)) {
                 answering = frontier;
             }

@@ -3,7 +3,7 @@ package dev.tercet.engine;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.membership.ClusterRecord;
-import dev.tercet.membership.Membership;
+import dev.tercet.membership.Peers;
 import dev.tercet.membership.Report;
 import dev.tercet.membership.TallyReport;
 import dev.tercet.model.ErrorCode;
@@ -19,25 +19,24 @@ import java.util.List;
  * already stopped for lack of memory.
  */
 final class RecountBudget {
-    /** Ingest is refused from this share of a node's budget. */
-    private static final double USABLE_SHARE = 0.9;
-
+    private final double usableShare;
     private final EngineTuning tuning;
     private final int threads;
-    private final Membership membership;
+    private final Peers peers;
     private final Answers answers;
 
-    RecountBudget(Platform platform, Membership membership, Answers answers) {
+    RecountBudget(Platform platform, Peers peers, Answers answers) {
         this.tuning = platform.tuning().engine();
         this.threads = platform.threads();
-        this.membership = membership;
+        this.peers = peers;
+        this.usableShare = platform.tuning().admission().maxMemoryShare;
         this.answers = answers;
     }
 
     /** Fails with CONFLICT, naming a node that would not have room. */
     void check(ClusterRecord record, Topology wanted) {
-        boolean isFull = membership.liveReports().stream()
-                .anyMatch(report -> report.memoryBytes() >= USABLE_SHARE * report.memoryBudgetBytes());
+        boolean isFull = peers.liveReports().stream()
+                .anyMatch(report -> report.memoryBytes() >= usableShare * report.memoryBudgetBytes());
         long[] shareBytes = new long[record.sites()];
         long largestBytes = 0;
         for (int site = 0; site < record.sites(); site++) {
@@ -51,7 +50,7 @@ final class RecountBudget {
             for (Report report : reports(site)) {
                 long bothBytes = (isFull ? tallyBytes(report) : report.memoryBytes()) + shareBytes[site];
                 long growthBytes = (long) (bothBytes * growth);
-                if (bothBytes + growthBytes > USABLE_SHARE * report.memoryBudgetBytes()) {
+                if (bothBytes + growthBytes > usableShare * report.memoryBudgetBytes()) {
                     throw new TercetException(
                             ErrorCode.CONFLICT,
                             report.node() + " has no room for " + (shareBytes[site] >> 20) + " MB of new graph and "
@@ -76,8 +75,8 @@ final class RecountBudget {
     }
 
     private List<Report> reports(int site) {
-        return membership.liveNodes(site).stream()
-                .flatMap(node -> membership.report(node).stream())
+        return peers.liveNodes(site).stream()
+                .flatMap(node -> peers.report(node).stream())
                 .toList();
     }
 

@@ -1,5 +1,12 @@
 package dev.tercet.engine;
 
+import dev.tercet.membership.Frontier;
+import dev.tercet.membership.Diagnosis;
+import dev.tercet.membership.AgreedClock;
+import dev.tercet.membership.LinkHealth;
+import dev.tercet.membership.Peers;
+import dev.tercet.membership.ClusterState;
+import java.util.function.Supplier;
 import dev.tercet.api.Status;
 import dev.tercet.lane.Lanes;
 import dev.tercet.membership.ClusterRecord;
@@ -18,89 +25,115 @@ import java.util.stream.Stream;
 
 /** Puts together the {@link Status} that one node reports. */
 final class StatusPage {
-    private static final long FROZEN_MILLIS = 3_000;
-
+    private final long lateMillis;
     private final Topology configured;
-    private final EngineTuning tuning;
-    private final Membership membership;
-    private final Lanes lanes;
+    private final ClusterState state;
+    private final Peers peers;
+    private final LinkHealth links;
+    private final AgreedClock clock;
+    private final Diagnosis diagnosis;
+    private final Redundancy redundancy;
+    private final Supplier<List<String>> ingestShortages;
 
-    StatusPage(Topology configured, EngineTuning tuning, Membership membership, Lanes lanes) {
-        this.lanes = lanes;
+    /** Status shows every part of the membership, so it is given the whole. */
+    StatusPage(
+            long lateMillis,
+            Topology configured,
+            Membership membership,
+            Redundancy redundancy,
+            Supplier<List<String>> ingestShortages) {
+        this.lateMillis = lateMillis;
         this.configured = configured;
-        this.tuning = tuning;
-        this.membership = membership;
+        this.state = membership.state();
+        this.peers = membership.peers();
+        this.links = membership.links();
+        this.clock = membership.clock();
+        this.diagnosis = membership.diagnosis();
+        this.redundancy = redundancy;
+        this.ingestShortages = ingestShortages;
     }
 
     Status status() {
-        ClusterRecord record = membership.record();
-        Progress progress = membership.progress();
-        Diagnosis diagnosis = new Diagnosis(membership);
-        long watermark = record.settings().stampOf(progress.watermark());
-        long now = membership.clock().nowMillis();
-        Blockers blockers = new Blockers(membership, configured, tuning.fullDiskBytes);
-        Status.State state = membership.watermarkStillMillis() > FROZEN_MILLIS
-                ? Status.State.FROZEN
-                : now - watermark > Diagnosis.FRESH_MILLIS || blockers.refusesForTheClock()
-                        ? Status.State.LAGGING
-                        : Status.State.FRESH;
-        List<String> repairs = diagnosis.repairs();
+        ClusterRecord record = state.record();
+        int generation = state.progress().generation();
+        long now = clock.nowMillis();
+        Status.State freshness = freshness();
+        List<String> repairs = redundancy.repairs();
         List<Status.Site> sites = new ArrayList<>();
         List<Status.Node> nodes = new ArrayList<>();
         List<Status.Buffer> buffers = new ArrayList<>();
-        List<Status.Link> links = new ArrayList<>();
+        List<Status.Link> siteLinks = new ArrayList<>();
         for (int site = 0; site < record.sites(); site++) {
             String name = record.topology().siteName(site);
-            sites.add(new Status.Site(
-                    name,
-                    membership.isReachable(site),
-                    record.isRetired(site),
-                    record.settings().stampOf(diagnosis.sealed(site)),
-                    record.settings().stampOf(diagnosis.counted(site))));
-            record.topology().nodeNames(site).forEach(node -> nodes.add(node(node, name, now, diagnosis)));
-            buffers.addAll(buffers(site, diagnosis));
-            links.addAll(links(site));
+            sites.add(site(site));
+            record.topology().nodeNames(site).forEach(node -> nodes.add(node(node, name, now)));
+            buffers.addAll(buffers(site));
+            siteLinks.addAll(links(site));
         }
         return new Status(
-                watermark,
+                state.watermarkMillis(),
                 now,
-                state,
-                membership.self(),
-                record.topology().siteName(membership.site()),
-                state == Status.State.FRESH ? List.of() : diagnosis.causes(blockers.all()),
+                freshness,
+                state.self(),
+                record.topology().siteName(state.site()),
+                freshness == Status.State.FRESH ? List.of() : diagnosis.causes(configured),
                 repairs.isEmpty(),
                 repairs,
-                shortages(blockers),
-                progress.generation(),
-                record.newest().id() > progress.generation() ? record.newest().id() : null,
+                shortages(),
+                generation,
+                record.newest().id() > generation ? record.newest().id() : null,
                 sites,
                 nodes,
                 buffers,
-                links);
+                siteLinks);
     }
 
-    /** A lane that waits only for its receipts refuses batches while T stays fresh, so stuck lanes are listed here too. */
-    private List<String> shortages(Blockers blockers) {
+    private Status.State freshness() {
+        if (state.watermarkStillMillis() > lateMillis) {
+            return Status.State.FROZEN;
+        }
+        return diagnosis.lagMillis() > lateMillis || diagnosis.refusesForTheClock()
+                ? Status.State.LAGGING
+                : Status.State.FRESH;
+    }
+
+    private List<String> shortages() {
         return Stream.concat(
-                        lanes.shortages().stream(),
-                        blockers.stuckLanes().stream()
+                        ingestShortages.get().stream(),
+                        diagnosis.stuckLanes().stream()
                                 .map(cause -> cause.name() + " is " + cause.detail() + "; " + cause.remedy()))
                 .toList();
     }
 
-    private Status.Node node(String name, String site, long now, Diagnosis diagnosis) {
-        Report report = membership.report(name).orElse(null);
-        if (report == null || !membership.isAlive(name)) {
+    private Status.Site site(int site) {
+        ClusterRecord record = state.record();
+        long sealed = IntStream.range(0, record.settings().lanesPerSite())
+                .mapToLong(index -> peers.lane(site, index)
+                        .map(lane -> lane.report().sealed())
+                        .orElse(0L))
+                .min()
+                .orElseThrow();
+        return new Status.Site(
+                record.topology().siteName(site),
+                peers.isReachable(site),
+                record.isRetired(site),
+                record.settings().stampOf(sealed),
+                record.settings().stampOf(new Frontier(peers, state.answering()).closedAt(site)));
+    }
+
+    private Status.Node node(String name, String site, long now) {
+        Report report = peers.report(name).orElse(null);
+        if (report == null || !peers.isAlive(name)) {
             return new Status.Node(name, site, false, List.of(), 0, 0, 0, 0, 0, 0, List.of());
         }
         List<String> roles = Stream.concat(
-                        report.lanes().stream().map(lane -> "lane " + diagnosis.laneName(lane.site(), lane.index())),
+                        report.lanes().stream().map(lane -> "lane " + state.record().topology().nameOf(lane.site(), lane.index())),
                         report.slices().stream()
                                 .map(slice -> "part " + slice.part().index() + " of generation "
                                         + slice.part().generation()))
                 .toList();
         long lagMillis = report.tallies().stream()
-                .mapToLong(tally -> now - membership.record().settings().stampOf(tally.applied()))
+                .mapToLong(tally -> now - state.record().settings().stampOf(tally.applied()))
                 .max()
                 .orElse(0);
         return new Status.Node(
@@ -122,13 +155,13 @@ final class StatusPage {
         return new Status.Scrub(result.name(), checked, result.timesDamaged(), result.problem());
     }
 
-    private List<Status.Buffer> buffers(int site, Diagnosis diagnosis) {
-        Settings settings = membership.record().settings();
+    private List<Status.Buffer> buffers(int site) {
+        Settings settings = state.record().settings();
         return IntStream.range(0, settings.lanesPerSite())
                 .boxed()
-                .flatMap(index -> membership.lane(site, index).stream())
+                .flatMap(index -> peers.lane(site, index).stream())
                 .map(lane -> new Status.Buffer(
-                        diagnosis.laneName(site, lane.report().index()),
+                        state.record().topology().nameOf(site, lane.report().index()),
                         lane.node(),
                         lane.report().partner(),
                         settings.stampOf(lane.report().sealed()),
@@ -139,9 +172,9 @@ final class StatusPage {
     }
 
     private List<Status.Link> links(int from) {
-        Topology topology = membership.record().topology();
+        Topology topology = state.record().topology();
         List<Report> senders = topology.nodeNames(from).stream()
-                .flatMap(node -> membership.report(node).stream())
+                .flatMap(node -> peers.report(node).stream())
                 .toList();
         return IntStream.range(0, topology.sites().size())
                 .filter(to -> to != from)
@@ -151,8 +184,8 @@ final class StatusPage {
                         senders.stream()
                                 .mapToLong(report -> report.bytesSentBySite().get(to))
                                 .sum(),
-                        membership.isLinkUp(from, to),
-                        membership.roundTripMillis(from, to),
+                        links.isLinkUp(from, to),
+                        links.roundTripMillis(from, to),
                         topology.link(from, to).mbitS()))
                 .toList();
     }

@@ -1,5 +1,6 @@
 package dev.tercet.lane;
 
+import dev.tercet.membership.From;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
 import dev.tercet.runtime.Scheduler;
@@ -86,7 +87,7 @@ final class Assignment {
 
     /** The node whose report has the highest term, if it is alive. */
     static Optional<String> owner(Membership membership, LaneId id) {
-        return membership.lane(id.site(), id.index()).map(Membership.From::node).filter(membership::isAlive);
+        return membership.lane(id.site(), id.index()).map(From::node).filter(membership::isAlive);
     }
 
     private boolean canWrite(String node) {

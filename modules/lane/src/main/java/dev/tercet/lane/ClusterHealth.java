@@ -1,5 +1,6 @@
 package dev.tercet.lane;
 
+import dev.tercet.membership.From;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.Report;
@@ -145,37 +146,10 @@ final class ClusterHealth {
     }
 
     private Stall diagnose() {
-        ClusterRecord record = membership.record();
-        Generation answering =
-                record.generation(membership.progress().generation()).orElse(record.newest());
-        if (membership.isSettled()
-                && IntStream.range(0, record.sites())
-                        .anyMatch(site -> !record.isRetired(site)
-                                && !membership.isReachable(site)
-                                && answering.parts(site) > 0)) {
-            return Stall.SITE;
-        }
-        long counted =
-                answering.allParts().stream().mapToLong(this::counted).min().orElseThrow();
-        return Math.abs(counted - membership.progress().watermark()) > record.epochs(1_500)
-                        || LaneId.all(record).stream()
-                                .anyMatch(id -> Assignment.owner(membership, id).isEmpty())
-                ? Stall.ROLE
-                : Stall.NONE;
-    }
-
-    /** How far the part's live replicas have got; 0 if none is at work. */
-    private long counted(Part part) {
-        long sliced = membership.slices(part).stream()
-                .map(Membership.From::report)
-                .filter(slice -> !slice.loading())
-                .mapToLong(SliceReport::applied)
-                .max()
-                .orElse(0);
-        long tallied = membership.tallies(part).stream()
-                .mapToLong(tally -> tally.report().applied())
-                .max()
-                .orElse(0);
-        return Math.min(sliced, tallied);
+        return switch (membership.diagnosis().kind()) {
+            case SITE -> Stall.SITE;
+            case ROLE -> Stall.ROLE;
+            case SLOW -> Stall.NONE;
+        };
     }
 }

@@ -1,5 +1,6 @@
 package dev.tercet.lane;
 
+import dev.tercet.membership.From;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
@@ -147,7 +148,7 @@ final class Cluster implements AutoCloseable {
     List<LaneReport> lanes() {
         return LaneId.all(record).stream()
                 .flatMap(id -> witness().lane(id.site(), id.index()).stream())
-                .map(Membership.From::report)
+                .map(From::report)
                 .toList();
     }
 

@@ -114,6 +114,13 @@ public record ClusterRecord(
         return generations.getLast();
     }
 
+    /** The nodes that run the part. None once its generation has left the record. */
+    public List<String> replicas(Part part) {
+        return generation(part.generation())
+                .map(generation -> generation.twins(part.site(), part.index()))
+                .orElse(List.of());
+    }
+
     public List<Part> partsOf(String node) {
         return generations.stream()
                 .flatMap(generation -> generation.allParts().stream()

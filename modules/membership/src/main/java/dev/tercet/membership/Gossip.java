@@ -3,239 +3,205 @@ package dev.tercet.membership;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
+import dev.tercet.runtime.Counter;
+import dev.tercet.runtime.Network;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Registry;
 import dev.tercet.runtime.Rpc;
 import dev.tercet.runtime.Scheduler;
-import java.util.ArrayList;
+import dev.tercet.runtime.tuning.ClusterTuning;
+import dev.tercet.runtime.tuning.Deadlines;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Spreads reports, progress and the time.
  *
- * <p>Nodes of one site talk to each other directly. Only a site's spokesman, its first live node, talks to other sites,
- * and now and then passes on what third sites said, so that news goes round a dead link.
+ * <p>The nodes of one site talk to each other directly. Only the site leader talks to other sites. Now and then it also
+ * forwards what third sites have said, so that news gets round a dead link.
  */
 final class Gossip {
-    private static final long SHORTEST_TICK_MILLIS = 100;
-    private static final long LONGEST_TICK_MILLIS = 250;
-    private static final long CALL_TIMEOUT_MILLIS = 2_000;
-    private static final long LINK_SILENCE_MILLIS = 4_000;
-    private static final long RETARGET_MILLIS = 1_000;
-    private static final long DEAF_MILLIS = 1_500;
-    private static final int IDLE_TICKS = 3;
-    private static final int HEARSAY_TICKS = 6;
-
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record News(String from, int site, int recordVersion, Progress progress, List<Report> reports) {}
 
-    /**
-     * @param clocksMillis the node's wall clock, and for a caller at another site, also those of its neighbours
-     * @param agreedMillis null while the time is in doubt
-     * @param bounds only from a spokesman that hears a quorum of clocks, and only for its own site
-     */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record Echo(
-            String spokesman,
-            int recordVersion,
-            List<Long> clocksMillis,
-            Long agreedMillis,
-            ClockReadings.Bounds bounds) {}
+    record Reply(String siteLeader, int recordVersion, ClockSync.Time time) {}
 
-    private static final Rpc<News, Echo> TELL = new Rpc<>("gossip", News.class, Echo.class);
-
-    /** The way to one other site. */
-    private static final class Line {
-        String target;
-        long targetHeardMillis;
-        long answeredMillis;
-        int roundTripMillis = -1;
-    }
+    private static final Rpc<News, Reply> TELL = new Rpc<>("gossip", News.class, Reply.class);
 
     private final Platform platform;
     private final Scheduler scheduler;
-    private final Membership membership;
-    private final ClockReadings readings;
-    private final List<Line> lines = new ArrayList<>();
+    private final ClusterTuning tuning;
+    private final Deadlines deadlines;
+    private final Network network;
+    private final ClusterState state;
+    private final Peers peers;
+    private final LinkHealth links;
+    private final Reporter reporter;
+    private final ClockSync clocks;
+    private final List<SiteContact> contacts;
     private int newestRecordVersion;
-    private long echoedMillis;
-    private boolean wasSpokesman;
+    private long lastReplyMillis;
+    private boolean isLeading;
 
-    Gossip(Platform platform, Membership membership) {
+    Gossip(
+            Platform platform,
+            Network network,
+            ClusterState state,
+            Peers peers,
+            LinkHealth links,
+            Reporter reporter,
+            ClockSync clocks) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
-        this.membership = membership;
-        this.readings = new ClockReadings(scheduler, platform.tuning().cluster(), membership.site());
-        for (int site = 0; site < membership.record().sites(); site++) {
-            lines.add(new Line());
-        }
+        this.tuning = platform.tuning().cluster();
+        this.deadlines = platform.tuning().deadlines();
+        this.network = network;
+        this.state = state;
+        this.peers = peers;
+        this.links = links;
+        this.reporter = reporter;
+        this.clocks = clocks;
+        this.contacts = IntStream.range(0, state.record().sites())
+                .mapToObj(_ -> new SiteContact(scheduler, tuning))
+                .toList();
     }
 
     void start() {
-        membership.network().serve(TELL, this::receive);
-        // With long epochs there is less news, but liveness still needs several ticks a second.
-        long tickMillis = Math.clamp(
-                membership.record().topology().settings().epochMs() / 2, SHORTEST_TICK_MILLIS, LONGEST_TICK_MILLIS);
+        network.serve(TELL, this::receive);
+        long roundMillis = Math.clamp(
+                state.record().settings().epochMs() / 2, tuning.shortestRoundMillis, tuning.longestRoundMillis);
         platform.scope().spawn("gossip", () -> {
-            for (long tick = 0; ; tick++) {
-                speak(tick);
-                scheduler.sleep(tickMillis);
+            for (long round = 0; ; round++) {
+                gossip(round);
+                scheduler.sleep(roundMillis);
             }
         });
         platform.scope().spawn("record watch", this::followRecord);
     }
 
-    private void speak(long tick) {
-        membership.ticked();
-        ClusterRecord record = membership.record();
-        AgreedClock clock = membership.clock();
-        String spokesman = membership.spokesman();
-        // A node that has just started or woken has not yet heard those ahead of it.
-        boolean isSpokesman = spokesman.equals(membership.self())
-                && (membership.isSettled()
-                        || wasSpokesman
-                        || record.topology()
-                                .nodeNames(membership.site())
-                                .getFirst()
-                                .equals(spokesman));
-        if (isSpokesman && !wasSpokesman) {
-            inheritLines();
-        }
-        wasSpokesman = isSpokesman;
-        Report own = membership
-                .reporter()
-                .next(
-                        record.topology(),
-                        clock,
-                        membership.mesh().paths().brokenSites(),
-                        membership.slowLinks().complaints(),
-                        isSpokesman ? lookout() : null);
-        membership.hear(List.of(own));
+    private void gossip(long round) {
+        peers.tick();
+        String leader = peers.siteLeader();
+        updateLeadership(leader);
+        Report own = reporter.next(isLeading ? summary() : null);
+        hear(List.of(own));
 
-        boolean toEveryone = tick % IDLE_TICKS == 0;
-        List<Report> forPeers = isSpokesman && toEveryone ? membership.recentReports(_ -> true) : List.of(own);
-        for (String peer : record.topology().nodeNames(membership.site())) {
-            if (!peer.equals(membership.self()) && (toEveryone || isSpokesman || peer.equals(spokesman))) {
-                tell(peer, forPeers, (echo, roundTrip) -> {
-                    readings.heardNeighbour(peer, echo.clocksMillis.getFirst(), roundTrip);
-                    if (echo.bounds != null) {
-                        clock.keepWithin(echo.bounds.after(roundTrip));
-                    }
-                });
+        boolean toEveryone = round % tuning.roundsBetweenBroadcasts == 0;
+        List<Report> reports = isLeading && toEveryone ? peers.recentReports(_ -> true) : List.of(own);
+        for (String node : nodesAt(state.site())) {
+            if (!node.equals(state.self()) && (toEveryone || isLeading || node.equals(leader))) {
+                tell(node, state.site(), reports);
             }
         }
-        if (isSpokesman) {
-            readings.bounds(record).ifPresent(clock::keepWithin);
-            for (int site = 0; site < record.sites(); site++) {
-                if (site != membership.site() && !record.isRetired(site)) {
-                    tellSite(site, tick % HEARSAY_TICKS == 0);
-                }
+        if (isLeading) {
+            clocks.correctClock();
+            tellOtherSites(round % tuning.roundsBetweenForwarding == 0);
+        }
+    }
+
+    /** A node that has just started or woken has not yet heard those before it in the list, so it waits for that. */
+    private void updateLeadership(String leader) {
+        boolean isFirst = nodesAt(state.site()).getFirst().equals(state.self());
+        boolean leads = leader.equals(state.self()) && (isLeading || isFirst || peers.isSettled());
+        if (leads && !isLeading) {
+            // Start from what the last leader measured, so that the failover does not look like dead links.
+            for (int site = 0; site < contacts.size(); site++) {
+                contacts.get(site).replied(links.roundTripMillis(state.site(), site));
+            }
+            if (!isFirst) {
+                platform.counters().increment(Counter.SITE_LEADER_FAILOVERS);
+            }
+        }
+        isLeading = leads;
+    }
+
+    private void tellOtherSites(boolean forward) {
+        for (int site = 0; site < contacts.size(); site++) {
+            int to = site;
+            if (to != state.site() && !state.record().isRetired(to)) {
+                List<Report> reports = peers.recentReports(of -> of == state.site() || forward && of != to);
+                tell(contacts.get(to).target(nodesAt(to)), to, reports);
             }
         }
     }
 
-    private void tellSite(int site, boolean withHearsay) {
-        Line line = lines.get(site);
-        List<String> nodes = membership.record().topology().nodeNames(site);
-        if (line.target == null || scheduler.monotonicMillis() - line.targetHeardMillis > RETARGET_MILLIS) {
-            aim(line, nodes.get(line.target == null ? 0 : (nodes.indexOf(line.target) + 1) % nodes.size()));
-        }
-        List<Report> reports = membership.recentReports(of -> of == membership.site() || withHearsay && of != site);
-        String target = line.target;
-        tell(target, reports, (echo, roundTrip) -> {
-            line.answeredMillis = scheduler.monotonicMillis();
-            line.roundTripMillis = roundTrip;
-            // A stand-in may still name a spokesman who has died; the real one will call us.
-            if (echo.spokesman.equals(target)) {
-                aim(line, target);
-            }
-            readings.heardSite(site, echo.clocksMillis, roundTrip);
-        });
-    }
-
-    private void aim(Line line, String target) {
-        line.target = target;
-        line.targetHeardMillis = scheduler.monotonicMillis();
-    }
-
-    private void tell(String node, List<Report> reports, BiConsumer<Echo, Integer> onEcho) {
-        // A node that is heard but hears nobody is of no use, so it lets itself be taken for dead.
-        boolean isDeaf = membership.isSettled() && scheduler.monotonicMillis() - echoedMillis > DEAF_MILLIS;
+    private void tell(String node, int site, List<Report> reports) {
+        // A node that can send but not receive is of no use, so it stops reporting, and is taken for dead.
+        boolean hearsNobody =
+                peers.isSettled() && scheduler.monotonicMillis() - lastReplyMillis > deadlines.nodeSilenceMillis;
         News news = new News(
-                membership.self(),
-                membership.site(),
-                membership.record().version(),
-                membership.progress(),
-                isDeaf ? List.of() : reports);
+                state.self(),
+                state.site(),
+                state.record().version(),
+                state.progress(),
+                hearsNobody ? List.of() : reports);
         platform.scope().spawn("tell", () -> {
-            long start = scheduler.monotonicMillis();
+            long startMillis = scheduler.monotonicMillis();
             try {
-                Echo echo = scheduler.await(membership.network().call(node, TELL, news, CALL_TIMEOUT_MILLIS));
-                echoedMillis = scheduler.monotonicMillis();
-                newestRecordVersion = Math.max(newestRecordVersion, echo.recordVersion);
-                int roundTripMillis = (int) (scheduler.monotonicMillis() - start);
-                if (echo.agreedMillis != null) {
-                    membership.clock().adopt(echo.agreedMillis, roundTripMillis);
-                }
-                onEcho.accept(echo, roundTripMillis);
+                Reply reply = scheduler.await(network.call(node, TELL, news, tuning.gossipTimeoutMillis));
+                lastReplyMillis = scheduler.monotonicMillis();
+                onReply(node, site, reply, (int) (lastReplyMillis - startMillis));
             } catch (TercetException silence) {
-                // Silence is the signal: the node's report and the line both grow old.
+                // Nothing to do: the failure detector goes by the age of the last news.
             }
         });
     }
 
-    private Echo receive(News news) {
+    private void onReply(String node, int site, Reply reply, int roundTripMillis) {
+        newestRecordVersion = Math.max(newestRecordVersion, reply.recordVersion);
+        clocks.heard(node, site, reply.time, roundTripMillis);
+        if (site != state.site()) {
+            contacts.get(site).replied(roundTripMillis);
+            // Another node's idea of its leader may be out of date, so only a node that names itself is believed.
+            if (reply.siteLeader.equals(node)) {
+                contacts.get(site).heardLeader(node);
+            }
+        }
+    }
+
+    private Reply receive(News news) {
         newestRecordVersion = Math.max(newestRecordVersion, news.recordVersion);
-        membership.learn(news.progress);
-        membership.hear(news.reports);
-        if (news.site != membership.site() && !news.reports.isEmpty()) {
-            aim(lines.get(news.site), news.from);
+        state.learn(news.progress);
+        hear(news.reports);
+        if (news.site != state.site() && !news.reports.isEmpty()) {
+            contacts.get(news.site).heardLeader(news.from);
         }
-        AgreedClock clock = membership.clock();
-        boolean isNeighbour = news.site == membership.site();
-        return new Echo(
-                membership.spokesman(),
-                membership.record().version(),
-                isNeighbour ? List.of(scheduler.wallMillis()) : readings.ownSiteMillis(),
-                clock.isTrusted() ? clock.nowMillis() : null,
-                isNeighbour && wasSpokesman
-                        ? readings.bounds(membership.record()).orElse(null)
-                        : null);
+        return new Reply(peers.siteLeader(), state.record().version(), clocks.timeFor(news.site, isLeading));
     }
 
-    /** A new spokesman starts from what the last one saw, so that the handover does not look like dead links. */
-    private void inheritLines() {
-        for (int site = 0; site < lines.size(); site++) {
-            lines.get(site).roundTripMillis = membership.roundTripMillis(membership.site(), site);
-            lines.get(site).answeredMillis = scheduler.monotonicMillis();
+    private void hear(List<Report> reports) {
+        for (Report report : reports) {
+            if (peers.hear(report)) {
+                links.hear(report);
+            }
         }
+        state.changed().fire();
     }
 
-    private Report.Lookout lookout() {
-        long now = scheduler.monotonicMillis();
-        return new Report.Lookout(
-                membership.record().topology().nodeNames(membership.site()).stream()
-                        .filter(node -> !membership.isAlive(node))
+    private Report.SiteSummary summary() {
+        return new Report.SiteSummary(
+                nodesAt(state.site()).stream()
+                        .filter(node -> !peers.isAlive(node))
                         .toList(),
-                lines.stream()
-                        .map(line -> now - line.answeredMillis < LINK_SILENCE_MILLIS ? line.roundTripMillis : -1)
-                        .toList());
+                contacts.stream().map(SiteContact::roundTripMillis).toList());
     }
 
-    /** Reads the record when somebody has a newer one, and now and then anyway. */
+    private List<String> nodesAt(int site) {
+        return state.record().topology().nodeNames(site);
+    }
+
+    /** Reads the record when another node has a newer one, and now and then anyway. */
     private void followRecord() {
         while (true) {
-            membership
-                    .changed()
-                    .await(() -> newestRecordVersion > membership.record().version(), 30_000);
+            state.changed().await(() -> newestRecordVersion > state.record().version(), tuning.recordRefreshMillis);
             try {
                 Registry.Document document = scheduler.await(platform.registry().read(ClusterRecord.KEY));
-                if (document.version() > membership.record().version()) {
-                    membership.learn(Json.read(document.bytes(), ClusterRecord.class));
+                if (document.version() > state.record().version()) {
+                    state.learn(Json.read(document.bytes(), ClusterRecord.class));
                 }
             } catch (TercetException noQuorum) {
-                scheduler.sleep(500);
+                scheduler.sleep(deadlines.retryMillis);
             }
         }
     }

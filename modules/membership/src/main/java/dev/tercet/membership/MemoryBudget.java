@@ -1,58 +1,67 @@
 package dev.tercet.membership;
 
 import dev.tercet.model.Generation;
+import dev.tercet.runtime.Platform;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps one node's graphs and tallies within their budget.
  *
- * <p>While they follow the present, admission does that: it refuses ingest in time, and what it has let in is counted
- * whatever it takes. But nothing can be refused of a backlog, a reload or a recount. Those go in smaller steps as room
- * runs out, and then wait. An older generation's graph gives way to a newer one's, or both might wait for good.
+ * <p>For recent epochs, admission does that: it refuses ingest in time, and whatever it has accepted is counted. But a
+ * backlog, a reload or a recount cannot be refused. Those take smaller steps as memory runs out, and then wait. An older
+ * generation's graph is evicted for a newer one's, since otherwise each could wait for the other forever.
  */
 public final class MemoryBudget {
-    /** As far as admission lets T fall behind. */
-    private static final long PRESENT_MILLIS = 15_000;
-    /** Packed edges or credits grow by less than this when they enter a graph or a tally. */
-    private static final int MAX_SWELLING = 64;
-    /** Short of where ingest is refused. */
-    private static final double CROWDED_SHARE = 0.8;
+    /** A graph that can never move T again is evicted at this share, so that ingest is not refused for its sake. */
+    private static final double EARLY_EVICTION_SHARE = 0.8;
 
-    private final Membership membership;
+    /** Packed edges or credits grow by less than this factor when they enter a graph or a tally. */
+    private static final int MAX_EXPANSION = 64;
+
+    private final ClusterState state;
+    private final AgreedClock clock;
+    private final LongSupplier usedBytes;
     private final long budgetBytes;
+    private final long recentMillis;
 
-    MemoryBudget(Membership membership, long budgetBytes) {
-        this.membership = membership;
-        this.budgetBytes = budgetBytes;
+    MemoryBudget(Platform platform, ClusterState state, AgreedClock clock, LongSupplier usedBytes) {
+        this.state = state;
+        this.clock = clock;
+        this.usedBytes = usedBytes;
+        this.budgetBytes = platform.memoryBytes();
+        this.recentMillis = platform.tuning().deadlines().freshMillis;
     }
 
     /** How many packed bytes to take in at once, after this epoch. */
     public long stepBytes(long cursor, long wantedBytes) {
-        return isPresent(cursor) ? wantedBytes : Math.clamp((budgetBytes - usedBytes()) / MAX_SWELLING, 1, wantedBytes);
+        return isRecent(cursor)
+                ? wantedBytes
+                : Math.clamp((budgetBytes - usedBytes.getAsLong()) / MAX_EXPANSION, 1, wantedBytes);
     }
 
     /** Returns when something that follows this epoch may be added. */
     public void awaitRoom(long cursor) {
-        if (!isPresent(cursor) && usedBytes() >= CROWDED_SHARE * budgetBytes) {
-            // An eviction that is due should not have to wait for the next gossip.
-            membership.changed().fire();
-            membership.changed().await(() -> usedBytes() < budgetBytes);
+        if (!isRecent(cursor) && hasUsed(EARLY_EVICTION_SHARE)) {
+            // An eviction that is due should not have to wait for the next round of gossip.
+            state.changed().fire();
+            state.changed().await(() -> !hasUsed(1));
         }
     }
 
-    /** Returns when the generation's graphs on this node must go. Those that can never move T again go sooner. */
+    /** Returns when the generation's graphs on this node must be evicted. */
     public void awaitEviction(Generation generation) {
-        membership.changed().await(() -> {
-            ClusterRecord record = membership.record();
+        state.changed().await(() -> {
+            ClusterRecord record = state.record();
             return record.newest().id() > generation.id()
-                    && usedBytes() >= (record.hasLostParts(generation) ? CROWDED_SHARE : 1) * budgetBytes;
+                    && hasUsed(record.hasLostParts(generation) ? EARLY_EVICTION_SHARE : 1);
         });
     }
 
-    private boolean isPresent(long epoch) {
-        return membership.clock().nowMillis() - membership.record().settings().stampOf(epoch) < PRESENT_MILLIS;
+    private boolean isRecent(long epoch) {
+        return clock.nowMillis() - state.record().settings().stampOf(epoch) < recentMillis;
     }
 
-    private long usedBytes() {
-        return membership.reporter().memoryBytes();
+    private boolean hasUsed(double share) {
+        return usedBytes.getAsLong() >= share * budgetBytes;
     }
 }

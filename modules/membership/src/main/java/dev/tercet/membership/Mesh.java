@@ -37,12 +37,12 @@ final class Mesh implements Network {
     private final Map<String, UnaryOperator<byte[]>> handlers = new HashMap<>();
     private final Map<String, BiConsumer<byte[], Consumer<byte[]>>> streamHandlers = new HashMap<>();
 
-    Mesh(Platform platform, Membership membership) {
+    Mesh(Platform platform, ClusterState state, Peers peers) {
         this.direct = platform.network();
         this.scheduler = platform.scheduler();
-        this.self = membership.self();
+        this.self = state.self();
         this.paths = new Paths(
-                scheduler, membership, (node, relay, timeoutMillis) -> call(node, relay, PROBE, true, timeoutMillis));
+                scheduler, state, peers, (node, relay, timeoutMillis) -> call(node, relay, PROBE, true, timeoutMillis));
     }
 
     void start(Scope scope) {

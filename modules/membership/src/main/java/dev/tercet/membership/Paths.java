@@ -37,22 +37,24 @@ final class Paths {
     }
 
     private final Scheduler scheduler;
-    private final Membership membership;
+    private final ClusterState state;
+    private final Peers peers;
     private final Prober prober;
     private final Map<String, Path> paths = new TreeMap<>();
     private final int[] scouted;
 
-    Paths(Scheduler scheduler, Membership membership, Prober prober) {
+    Paths(Scheduler scheduler, ClusterState state, Peers peers, Prober prober) {
         this.scheduler = scheduler;
-        this.membership = membership;
+        this.state = state;
+        this.peers = peers;
         this.prober = prober;
-        this.scouted = new int[membership.record().sites()];
+        this.scouted = new int[state.record().sites()];
     }
 
     /** The relay to use, or null for the direct way. The path is watched for a while from now on. */
     String relayTo(String node) {
-        return node.equals(membership.self())
-                        || membership.record().topology().node(node).isEmpty()
+        return node.equals(state.self())
+                        || state.record().topology().node(node).isEmpty()
                 ? null
                 : watch(node).relay;
     }
@@ -88,7 +90,7 @@ final class Paths {
     void keepWatch() {
         while (true) {
             for (int site = 0; site < scouted.length; site++) {
-                if (site != membership.site() && !membership.record().isRetired(site)) {
+                if (site != state.site() && !state.record().isRetired(site)) {
                     scout(site);
                 }
             }
@@ -100,7 +102,7 @@ final class Paths {
 
     /** Keeps an eye on the site's voter, and while that is silent, looks for another node there that is not. */
     private void scout(int site) {
-        List<String> nodes = membership.record().topology().nodeNames(site);
+        List<String> nodes = state.record().topology().nodeNames(site);
         if (watch(nodes.getFirst()).isSilent()
                 && watch(nodes.get(scouted[site])).isSilent()) {
             scouted[site] = (scouted[site] + 1) % nodes.size();
@@ -135,11 +137,11 @@ final class Paths {
         private long searchedMillis = probedMillis;
 
         Path(String node) {
-            Topology topology = membership.record().topology();
+            Topology topology = state.record().topology();
             this.node = node;
             this.site = topology.siteOf(node);
             this.patienceMillis =
-                    PROBE_MILLIS + GRACE_MILLIS + 2 * (long) topology.roundTripMs(membership.site(), site);
+                    PROBE_MILLIS + GRACE_MILLIS + 2 * (long) topology.roundTripMs(state.site(), site);
         }
 
         boolean isSilent() {
@@ -196,16 +198,16 @@ final class Paths {
 
         /** On a choked link some probes get through by luck, but late. */
         private long promptMillis(String candidate) {
-            Topology topology = membership.record().topology();
+            Topology topology = state.record().topology();
             int stop = topology.siteOf(candidate);
             return GRACE_MILLIS
-                    + 2 * (long) (topology.roundTripMs(membership.site(), stop) + topology.roundTripMs(stop, site));
+                    + 2 * (long) (topology.roundTripMs(state.site(), stop) + topology.roundTripMs(stop, site));
         }
 
         /** Going round a link between two sites is a matter for routes, so a third site serves only inside one. */
         private List<String> candidates() {
-            IntStream sites = site != membership.site()
-                    ? IntStream.of(membership.site(), site)
+            IntStream sites = site != state.site()
+                    ? IntStream.of(state.site(), site)
                     : IntStream.concat(
                             IntStream.of(site),
                             IntStream.range(0, scouted.length).filter(other -> other != site));
@@ -213,8 +215,8 @@ final class Paths {
         }
 
         private Stream<String> someAt(int relaySite) {
-            List<String> nodes = new ArrayList<>(membership.liveNodes(relaySite));
-            nodes.removeIf(other -> other.equals(node) || other.equals(membership.self()) || isBroken(other));
+            List<String> nodes = new ArrayList<>(peers.liveNodes(relaySite));
+            nodes.removeIf(other -> other.equals(node) || other.equals(state.self()) || isBroken(other));
             Collections.shuffle(nodes, scheduler.random());
             return nodes.stream().limit(RELAYS_PER_SITE);
         }

@@ -1,17 +1,18 @@
 package dev.tercet.membership;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.runtime.Scrubber;
 import java.util.List;
 
 /**
- * What a node says of itself, several times a second.
+ * What a node reports about itself, several times a second.
  *
  * @param boot grows with every start of the node
  * @param scrubbed what the node stores, and whether that is verified
  * @param brokenSites at how many sites there is a node that it can reach only through a relay
  * @param slowSites those to which its feeds have lately found the link too slow
- * @param lookout only from the node that speaks for its site
+ * @param siteSummary only from the site leader
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record Report(
@@ -30,11 +31,11 @@ public record Report(
         List<Long> bytesSentBySite,
         int brokenSites,
         List<Integer> slowSites,
-        Lookout lookout) {
+        @Nullable SiteSummary siteSummary) {
 
     /** @param roundTripsMillis by site; negative while the direct link is down */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    public record Lookout(List<String> downNodes, List<Integer> roundTripsMillis) {}
+    public record SiteSummary(List<String> downNodes, List<Integer> roundTripsMillis) {}
 
     public long memoryBytes() {
         return memoryBytes(slices, tallies);

@@ -1,5 +1,6 @@
 package dev.tercet.membership;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.Topology;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scrubber;
@@ -9,11 +10,11 @@ import java.util.function.Supplier;
 
 /** Composes this node's {@link Report} from what its roles say. */
 public final class Reporter {
-    private static final long DISK_CHECK_MILLIS = 500;
-
     private final Platform platform;
+    private final ClusterState state;
+    private final AgreedClock clock;
+    private final LinkHealth links;
     private final Scrubber scrubber;
-    private final String node;
     private final int boot;
     private Supplier<List<LaneReport>> lanes = List::of;
     private Supplier<List<LaneWait>> laneWaits = List::of;
@@ -22,10 +23,12 @@ public final class Reporter {
     private long sequence;
     private long diskFreeBytes = Long.MAX_VALUE;
 
-    Reporter(Platform platform, Scrubber scrubber, String node, int boot) {
-        this.scrubber = scrubber;
+    Reporter(Platform platform, ClusterState state, AgreedClock clock, LinkHealth links, Scrubber scrubber, int boot) {
         this.platform = platform;
-        this.node = node;
+        this.state = state;
+        this.clock = clock;
+        this.links = links;
+        this.scrubber = scrubber;
         this.boot = boot;
     }
 
@@ -53,12 +56,12 @@ public final class Reporter {
     void watchDisk() {
         while (true) {
             diskFreeBytes = platform.scheduler().offload(() -> platform.disk().freeBytes());
-            platform.scheduler().sleep(DISK_CHECK_MILLIS);
+            platform.scheduler().sleep(platform.tuning().cluster().diskCheckMillis);
         }
     }
 
-    Report next(
-            Topology topology, AgreedClock clock, int brokenSites, List<Integer> slowSites, Report.Lookout lookout) {
+    Report next(Report.@Nullable SiteSummary siteSummary) {
+        Topology topology = state.record().topology();
         Map<String, Long> sent = platform.bytesSent().get();
         List<Long> sentBySite = topology.sites().stream()
                 .map(site -> sent.getOrDefault(site.name(), 0L))
@@ -66,7 +69,7 @@ public final class Reporter {
         List<LaneReport> ownLanes = lanes.get();
         long sealed = ownLanes.stream().mapToLong(LaneReport::sealed).max().orElse(0);
         return new Report(
-                node,
+                state.self(),
                 boot,
                 ++sequence,
                 ownLanes,
@@ -79,8 +82,8 @@ public final class Reporter {
                 platform.scheduler().wallMillis() - clock.nowMillis(),
                 clock.state(topology.settings().stampOf(sealed + 1)),
                 sentBySite,
-                brokenSites,
-                slowSites,
-                lookout);
+links.brokenSites(),
+links.slowLinks().complaints(),
+                siteSummary);
     }
 }

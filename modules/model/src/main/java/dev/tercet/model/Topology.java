@@ -99,6 +99,11 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
         return sites.get(site).name();
     }
 
+    /** What operators call a site's lane or part, such as oslo/1. */
+    public String nameOf(int site, int index) {
+        return siteName(site) + "/" + index;
+    }
+
     public int site(String name) {
         for (int site = 0; site < sites.size(); site++) {
             if (siteName(site).equals(name)) {

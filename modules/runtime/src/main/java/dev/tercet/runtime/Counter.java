@@ -4,6 +4,7 @@ package dev.tercet.runtime;
 public enum Counter {
     // Membership and clocks.
     PART_RESTARTS("Slices and tallies that failed and were started again"),
+    SITE_LEADER_FAILOVERS("Times that this node took over the gossip with other sites from one that fell silent"),
     CLOCK_STEPS("Steps of the agreed time, after most clocks had jumped"),
     CLOCK_REFUSALS("Attempts to stamp a batch that were refused because the time was in doubt"),
 

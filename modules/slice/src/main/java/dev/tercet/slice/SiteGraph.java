@@ -1,5 +1,6 @@
 package dev.tercet.slice;
 
+import dev.tercet.membership.From;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.model.ErrorCode;
@@ -173,7 +174,7 @@ public final class SiteGraph {
             Part part, Rpc<Q, SliceQuestions.Found> rpc, Q question, long timeoutMillis) {
         TercetException failure = new TercetException(ErrorCode.NOT_READY, "no node is running part " + part.index());
         for (var twin : membership.slices(part).stream()
-                .sorted(Comparator.comparing((Membership.From<SliceReport> candidate) ->
+                .sorted(Comparator.comparing((From<SliceReport> candidate) ->
                                 candidate.report().loading())
                         .thenComparing(candidate -> !candidate.node().equals(membership.self())))
                 .toList()) {

@@ -220,13 +220,8 @@ final class Slice implements HostedParts.Replica {
         Progress progress = membership.progress();
         return part.generation() > progress.generation()
                 && applied() < progress.watermark() - record.epochs(deadlines().lateMillis)
-                && membership.clock().nowMillis() - record.settings().stampOf(progress.watermark())
-                        > deadlines().lateMillis
-                && !membership.hasWatermarkStopped()
-                && record.generation(progress.generation()).stream()
-                        .flatMap(answering -> answering.allParts().stream())
-                        .allMatch(other -> membership.slices(other).stream()
-                                .anyMatch(twin -> !twin.report().loading()));
+                && membership.diagnosis().lagMillis() > deadlines().lateMillis
+                && membership.diagnosis().canAdvance();
     }
 
     long applied() {

@@ -8,9 +8,6 @@ public final class EngineTuning extends DerivedSection {
     /** The graph's growth during a recount is forecast from this much of its latest history. */
     public final int growthWindowS = 20;
 
-    /** Replicas with less disk than this can no longer be expected to append to their logs. */
-    public final long fullDiskBytes = 64 << 20;
-
     EngineTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
     }

@@ -1,10 +1,6 @@
-package dev.tercet.engine;
+package dev.tercet.membership;
 
 import dev.tercet.api.Status.Cause;
-import dev.tercet.membership.ClockState;
-import dev.tercet.membership.ClusterRecord;
-import dev.tercet.membership.Membership;
-import dev.tercet.membership.Report;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
 import dev.tercet.model.Topology;
@@ -14,46 +10,46 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The waits that do not end by themselves. Each names what is waited for, and what an operator can do about it. */
+/**
+ * The half of the {@link Diagnosis} that finds the waits that do not end by themselves. Each cause names what is waited
+ * for, and what an operator can do about it.
+ */
 final class Blockers {
-    private final Membership membership;
+    private final String self;
+    private final int ownSite;
+    private final Peers peers;
     private final ClusterRecord record;
     private final Topology topology;
-    private final Topology configured;
     private final Generation answering;
     private final long fullDiskBytes;
 
-    /** @param configured this node's own configuration file */
-    Blockers(Membership membership, Topology configured, long fullDiskBytes) {
-        this.membership = membership;
-        this.record = membership.record();
+    Blockers(ClusterState state, Peers peers, long fullDiskBytes) {
+        this.self = state.self();
+        this.ownSite = state.site();
+        this.peers = peers;
+        this.record = state.record();
         this.topology = record.topology();
-        this.configured = configured;
-        this.answering = record.generation(membership.progress().generation()).orElse(record.newest());
+        this.answering = state.answering();
         this.fullDiskBytes = fullDiskBytes;
     }
 
     /** All of them, since ending one would only uncover the next. */
-    List<Cause> all() {
-        return Stream.of(addresses(), alarms(), sites(), clocks(), memory(), disks(), deadParts(), stuckLanes())
+    List<Cause> all(Topology configured) {
+        return Stream.of(addresses(configured), alarms(), sites(), clocks(), memory(), disks(), deadParts(), stuckLanes())
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
     }
 
-    boolean refusesForTheClock() {
-        return !clocks().isEmpty();
-    }
-
-    private List<Cause> addresses() {
+    private List<Cause> addresses(Topology configured) {
         return topology.nodesMovedIn(configured).stream()
                 .map(node -> new Cause(
                         "config",
                         node.name(),
-                        "the registry has it at " + address(node) + ", but the configuration of " + membership.self()
+                        "the registry has it at " + address(node) + ", but the configuration of " + self
                                 + " at " + address(configured.node(node.name()).orElseThrow()),
                         "run `tercet replan --config FILE` if the file is right, or else correct it and restart "
-                                + membership.self()))
+                                + self))
                 .toList();
     }
 
@@ -62,21 +58,18 @@ final class Blockers {
     }
 
     private List<Cause> alarms() {
-        return new Frontier(membership, answering).hasDiverged()
+        return new Frontier(peers, answering).hasDiverged()
                 ? List.of(new Cause("alarm", "totals", "two tallies disagree", "recount with `tercet replan`"))
                 : List.of();
     }
 
     private List<Cause> sites() {
-        List<Integer> missing = IntStream.range(0, record.sites())
-                .filter(site -> !record.isRetired(site) && !membership.isReachable(site))
-                .boxed()
-                .toList();
+        List<Integer> missing = peers.missingSites();
         if (missing.size() > 1
                 && missing.size() == record.sites() - record.retired().size() - 1) {
             return List.of(new Cause(
                     "site",
-                    topology.siteName(membership.site()),
+                    topology.siteName(ownSite),
                     "this site is cut off from all others",
                     "mend the network, and ask another site for its status"));
         }
@@ -96,10 +89,10 @@ final class Blockers {
     }
 
     /** Only the leader of a lane stamps batches, but this node's own clock also decides what status calls now. */
-    private List<Cause> clocks() {
-        return membership.liveReports().stream()
+    List<Cause> clocks() {
+        return peers.liveReports().stream()
                 .filter(report -> report.clock() != ClockState.AGREED)
-                .filter(report -> !report.lanes().isEmpty() || report.node().equals(membership.self()))
+                .filter(report -> !report.lanes().isEmpty() || report.node().equals(self))
                 .map(report -> new Cause(
                         "clock",
                         report.node(),
@@ -136,9 +129,9 @@ final class Blockers {
     /** The live replicas of those parts in which every live replica has the trouble. */
     private Stream<String> whereAllReplicas(Generation generation, Predicate<Report> trouble) {
         return generation.allParts().stream()
-                .map(part -> membership.twins(part).stream()
-                        .filter(membership::isAlive)
-                        .flatMap(node -> membership.report(node).stream())
+                .map(part -> record.replicas(part).stream()
+                        .filter(peers::isAlive)
+                        .flatMap(node -> peers.report(node).stream())
                         .toList())
                 .filter(replicas -> replicas.stream().allMatch(trouble))
                 .flatMap(replicas -> replicas.stream().map(Report::node));
@@ -149,9 +142,9 @@ final class Blockers {
         List<Cause> causes = new ArrayList<>();
         for (Generation generation : List.of(answering, record.newest())) {
             for (Part part : generation.allParts()) {
-                List<String> replicas = membership.twins(part);
-                if (membership.isReachable(part.site()) && replicas.stream().noneMatch(membership::isAlive)) {
-                    String detail = "down, and part " + topology.siteName(part.site()) + "/" + part.index()
+                List<String> replicas = record.replicas(part);
+                if (peers.isReachable(part.site()) && replicas.stream().noneMatch(peers::isAlive)) {
+                    String detail = "down, and part " + topology.nameOf(part.site(), part.index())
                             + " has no other replica running";
                     replicas.forEach(node -> causes.add(new Cause("node", node, detail, start(node))));
                 }
@@ -165,11 +158,11 @@ final class Blockers {
         List<Cause> causes = new ArrayList<>();
         for (int site = 0; site < record.sites(); site++) {
             for (int index = 0; index < record.settings().lanesPerSite(); index++) {
-                String detail = "down, and lane " + topology.siteName(site) + "/" + index
+                String detail = "down, and lane " + topology.nameOf(site, index)
                         + " cannot fail over without its copy of the log";
-                membership.laneWait(site, index).stream()
+                peers.laneWait(site, index).stream()
                         .flatMap(wait -> wait.nodes().stream())
-                        .filter(node -> membership.isReachable(topology.siteOf(node)))
+                        .filter(node -> peers.isReachable(topology.siteOf(node)))
                         .forEach(node -> causes.add(new Cause("node", node, detail, start(node))));
             }
         }
