@@ -26,6 +26,7 @@ final class ReplanCommand implements Runnable {
         int generation = target.client().replan(config == null ? null : TopologyFile.read(config));
         output.print(
                 Map.of("generation", generation),
-                () -> "The newest plan is generation " + generation + ". `tercet status --wait` returns once it answers.");
+                () -> "The newest plan is generation " + generation
+                        + ". `tercet status --wait` returns once it answers.");
     }
 }

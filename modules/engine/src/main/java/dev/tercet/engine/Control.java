@@ -1,13 +1,13 @@
 package dev.tercet.engine;
 
-import dev.tercet.membership.AgreedClock;
-import dev.tercet.membership.ClusterState;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.lane.Lanes;
+import dev.tercet.membership.AgreedClock;
 import dev.tercet.membership.ClusterRecord;
+import dev.tercet.membership.ClusterState;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.Progress;
 import dev.tercet.membership.Revocation;

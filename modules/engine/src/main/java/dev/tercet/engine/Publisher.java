@@ -1,7 +1,7 @@
 package dev.tercet.engine;
 
-import dev.tercet.membership.Frontier;
 import dev.tercet.membership.ClusterRecord;
+import dev.tercet.membership.Frontier;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.Progress;
 import dev.tercet.model.Generation;

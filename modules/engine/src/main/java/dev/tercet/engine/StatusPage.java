@@ -1,25 +1,22 @@
 package dev.tercet.engine;
 
-import dev.tercet.membership.Frontier;
-import dev.tercet.membership.Diagnosis;
-import dev.tercet.membership.AgreedClock;
-import dev.tercet.membership.LinkHealth;
-import dev.tercet.membership.Peers;
-import dev.tercet.membership.ClusterState;
-import java.util.function.Supplier;
 import dev.tercet.api.Status;
-import dev.tercet.lane.Lanes;
+import dev.tercet.membership.AgreedClock;
 import dev.tercet.membership.ClusterRecord;
+import dev.tercet.membership.ClusterState;
+import dev.tercet.membership.Diagnosis;
+import dev.tercet.membership.Frontier;
+import dev.tercet.membership.LinkHealth;
 import dev.tercet.membership.Membership;
-import dev.tercet.membership.Progress;
+import dev.tercet.membership.Peers;
 import dev.tercet.membership.Report;
 import dev.tercet.membership.SliceReport;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.runtime.Scrubber;
-import dev.tercet.runtime.tuning.EngineTuning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -127,7 +124,8 @@ final class StatusPage {
             return new Status.Node(name, site, false, List.of(), 0, 0, 0, 0, 0, 0, List.of());
         }
         List<String> roles = Stream.concat(
-                        report.lanes().stream().map(lane -> "lane " + state.record().topology().nameOf(lane.site(), lane.index())),
+                        report.lanes().stream()
+                                .map(lane -> "lane " + state.record().topology().nameOf(lane.site(), lane.index())),
                         report.slices().stream()
                                 .map(slice -> "part " + slice.part().index() + " of generation "
                                         + slice.part().generation()))

@@ -108,14 +108,16 @@ final class Cluster implements AutoCloseable {
 
     private CompletableFuture<Long> saveBatch() {
         int[] ends = random.ints(2 * BATCH_RECORDS, 0, SUBSCRIBERS).toArray();
-        for (int i = 0; i < ends.length; i += 2) {
-            count(ends[i], ends[i + 1]);
-        }
         Edges records =
                 Edges.wrap(Arrays.stream(ends).mapToLong(Cluster::number).toArray());
         Ingest ingest = engines.get("a-1").ingest();
-        return world.machine("a-1")
-                .start(() -> ingest.save(new Ingest.Batch(null, 0, records)).stamp());
+        return world.machine("a-1").start(() -> {
+            long stamp = ingest.save(new Ingest.Batch(null, 0, records)).stamp();
+            for (int i = 0; i < ends.length; i += 2) {
+                count(ends[i], ends[i + 1]);
+            }
+            return stamp;
+        });
     }
 
     <T> T call(String node, Function<Engine, T> request) {

@@ -1,7 +1,7 @@
 package dev.tercet.lane;
 
-import dev.tercet.membership.From;
 import dev.tercet.membership.ClusterRecord;
+import dev.tercet.membership.From;
 import dev.tercet.membership.Membership;
 import dev.tercet.runtime.Scheduler;
 import java.util.ArrayList;

@@ -1,13 +1,8 @@
 package dev.tercet.lane;
 
-import dev.tercet.membership.From;
-import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.Report;
-import dev.tercet.membership.SliceReport;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Generation;
-import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;

@@ -1,6 +1,5 @@
 package dev.tercet.lane;
 
-import dev.tercet.membership.From;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
@@ -8,6 +7,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Courier;
+import dev.tercet.membership.From;
 import dev.tercet.membership.LaneReport;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.Progress;

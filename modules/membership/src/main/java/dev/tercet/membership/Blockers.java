@@ -7,7 +7,6 @@ import dev.tercet.model.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -35,7 +34,15 @@ final class Blockers {
 
     /** All of them, since ending one would only uncover the next. */
     List<Cause> all(Topology configured) {
-        return Stream.of(addresses(configured), alarms(), sites(), clocks(), memory(), disks(), deadParts(), stuckLanes())
+        return Stream.of(
+                        addresses(configured),
+                        alarms(),
+                        sites(),
+                        clocks(),
+                        memory(),
+                        disks(),
+                        deadParts(),
+                        stuckLanes())
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
@@ -46,8 +53,8 @@ final class Blockers {
                 .map(node -> new Cause(
                         "config",
                         node.name(),
-                        "the registry has it at " + address(node) + ", but the configuration of " + self
-                                + " at " + address(configured.node(node.name()).orElseThrow()),
+                        "the registry has it at " + address(node) + ", but the configuration of " + self + " at "
+                                + address(configured.node(node.name()).orElseThrow()),
                         "run `tercet replan --config FILE` if the file is right, or else correct it and restart "
                                 + self))
                 .toList();

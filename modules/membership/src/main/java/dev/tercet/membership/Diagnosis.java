@@ -44,7 +44,8 @@ public final class Diagnosis {
 
     public Kind kind() {
         if (peers.isSettled()
-                && peers.missingSites().stream().anyMatch(site -> state.answering().parts(site) > 0)) {
+                && peers.missingSites().stream()
+                        .anyMatch(site -> state.answering().parts(site) > 0)) {
             return Kind.SITE;
         }
         long gapEpochs = Math.abs(answering().counted() - state.progress().watermark());

@@ -53,10 +53,7 @@ final class Paths {
 
     /** The relay to use, or null for the direct way. The path is watched for a while from now on. */
     String relayTo(String node) {
-        return node.equals(state.self())
-                        || state.record().topology().node(node).isEmpty()
-                ? null
-                : watch(node).relay;
+        return node.equals(state.self()) || state.record().topology().node(node).isEmpty() ? null : watch(node).relay;
     }
 
     /** Watches a direct call, whose reply makes a probe needless. */
@@ -140,8 +137,7 @@ final class Paths {
             Topology topology = state.record().topology();
             this.node = node;
             this.site = topology.siteOf(node);
-            this.patienceMillis =
-                    PROBE_MILLIS + GRACE_MILLIS + 2 * (long) topology.roundTripMs(state.site(), site);
+            this.patienceMillis = PROBE_MILLIS + GRACE_MILLIS + 2 * (long) topology.roundTripMs(state.site(), site);
         }
 
         boolean isSilent() {

@@ -1,6 +1,5 @@
 package dev.tercet.membership;
 
-import java.util.stream.IntStream;
 import dev.tercet.model.Part;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The failure detector, and the latest {@link Report} of every node, this one included. {@link Gossip} keeps it fresh.
@@ -58,7 +58,9 @@ public final class Peers {
         }
         return last.site == state.site()
                 ? isRecent(last)
-                : summary(last.site).filter(summary -> !summary.downNodes().contains(node)).isPresent();
+                : summary(last.site)
+                        .filter(summary -> !summary.downNodes().contains(node))
+                        .isPresent();
     }
 
     /** In the order of the configuration. */

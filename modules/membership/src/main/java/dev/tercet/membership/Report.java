@@ -1,9 +1,9 @@
 package dev.tercet.membership;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.runtime.Scrubber;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node reports about itself, several times a second.

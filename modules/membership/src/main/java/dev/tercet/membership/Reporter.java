@@ -1,12 +1,12 @@
 package dev.tercet.membership;
 
-import org.jspecify.annotations.Nullable;
 import dev.tercet.model.Topology;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scrubber;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Composes this node's {@link Report} from what its roles say. */
 public final class Reporter {
@@ -82,8 +82,8 @@ public final class Reporter {
                 platform.scheduler().wallMillis() - clock.nowMillis(),
                 clock.state(topology.settings().stampOf(sealed + 1)),
                 sentBySite,
-links.brokenSites(),
-links.slowLinks().complaints(),
+                links.brokenSites(),
+                links.slowLinks().complaints(),
                 siteSummary);
     }
 }
