@@ -8,12 +8,16 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tercet-http</artifactId>
-  <description>The contract over HTTP, with tokens and metrics</description>
+  <description>The HTTP API, with tokens, quotas, the audit log and metrics</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.tercet</groupId>
       <artifactId>tercet-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.tercet</groupId>

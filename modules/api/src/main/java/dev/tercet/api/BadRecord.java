@@ -1,19 +1,20 @@
 package dev.tercet.api;
 
 import dev.tercet.model.Numbers;
+import org.jspecify.annotations.Nullable;
 
 /** The first record of a batch, file or message that cannot be read. */
 public final class BadRecord extends RuntimeException {
     public static final String RANGE = "a subscriber is an integer from 1 to " + Numbers.MAX;
 
     private final long record;
-    private final Long line;
+    private final @Nullable Long line;
 
     /**
      * @param record counted from 1
      * @param line counted from 1, or null in a format that has no lines
      */
-    public BadRecord(long record, Long line, String reason) {
+    public BadRecord(long record, @Nullable Long line, String reason) {
         super("record " + record + (line == null ? "" : " (line " + line + ")") + ": " + reason, null, false, false);
         this.record = record;
         this.line = line;
@@ -23,7 +24,7 @@ public final class BadRecord extends RuntimeException {
         return record;
     }
 
-    public Long line() {
+    public @Nullable Long line() {
         return line;
     }
 }

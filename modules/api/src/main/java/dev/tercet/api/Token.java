@@ -1,5 +1,7 @@
 package dev.tercet.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a bearer token says about its holder. It is not the secret itself, so it may be listed and logged.
  *
@@ -8,4 +10,10 @@ package dev.tercet.api;
  * @param expires milliseconds since 1970, or null for never
  * @param recordsPerDay how many records it may send to the whole cluster in one UTC day, or null for no limit
  */
-public record Token(String id, String name, Role role, long issued, Long expires, Long recordsPerDay) {}
+public record Token(
+        String id,
+        String name,
+        Role role,
+        long issued,
+        @Nullable Long expires,
+        @Nullable Long recordsPerDay) {}

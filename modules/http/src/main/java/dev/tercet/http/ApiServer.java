@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import dev.tercet.runtime.Counters;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -48,6 +49,7 @@ public final class ApiServer implements AutoCloseable {
             Thread.ofPlatform().daemon().name("sweeper").factory());
     private final List<Route> routes = new ArrayList<>();
     private final AuditCounts auditCounts;
+    private final Metrics metrics;
     private final Ticker ticker;
     private final Server server;
     private final ServerConnector connector;
@@ -59,7 +61,7 @@ public final class ApiServer implements AutoCloseable {
         ticker = new Ticker(backend.answers());
         Connections connections = new Connections(limits.connections(), limits.timeoutMs());
         RecentStatus status = new RecentStatus(backend.operations());
-        Metrics metrics = new Metrics(status, connections);
+        metrics = new Metrics(status, connections);
         Gate gate = new Gate(
                 options.tokens(),
                 backend.operations(),
@@ -97,6 +99,11 @@ public final class ApiServer implements AutoCloseable {
                     e);
         }
         return api;
+    }
+
+    /** Adds the protocol's counters to {@code /metrics}. The server starts first, so it gets them later. */
+    public void expose(Counters counters) {
+        metrics.expose(counters);
     }
 
     public int port() {

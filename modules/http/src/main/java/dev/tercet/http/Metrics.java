@@ -1,6 +1,7 @@
 package dev.tercet.http;
 
 import dev.tercet.model.ErrorCode;
+import dev.tercet.runtime.Counters;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -10,6 +11,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -47,6 +49,16 @@ final class Metrics {
         // A counter that first appears at 1 shows no increase, and the first refusal would raise no alert.
         for (ErrorCode code : ErrorCode.values()) {
             failures(code.id(), code == ErrorCode.IN_DOUBT ? "unknown" : "refused");
+        }
+    }
+
+    /** Each becomes a series such as {@code tercet_disk_retries_total}. */
+    void expose(Counters counters) {
+        for (var counter : dev.tercet.runtime.Counter.values()) {
+            String name = "tercet." + counter.name().toLowerCase(Locale.ROOT).replace('_', '.');
+            FunctionCounter.builder(name, counters, all -> all.get(counter))
+                    .description(counter.description())
+                    .register(registry);
         }
     }
 

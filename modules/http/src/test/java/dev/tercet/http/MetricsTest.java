@@ -2,10 +2,12 @@ package dev.tercet.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.runtime.Counter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,15 @@ class MetricsTest extends Served {
         assertThat(metric("tercet_scrub_checked_timestamp_seconds{name=\"slices/0-0\"}"))
                 .isEqualTo(1);
         assertThat(metric("tercet_scrub_verified{name=\"slices/0-0\"}")).isZero();
+    }
+
+    @Test
+    void showsEveryCounterOfTheProtocol() throws IOException {
+        for (Counter counter : Counter.values()) {
+            String series = "tercet_" + counter.name().toLowerCase(Locale.ROOT) + "_total";
+            counters.increment(counter);
+            assertThat(metric(series)).as(series).isEqualTo(1);
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.tercet.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Role;
+import dev.tercet.runtime.Counters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -23,6 +24,7 @@ abstract class Served {
     Path folder;
 
     final FakeCluster cluster = new FakeCluster();
+    final Counters counters = new Counters();
     TokenIssuer issuer;
     String operator;
     ApiServer server;
@@ -60,6 +62,7 @@ abstract class Served {
         server = ApiServer.start(
                 new ApiServer.Options("127.0.0.1", 0, null, Tokens.load(folder), folder.resolve("audit"), limits),
                 new Backend(cluster, cluster, cluster));
+        server.expose(counters);
     }
 
     @AfterEach

@@ -94,7 +94,7 @@ public final class Node {
         CompletableFuture<Void> rehearsal =
                 Rehearsal.start(data.scratch(), threads(), Duration.ofSeconds(options.rehearseS()));
         Optional<Path> tlsFolder = secrets.tls() == null ? Optional.empty() : Optional.of(options.secrets());
-        try (ApiServer _ = serveClients(data);
+        try (ApiServer server = serveClients(data);
                 ClockOffset offset = new ClockOffset(options.clockOffsetFile());
                 HostScheduler scheduler = new HostScheduler(offset);
                 GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, self.name(), tlsFolder);
@@ -112,6 +112,7 @@ public final class Node {
                     threads(),
                     memoryBytes(),
                     () -> sum(network.bytesSent(), storage.bytesSent()));
+            server.expose(platform.counters());
             Engine engine = new Engine(platform, topology, self.name());
             platform.scope()
                     .async(() -> {
