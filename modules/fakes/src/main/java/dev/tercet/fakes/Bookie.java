@@ -18,6 +18,15 @@ final class Bookie {
     private final TreeMap<Long, Held> ledgers = new TreeMap<>();
     private final Set<Long> createdSinceBoot = new HashSet<>();
 
+    /** The cluster and node that first used this disk, or empty if none has. */
+    private String label = "";
+
+    /** Labels a new disk. A real bookie does not open a folder with another label. */
+    boolean opensFor(String owner) {
+        label = label.isEmpty() ? owner : label;
+        return label.equals(owner);
+    }
+
     void boot() {
         createdSinceBoot.clear();
     }
@@ -77,6 +86,7 @@ final class Bookie {
 
     Bookie copy() {
         Bookie copy = new Bookie();
+        copy.label = label;
         ledgers.forEach((id, held) -> {
             Held same = new Held();
             same.entries.putAll(held.entries);

@@ -80,7 +80,7 @@ final class FakeLedgers implements Ledgers {
     private <T> CompletableFuture<T> ask(Machine host, int bytes, Supplier<T> operation) {
         CompletableFuture<T> result = Futures.within(process, TIMEOUT_MILLIS, ErrorCode.NO_REPLY, host.name());
         Runnable arrive = () -> {
-            if (host.isUp()) {
+            if (host.isUp() && host.runsBookie) {
                 host.process.accept(() -> perform(host, operation, result));
             } else if (host.powered) {
                 reply(

@@ -54,6 +54,7 @@ public final class Machine {
     @SuppressWarnings("NullAway.Init")
     FakeNetwork network;
 
+    boolean runsBookie;
     int boots;
     boolean isolated;
     final List<Machine> lost = new ArrayList<>();
@@ -93,6 +94,7 @@ public final class Machine {
         boots++;
         haltReason = null;
         bookie.boot();
+        runsBookie = bookie.opensFor(world.seed + " " + name);
         Arrays.fill(bytesSent, 0);
         process = new FakeScheduler(world.loop, name, () -> world.nowMillis() + clockOffsetMillis, this::halt);
         network = new FakeNetwork(world, this, process);

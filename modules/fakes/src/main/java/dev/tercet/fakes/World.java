@@ -31,7 +31,7 @@ public final class World implements AutoCloseable {
     final Loop loop;
     final Links links;
     final Ensemble ensemble;
-    private final long seed;
+    final long seed;
     private final Topology topology;
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final FakeScheduler outside;
