@@ -1,5 +1,6 @@
 package dev.tercet.answer;
 
+import dev.tercet.tally.Retention;
 import dev.tercet.answer.Watermarks.Mark;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
@@ -44,7 +45,7 @@ public final class Answerer implements Answers {
 
     @Override
     public Count count(Moment moment) {
-        Mark mark = watermarks.resolve(moment);
+        Mark mark = roundedForGlobalCounts(watermarks.resolve(moment));
         Counts counts = global(List.of(mark.epoch())).getFirst();
         return new Count(mark.stamp(), counts.triangles(), counts.edges());
     }
@@ -111,9 +112,12 @@ public final class Answerer implements Answers {
         requireWithin("a subscriber", number, 0, Numbers.MAX);
         requireWithin("window_s", windowS, 1, Integer.MAX_VALUE);
         requireWithin("points", points, 1, MAX_POINTS);
-        Mark mark = watermarks.resolve(moment);
+        Mark exact = watermarks.resolve(moment);
+        Mark mark = number == 0 ? roundedForGlobalCounts(exact) : exact;
+        Retention retention = retention();
         List<Long> stamps = IntStream.range(0, points)
                 .mapToObj(i -> mark.stamp() - windowS * 1000L * (points - 1 - i) / Math.max(1, points - 1))
+                .map(stamp -> number == 0 ? retention.roundDown(stamp) : stamp)
                 .toList();
         List<Long> epochs = stamps.stream().map(settings()::epochAt).toList();
         List<Counts> counts = number == 0 ? global(epochs) : ofSubscriber(number, epochs);
@@ -125,6 +129,15 @@ public final class Answerer implements Answers {
                                 counts.get(i).triangles(),
                                 counts.get(i).edges()))
                         .toList());
+    }
+
+    private Mark roundedForGlobalCounts(Mark mark) {
+        long stamp = retention().roundDown(mark.stamp());
+        return new Mark(settings().epochAt(stamp), stamp);
+    }
+
+    private Retention retention() {
+        return new Retention(settings(), settings().stampOf(membership.progress().watermark()));
     }
 
     private List<Counts> global(List<Long> epochs) {

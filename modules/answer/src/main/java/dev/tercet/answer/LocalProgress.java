@@ -61,8 +61,8 @@ final class LocalProgress {
     private Progress load() {
         Progress initial = Progress.initial(membership.record());
         Progress found = scheduler.offload(() -> {
-            try (Disk.File file = disk.open(PATH)) {
-                return decode(file.read(0, (int) file.size()));
+            try {
+                return decode(disk.readAll(PATH));
             } catch (TercetException absentOrDamaged) {
                 return initial;
             }
@@ -75,14 +75,7 @@ final class LocalProgress {
         Progress progress = membership.progress();
         byte[] bytes = encode(progress);
         try {
-            scheduler.offload(() -> {
-                try (Disk.File file = disk.open(PATH + ".new")) {
-                    file.truncate(0);
-                    file.append(bytes, 0, bytes.length);
-                    file.sync();
-                }
-                disk.rename(PATH + ".new", PATH);
-            });
+            scheduler.offload(() -> disk.replace(PATH, bytes));
         } catch (TercetException e) {
             throw new TercetException(ErrorCode.NOT_READY, "this node cannot note its watermark: " + e.getMessage());
         }

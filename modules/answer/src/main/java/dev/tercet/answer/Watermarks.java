@@ -68,8 +68,13 @@ final class Watermarks {
             throw new TercetException(ErrorCode.NOT_READY, "this node has not yet heard of the newest plan");
         }
         ClusterRecord record = membership.record();
-        return record.generation(membership.progress().generation())
-                .orElse(record.generations().getFirst());
+        Progress progress = membership.progress();
+        Generation answering = record.generation(progress.generation()).orElse(record.generations().getFirst());
+        if (progress.isDisputed(answering.id())) {
+            throw new TercetException(
+                    ErrorCode.NOT_READY, "the tallies disagree, so nothing is answered until `tercet replan` has recounted");
+        }
+        return answering;
     }
 
     private Progress await(Moment moment, long epoch) {

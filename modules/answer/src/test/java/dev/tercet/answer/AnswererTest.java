@@ -89,7 +89,7 @@ class AnswererTest {
         assertThat(count.watermark()).isEqualTo(early);
         assertThat(List.of(count.triangles(), count.edges())).isEqualTo(rig.counts(0, early));
         assertThat(rig.<Answers.Count>ask("b-3", answers -> answers.count(Moment.asOf(5))))
-                .isEqualTo(new Answers.Count(5, 0, 0));
+                .isEqualTo(new Answers.Count(0, 0, 0));
         fails("b-3", answers -> answers.subscribers(List.of(AT_A), Moment.asOf(early)), ErrorCode.HISTORY_GONE);
         rig.checkAnswers("b-3", Moment.asOf(rig.watermark() - 1_000L * (Rig.HISTORY_S - 1)));
         rig.checkAnswers("b-3", Moment.asOf(rig.world.nowMillis() + 555));

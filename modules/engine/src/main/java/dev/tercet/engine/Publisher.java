@@ -1,5 +1,9 @@
 package dev.tercet.engine;
 
+import dev.tercet.runtime.Counter;
+import java.util.TreeSet;
+import java.util.List;
+import java.util.Set;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Frontier;
 import dev.tercet.membership.Membership;
@@ -63,6 +67,7 @@ final class Publisher {
                 if (next.generation() > membership.progress().generation()) {
                     LOG.info("Generation {} has caught up and now answers", next.generation());
                 }
+                next.disputed().stream().filter(id -> !present.isDisputed(id)).forEach(this::noteDispute);
                 ownVersion = next.version();
                 membership.learn(next);
                 // A stand-in leaves gaps, so that a better placed site can take the job back.
@@ -75,30 +80,43 @@ final class Publisher {
         }
     }
 
+    private void noteDispute(int id) {
+        platform.counters().increment(Counter.TALLY_DISPUTES);
+        LOG.error(
+                "Tallies of generation {} disagree, so it gives no more answers. The odd ones out are on {}",
+                id,
+                membership.record().generation(id).map(disputed -> new Frontier(membership.peers(), disputed).oddOnesOut()).orElse(List.of()));
+    }
+
     private Optional<Progress> next(Progress present) {
         ClusterRecord record = membership.record();
         Frontier answering = null;
         Map<Integer, Long> tallied = new TreeMap<>(present.tallied());
+        Set<Integer> disputed = new TreeSet<>(present.disputed());
         for (Generation generation : record.generations()) {
             Frontier frontier = new Frontier(membership.peers(), generation);
             if (generation.id() == present.generation() || answering != null && hasCaughtUp(frontier, present)) {
                 answering = frontier;
             }
             tallied.merge(generation.id(), frontier.tallied(), Math::max);
+            if (frontier.isDisputed(present)) {
+                disputed.add(generation.id());
+            }
         }
         if (answering == null) {
             return Optional.empty();
         }
         int id = answering.generation().id();
         tallied.keySet().removeIf(other -> other < id);
+        disputed.removeIf(other -> record.generation(other).isEmpty() && other < id);
         long watermark =
-                answering.hasDiverged() ? present.watermark() : Math.max(present.watermark(), answering.finished());
+                disputed.contains(id) ? present.watermark() : Math.max(present.watermark(), answering.finished());
         long archived = Math.max(
                 present.archived(), Math.min(watermark, answering.archived()) - record.epochs(LANE_SLACK_MILLIS));
-        Progress next = new Progress(present.version(), watermark, id, archived, tallied);
+        Progress next = new Progress(present.version(), watermark, id, archived, tallied, List.copyOf(disputed));
         return next.equals(present)
                 ? Optional.empty()
-                : Optional.of(new Progress(present.version() + 1, watermark, id, archived, tallied));
+                : Optional.of(new Progress(present.version() + 1, watermark, id, archived, tallied, next.disputed()));
     }
 
     /** Once it answers, the older generations are deleted, so it must hold all that the lanes no longer do. */
@@ -106,7 +124,7 @@ final class Publisher {
         return frontier.finished() >= Math.max(1, present.watermark())
                 && frontier.archived() >= present.archived()
                 && !shouldWaitForTwins(frontier, present.watermark())
-                && !frontier.hasDiverged();
+                && !frontier.isDisputed(present);
     }
 
     /** Slower twins are waited for only while the older generation keeps T moving. */

@@ -40,6 +40,10 @@ final class Cluster implements AutoCloseable {
     private final List<BitSet> neighbours =
             Stream.generate(BitSet::new).limit(SUBSCRIBERS).toList();
     private final Random random = new Random(3);
+
+    /** By stamp: the triangles, the edges, and the contacts of a subscriber who lives at site b. */
+    private final TreeMap<Long, List<Long>> truth = new TreeMap<>(Map.of(0L, List.of(0L, 0L, 0L)));
+
     private long triangles;
     private long edges;
     private long lastStamp;
@@ -92,6 +96,7 @@ final class Cluster implements AutoCloseable {
     void grow(int batches) {
         for (int batch = 0; batch < batches; batch++) {
             lastStamp = world.await(saveBatch());
+            truth.put(lastStamp, List.of(triangles, edges, (long) neighbours.get(1).cardinality()));
             world.runFor(100);
         }
     }
@@ -179,6 +184,27 @@ final class Cluster implements AutoCloseable {
         Moment moment = Moment.atLeast(lastStamp);
         return call(node, engine -> engine.answers().triangles(number(subscriber), 1_000, null, moment))
                 .triangles();
+    }
+
+    /** Whatever the count that the node gives, it must be exact at its own watermark. Returns whether it gave one. */
+    boolean answersExactlyIfAtAll(String node, Moment moment) {
+        try {
+            Answers.Count count = call(node, engine -> engine.answers().count(moment));
+            assertThat(List.of(count.triangles(), count.edges()))
+                    .as("%s at %s", count, node)
+                    .isEqualTo(truth.floorEntry(count.watermark()).getValue().subList(0, 2));
+            Answers.Subscribers rows = call(node, engine -> engine.answers().subscribers(List.of(number(1)), moment));
+            assertThat(rows.subscribers().getFirst().contacts())
+                    .as("%s at %s", rows, node)
+                    .isEqualTo(truth.floorEntry(rows.watermark()).getValue().get(2));
+            return true;
+        } catch (TercetException refused) {
+            return false;
+        }
+    }
+
+    long lastStamp() {
+        return lastStamp;
     }
 
     long edges() {

@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.membership.Progress;
@@ -15,7 +16,7 @@ class OldAgeTest {
     @ValueSource(longs = {1L << 31, 1L << 32})
     void theWatermarkGoesOnWhenTheRegistrysVersionWraps(long writes) {
         try (Cluster cluster = new Cluster()) {
-            Progress old = new Progress(writes - 150, 0, 0, 0, Map.of());
+            Progress old = new Progress(writes - 150, 0, 0, 0, Map.of(), List.of());
             cluster.world.putDocument(Progress.KEY, new Registry.Document(old.registryVersion(), Json.write(old)));
             cluster.startAll().assertExact();
             assertThat(published(cluster)).isLessThan(writes - 2);

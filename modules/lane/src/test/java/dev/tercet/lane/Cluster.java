@@ -109,7 +109,7 @@ final class Cluster implements AutoCloseable {
                         List.of(new SliceReport(part, reader.cursor, reader.cursor, reader.cursor, false, 1_000, 0)));
         membership
                 .reporter()
-                .tallies(() -> List.of(new TallyReport(part, reader.cursor, reader.cursor, false, 0, 0, 0, 0)));
+                .tallies(() -> List.of(new TallyReport(part, reader.cursor, reader.cursor, false, 0, new byte[0])));
         platform.scope().spawn("reader", () -> {
             ErrorCode failure = failureOf(() -> read(platform, feeds, reader));
             assertThat(record.isRetired(machine.site()))
@@ -252,7 +252,7 @@ final class Cluster implements AutoCloseable {
                     archived = Math.min(archived, cursors[0]);
                 }
             }
-            progress = new Progress(progress.version() + 1, watermark, 0, archived, Map.of());
+            progress = new Progress(progress.version() + 1, watermark, 0, archived, Map.of(), List.of());
             worstLagMillis = Math.max(worstLagMillis, lagMillis());
             nodes.values().forEach(node -> node.membership.learn(progress));
         }

@@ -18,6 +18,7 @@ final class Blockers {
     private final int ownSite;
     private final Peers peers;
     private final ClusterRecord record;
+    private final Progress progress;
     private final Topology topology;
     private final Generation answering;
     private final long fullDiskBytes;
@@ -27,6 +28,7 @@ final class Blockers {
         this.ownSite = state.site();
         this.peers = peers;
         this.record = state.record();
+        this.progress = state.progress();
         this.topology = record.topology();
         this.answering = state.answering();
         this.fullDiskBytes = fullDiskBytes;
@@ -65,9 +67,17 @@ final class Blockers {
     }
 
     private List<Cause> alarms() {
-        return new Frontier(peers, answering).hasDiverged()
-                ? List.of(new Cause("alarm", "totals", "two tallies disagree", "recount with `tercet replan`"))
-                : List.of();
+        Frontier frontier = new Frontier(peers, answering);
+        if (!frontier.isDisputed(progress)) {
+            return List.of();
+        }
+        List<String> suspects = frontier.oddOnesOut();
+        String detail = "tallies have disagreed, so nothing is answered"
+                + (suspects.isEmpty() ? "" : "; the odd ones out are on " + String.join(", ", suspects));
+        String remedy = new Frontier(peers, record.newest()).isDisputed(progress)
+                ? "keep a copy of the data folders, stop any node whose memory or disk is suspect, and recount with `tercet replan`"
+                : "wait for the recount that is under way";
+        return List.of(new Cause("alarm", "totals", detail, remedy));
     }
 
     private List<Cause> sites() {

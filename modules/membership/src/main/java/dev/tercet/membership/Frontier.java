@@ -1,10 +1,11 @@
 package dev.tercet.membership;
 
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.Set;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -56,13 +57,26 @@ public record Frontier(Peers peers, Generation generation) {
                         && twins.stream().allMatch(twin -> twin.report().stuck()));
     }
 
-    /** Every tally keeps the global totals, so two that differ at one epoch show a miscount. */
-    public boolean hasDiverged() {
-        Map<Long, TallyReport> byEpoch = new HashMap<>();
-        return all(peers::tallies).anyMatch(tally -> {
-            TallyReport other = byEpoch.computeIfAbsent(tally.checkEpoch(), _ -> tally);
-            return other.checkTriangles() != tally.checkTriangles() || other.checkEdges() != tally.checkEdges();
-        });
+    /** Whether two of the generation's tallies disagree now, or ever have. */
+    public boolean isDisputed(Progress progress) {
+        return progress.isDisputed(generation.id()) || !oddOnesOut().isEmpty();
+    }
+
+    /** The nodes whose tallies disagree with the most others. That is a lead for an operator, and proves nothing. */
+    public List<String> oddOnesOut() {
+        List<From<TallyReport>> tallies = generation.allParts().stream()
+                .flatMap(part -> peers.tallies(part).stream())
+                .toList();
+        TreeMap<Long, Set<String>> byDisagreements = new TreeMap<>();
+        for (From<TallyReport> tally : tallies) {
+            long count = tallies.stream()
+                    .filter(other -> other.report().disagreesWith(tally.report()))
+                    .count();
+            if (count > 0) {
+                byDisagreements.computeIfAbsent(count, _ -> new TreeSet<>()).add(tally.node());
+            }
+        }
+        return byDisagreements.isEmpty() ? List.of() : List.copyOf(byDisagreements.lastEntry().getValue());
     }
 
     private <T> Stream<T> all(Function<Part, List<From<T>>> twins) {

@@ -1,5 +1,6 @@
 package dev.tercet.membership;
 
+import java.util.List;
 import dev.tercet.model.Json;
 import dev.tercet.runtime.Registry;
 import java.util.Map;
@@ -12,13 +13,15 @@ import java.util.Map;
  * @param generation the one that answers
  * @param archived every holder has its first sights on disk through this epoch, so lanes may be trimmed through it
  * @param tallied by generation: every tally is on disk through this epoch, so credits may be dropped through it
+ * @param disputed generations in which two tallies have disagreed. Nobody can tell which was right, so they never
+ *     answer or move T again, even if one of the two goes away.
  */
-public record Progress(long version, long watermark, int generation, long archived, Map<Integer, Long> tallied) {
+public record Progress(long version, long watermark, int generation, long archived, Map<Integer, Long> tallied, List<Integer> disputed) {
     public static final String KEY = "progress";
 
     /** What holds before anything was published. */
     public static Progress initial(ClusterRecord record) {
-        return new Progress(Registry.ABSENT, record.firstEpoch(), 0, record.firstEpoch(), Map.of());
+        return new Progress(Registry.ABSENT, record.firstEpoch(), 0, record.firstEpoch(), Map.of(), List.of());
     }
 
     public static Progress of(Registry.Document document, ClusterRecord record) {
@@ -28,6 +31,10 @@ public record Progress(long version, long watermark, int generation, long archiv
     /** What the registry must hold for the next one to be published. */
     public int registryVersion() {
         return Registry.versionAfter(version + 1);
+    }
+
+    public boolean isDisputed(int generationId) {
+        return disputed.contains(generationId);
     }
 
     /** Zero until the generation's tallies have reported. */

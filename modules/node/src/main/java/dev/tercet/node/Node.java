@@ -37,6 +37,8 @@ public final class Node {
     private static final long STOP_S = 5;
 
     private static final long MIB = 1 << 20;
+    /** Ingest is then refused for lack of memory before a tally runs out of ids, which takes over 1.6 TB. */
+    private static final long MAX_MEMORY_BYTES = 1L << 40;
     /** Held because the JDK forgets the level of a logger that nobody refers to. */
     private static final java.util.logging.Logger GRPC_LOG = java.util.logging.Logger.getLogger("io.grpc");
 
@@ -160,11 +162,11 @@ public final class Node {
     /** The graph lies off the heap. A quarter of what the heap leaves goes to network buffers and the page cache. */
     private long memoryBytes() {
         if (options.memoryMb() > 0) {
-            return options.memoryMb() * MIB;
+            return Math.min(options.memoryMb() * MIB, MAX_MEMORY_BYTES);
         }
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return Math.max(256 * MIB, (machineBytes - Runtime.getRuntime().maxMemory()) / 4 * 3);
+        return Math.clamp((machineBytes - Runtime.getRuntime().maxMemory()) / 4 * 3, 256 * MIB, MAX_MEMORY_BYTES);
     }
 
     private static Map<String, Long> sum(Map<String, Long> some, Map<String, Long> more) {

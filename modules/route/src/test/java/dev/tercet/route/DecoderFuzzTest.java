@@ -53,7 +53,7 @@ class DecoderFuzzTest {
         List<Object> messages = List.of(
                 new Pull(FeedId.credits(part), 5, 1L << 34, Pull.Role.RELAY, 2, 1_000),
                 new Chunk(9, List.of(new Chunk.Item(8, section(3)), new Chunk.Item(9, section(4)))),
-                new Progress(3, 1L << 34, 1, 77, Map.of(1, 70L)),
+                new Progress(3, 1L << 34, 1, 77, Map.of(1, 70L), List.of()),
                 new Report(
                         "a-1",
                         1,

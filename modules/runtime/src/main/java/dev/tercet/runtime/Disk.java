@@ -45,4 +45,22 @@ public interface Disk {
     void delete(String path);
 
     long freeBytes();
+
+    /** The whole of a small file; nothing if it did not exist. */
+    default byte[] readAll(String path) {
+        try (File file = open(path)) {
+            return file.read(0, Math.toIntExact(file.size()));
+        }
+    }
+
+    /** Gives a file new content, atomically and durably. */
+    default void replace(String path, byte[] bytes) {
+        String draft = path + ".new";
+        try (File file = open(draft)) {
+            file.truncate(0);
+            file.append(bytes, 0, bytes.length);
+            file.sync();
+        }
+        rename(draft, path);
+    }
 }

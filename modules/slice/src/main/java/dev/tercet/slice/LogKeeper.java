@@ -1,5 +1,6 @@
 package dev.tercet.slice;
 
+import java.util.function.BooleanSupplier;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.route.EpochLog;
@@ -67,7 +68,9 @@ final class LogKeeper {
             repair.awaitRepair(slice.tuning().rescrubMillis);
             throw new TercetException(ErrorCode.CORRUPT, describeGaps());
         }
-        if (!setAside.isEmpty() && log.durable() >= needed && slice.archives().isVerifiedElsewhere(needed)) {
+        // The other sites' reports trail this log by a sync and a round of gossip, so they get a moment to catch up.
+        BooleanSupplier isSafe = () -> log.durable() >= needed && slice.archives().isVerifiedElsewhere(needed);
+        if (!setAside.isEmpty() && slice.membership().changed().await(isSafe, 3 * slice.tuning().syncMillis)) {
             repair.discard(setAside);
         }
     }

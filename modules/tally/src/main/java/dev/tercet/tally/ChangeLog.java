@@ -1,5 +1,7 @@
 package dev.tercet.tally;
 
+import java.util.Objects;
+import java.util.Map;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Disk;
 import dev.tercet.runtime.Scheduler;
@@ -16,6 +18,7 @@ import java.util.function.Function;
  */
 final class ChangeLog implements AutoCloseable {
     private static final long SEGMENT_BYTES = 64 << 20;
+    private static final String DRAFT = ".new";
 
     private final Scheduler scheduler;
     private final Disk disk;
@@ -36,13 +39,14 @@ final class ChangeLog implements AutoCloseable {
     /** Reads the headers up to the first that is torn or out of sequence. Must be followed by {@link #cut}. */
     void scan() {
         for (String name : disk.list(folder)) {
-            if (!name.matches("[0-8][0-9]{18}")) {
-                throw Checksums.corrupt(folder + " holds a stray file named " + name);
+            if (name.matches("[0-8][0-9]{18}")) {
+                segments.add(new Segment(disk, folder, Long.parseLong(name)));
+            } else if (name.endsWith(DRAFT)) {
+                disk.delete(folder + "/" + name);
             }
-            segments.add(new Segment(disk, folder, Long.parseLong(name)));
         }
         for (Segment segment : segments) {
-            for (long offset = 0, size = segment.file.size(); offset < size; ) {
+            for (long offset = 0, size = segment.file().size(); offset < size; ) {
                 Entry entry = headerAt(segment, offset);
                 if (entry != null && span.all().isEmpty()) {
                     span = new Span(entry.previous());
@@ -68,8 +72,8 @@ final class ChangeLog implements AutoCloseable {
             drop(segments.removeLast());
         }
         if (!segments.isEmpty()) {
-            segments.getLast().file.truncate(segments.getLast().bytes);
-            segments.getLast().file.sync();
+            segments.getLast().file().truncate(segments.getLast().bytes);
+            segments.getLast().file().sync();
         }
     }
 
@@ -83,14 +87,14 @@ final class ChangeLog implements AutoCloseable {
         if (last == null || last.bytes >= SEGMENT_BYTES || entry.epoch() - last.firstEpoch >= segmentEpochs) {
             segments.add(scheduler.offload(() -> {
                 if (last != null) {
-                    last.file.sync();
+                    last.file().sync();
                 }
                 return new Segment(disk, folder, entry.epoch());
             }));
         }
         Segment segment = segments.getLast();
         long offset = segment.bytes;
-        scheduler.offload(() -> Appends.at(segment.file, offset, bytes));
+        scheduler.offload(() -> segment.write(offset, bytes));
         return new Stored(entry, segment, offset);
     }
 
@@ -99,11 +103,35 @@ final class ChangeLog implements AutoCloseable {
         span = span.plus(stored);
     }
 
+    /**
+     * Replaces a pinned segment's file with one that has good copies of the damaged entries. No entry may be written
+     * meanwhile.
+     *
+     * @param replacements by epoch
+     */
+    void rewrite(Segment segment, Map<Long, byte[]> replacements) {
+        List<Stored> entries = span.inNextSegment(segment.firstEpoch - 1);
+        scheduler.offload(() -> {
+            try (Disk.File draft = disk.open(segment.path + DRAFT)) {
+                draft.truncate(0);
+                for (Stored stored : entries) {
+                    byte[] bytes = Objects.requireNonNullElseGet(replacements.get(stored.epoch()), stored::copy);
+                    draft.append(bytes, 0, bytes.length);
+                }
+                disk.rename(segment.path + DRAFT, segment.path);
+            } catch (TercetException e) {
+                disk.delete(segment.path + DRAFT);
+                throw e;
+            }
+            segment.reopen();
+        });
+    }
+
     /** Returns the epoch through which the entries are now durable. */
     long sync() {
         return reading(span.lastEpoch() - 1, pinned -> {
             if (!pinned.all().isEmpty()) {
-                scheduler.offload(pinned.all().getLast().segment().file::sync);
+                scheduler.offload(pinned.all().getLast().segment().file()::sync);
             }
             return pinned.lastEpoch();
         });
@@ -144,17 +172,17 @@ final class ChangeLog implements AutoCloseable {
 
     @Override
     public void close() {
-        segments.forEach(segment -> segment.file.close());
+        segments.forEach(Segment::close);
     }
 
     private void drop(Segment segment) {
-        segment.file.close();
-        disk.delete(folder + "/" + segment.name);
+        segment.close();
+        disk.delete(segment.path);
     }
 
     private static Entry headerAt(Segment segment, long offset) {
         try {
-            return Entry.decode(segment.file.read(offset, Entry.HEADER_BYTES));
+            return Entry.decode(segment.file().read(offset, Entry.HEADER_BYTES));
         } catch (TercetException torn) {
             return null;
         }

@@ -17,9 +17,13 @@ final class Checksums {
         return unit;
     }
 
-    static void verify(byte[] bytes, int offset, int length, String what) {
+    static boolean isIntact(byte[] bytes, int offset, int length) {
         int body = length - BYTES;
-        if (body < 0 || ByteBuffer.wrap(bytes).getInt(offset + body) != Crc.of(bytes, offset, body)) {
+        return body >= 0 && ByteBuffer.wrap(bytes).getInt(offset + body) == Crc.of(bytes, offset, body);
+    }
+
+    static void verify(byte[] bytes, int offset, int length, String what) {
+        if (!isIntact(bytes, offset, length)) {
             throw corrupt(what + " fails its checksum");
         }
     }

@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import dev.tercet.model.Numbers;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -7,22 +8,36 @@ import java.util.Arrays;
  * The header of all that one epoch changed in a tally. An epoch that changed nothing has no entry.
  *
  * <pre>
- * version (4) | epoch (8) | previous (8) | triangles (8) | edges (8) | each shard's end (4 each) | checksum (4)
+ * version (4) | epoch (8) | previous (8) | triangles (8) | edges (8) | digest (8)
+ *   | each shard's end (4 each) | checksum (4)
  * a {@link Block} for each shard that changed
  * </pre>
  *
  * @param previous the epoch of the entry before, so that a gap in the log cannot pass for a quiet time
  * @param global the whole graph's counts at this epoch
+ * @param digest a hash of all blocks so far, by which the replicas of a part can tell that they agree
  * @param ends by shard: where its block ends, from the start of the entry
  */
-record Entry(long epoch, long previous, Counts global, int[] ends) {
-    static final int HEADER_BYTES = Integer.BYTES + 4 * Long.BYTES + Table.SHARDS * Integer.BYTES + Checksums.BYTES;
-    private static final int VERSION = 1;
+record Entry(long epoch, long previous, Counts global, long digest, int[] ends) {
+    static final int HEADER_BYTES = Integer.BYTES + 5 * Long.BYTES + Table.SHARDS * Integer.BYTES + Checksums.BYTES;
+    private static final int VERSION = 2;
 
-    static byte[] encode(long epoch, long previous, Counts global, byte[][] blocks) {
+    /** Stands for the state before a tally's first entry. It is never stored. */
+    static Entry initial(long origin) {
+        return new Entry(origin, origin, Counts.ZERO, 0, new int[0]);
+    }
+
+    static byte[] encode(long epoch, Entry previous, Counts global, byte[][] blocks) {
         ByteBuffer header =
-                ByteBuffer.allocate(HEADER_BYTES).putInt(VERSION).putLong(epoch).putLong(previous);
+                ByteBuffer.allocate(HEADER_BYTES).putInt(VERSION).putLong(epoch).putLong(previous.epoch);
         header.putLong(global.triangles()).putLong(global.edges());
+        long digest = previous.digest;
+        for (byte[] block : blocks) {
+            if (block.length > 0) {
+                digest = Numbers.hash(ByteBuffer.wrap(block).getInt(block.length - Checksums.BYTES), digest);
+            }
+        }
+        header.putLong(digest);
         int end = HEADER_BYTES;
         for (byte[] block : blocks) {
             end += block.length;
@@ -41,9 +56,17 @@ record Entry(long epoch, long previous, Counts global, int[] ends) {
             throw Checksums.corrupt("the tally's log is in an unknown format");
         }
         Entry entry =
-                new Entry(in.getLong(), in.getLong(), new Counts(in.getLong(), in.getLong()), new int[Table.SHARDS]);
+                new Entry(in.getLong(), in.getLong(), new Counts(in.getLong(), in.getLong()), in.getLong(), new int[Table.SHARDS]);
         in.asIntBuffer().get(entry.ends);
         return entry;
+    }
+
+    boolean isSameAs(Entry other) {
+        return epoch == other.epoch
+                && previous == other.previous
+                && global.equals(other.global)
+                && digest == other.digest
+                && Arrays.equals(ends, other.ends);
     }
 
     int bytes() {

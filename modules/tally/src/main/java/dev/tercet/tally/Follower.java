@@ -9,7 +9,6 @@ import dev.tercet.model.TercetException;
 import dev.tercet.route.FeedId;
 import dev.tercet.route.Feeds;
 import dev.tercet.route.Merge;
-import dev.tercet.runtime.Network;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
 import dev.tercet.runtime.Scope;
@@ -24,7 +23,6 @@ import org.slf4j.LoggerFactory;
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
     private static final long STEP_BYTES = 4 << 20;
-    private static final long CALL_TIMEOUT_MILLIS = 5_000;
     private static final long RETRY_MILLIS = 250;
 
     /** A recount is dear, so a slice that has just restarted, or a twin that is down, gets this long to help. */
@@ -41,7 +39,7 @@ final class Follower {
     }
 
     private final Scheduler scheduler;
-    private final Network network;
+    private final Peers peers;
     private final Membership membership;
     private final MemoryBudget memory;
     private final Feeds feeds;
@@ -53,9 +51,9 @@ final class Follower {
     private boolean stuck;
     private long hopeMillis;
 
-    Follower(Platform platform, Membership membership, Feeds feeds, Identity identity, Store store, Scope scope) {
+    Follower(Platform platform, Membership membership, Feeds feeds, Peers peers, Identity identity, Store store, Scope scope) {
         this.scheduler = platform.scheduler();
-        this.network = membership.network();
+        this.peers = peers;
         this.membership = membership;
         this.memory = membership.memory();
         this.feeds = feeds;
@@ -79,10 +77,7 @@ final class Follower {
 
     /** Returns only with a twin that is ahead, but whose log does not reach back to this store. */
     String run() {
-        String twin = membership.twins(identity.part()).stream()
-                .filter(node -> !node.equals(membership.self()))
-                .findFirst()
-                .orElse(null);
+        String twin = peers.otherReplica().orElse(null);
         while (true) {
             followSlices();
             if (!stranded) {
@@ -135,13 +130,12 @@ final class Follower {
         while (true) {
             TwinCopy.Tail tail;
             try {
-                TwinCopy.AskTail ask = new TwinCopy.AskTail(identity.part(), store.lastEntryEpoch());
-                tail = scheduler.await(network.call(twin, TwinCopy.TAIL, ask, CALL_TIMEOUT_MILLIS));
+                tail = peers.tail(twin, store.lastEntryEpoch());
             } catch (TercetException e) {
                 if (e.code() == ErrorCode.TRIMMED) {
                     return Help.ONLY_A_FULL_COPY;
                 }
-                return membership.isAlive(twin) || !membership.isSettled() ? Help.NOT_YET : Help.DOWN;
+                return peers.isDown(twin) ? Help.DOWN : Help.NOT_YET;
             }
             for (byte[] entry : tail.entries()) {
                 memory.awaitRoom(store.applied());

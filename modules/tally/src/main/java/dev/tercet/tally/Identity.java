@@ -9,8 +9,21 @@ import dev.tercet.model.Settings;
  * @param origin all credits come after this epoch
  */
 record Identity(Part part, String folder, long seed, long origin, Settings settings) {
-    String path(String file) {
-        return folder + "/" + file;
+    /** Holds what can be copied from the other replica or recounted: the snapshot, the log and the quiet mark. */
+    String tableFolder() {
+        return folder + "/table";
+    }
+
+    String tablePath(String file) {
+        return tableFolder() + "/" + file;
+    }
+
+    String historyFolder() {
+        return folder + "/history";
+    }
+
+    Retention retention(long watermark) {
+        return new Retention(settings, settings.stampOf(watermark));
     }
 
     long epochs(long millis) {

@@ -30,15 +30,13 @@ final class Lookup {
     /** @param epochs ascending, and all applied */
     List<Counts> global(List<Long> epochs) {
         Span span = store.log().span();
+        long historyEnd = span.historyEnd(origin);
         Supplier<List<Counts>> find = () -> epochs.stream()
-                .map(epoch -> {
-                    Stored stored = span.atOrBefore(epoch);
-                    return stored != null
-                            ? stored.entry().global()
-                            : store.globalHistory().at(epoch);
-                })
+                .map(epoch -> epoch >= historyEnd
+                        ? span.entryAt(epoch).global()
+                        : store.globalHistory().at(epoch))
                 .toList();
-        return span.atOrBefore(epochs.getFirst()) != null ? find.get() : scheduler.offload(find);
+        return epochs.getFirst() >= historyEnd ? find.get() : scheduler.offload(find);
     }
 
     /**

@@ -25,11 +25,7 @@ final class QuietMark {
                 .putLong(lastEntry)
                 .putLong(through)
                 .array();
-        try (Disk.File file = disk.open(path + ".new")) {
-            Appends.at(file, 0, Checksums.seal(mark));
-            file.sync();
-        }
-        disk.rename(path + ".new", path);
+        disk.replace(path, Checksums.seal(mark));
     }
 
     /** The epoch through which the log is known to be complete. */

@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import dev.tercet.runtime.Counter;
 import dev.tercet.membership.HostedParts;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.TallyReport;
@@ -18,11 +19,13 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * loading  -> serving   its files prove some epoch, however old
- * loading  -> loading   they are corrupt, and are deleted: an empty tally is merely a very old one
- * serving  -> loading   a read found damage; the files are deleted
+ * loading  -> loading   they prove none, and are deleted: an empty tally is merely a very old one
+ * serving  -> loading   no replica has some entry of the log intact; the files are deleted
  * serving  -> copying   neither the slices nor the twin's log reach back far enough
  * copying  -> loading   the twin's files have arrived, or the attempt failed
  * </pre>
+ *
+ * Only the table's files are ever deleted, since a recount can make them again. The {@link GlobalHistory} stays.
  */
 final class Replica implements HostedParts.Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -34,8 +37,10 @@ final class Replica implements HostedParts.Replica {
     private final Feeds feeds;
     private final Identity identity;
     private final Scope scope;
+    private final Peers peers;
     private Store store;
     private Session session;
+    private boolean needsFullCopy;
 
     Replica(Platform platform, Membership membership, Feeds feeds, Identity identity, Scope scope) {
         this.platform = platform;
@@ -44,6 +49,7 @@ final class Replica implements HostedParts.Replica {
         this.feeds = feeds;
         this.identity = identity;
         this.scope = scope;
+        this.peers = new Peers(platform, membership, identity.part());
     }
 
     @Override
@@ -58,6 +64,8 @@ final class Replica implements HostedParts.Replica {
                 }
                 LOG.warn("Starting {} afresh: {}", identity.folder(), e.getMessage());
             }
+            platform.counters().increment(Counter.TALLY_REBUILDS);
+            saveGlobalCounts();
             scheduler.offload(this::release);
             deleteFiles();
             donor.ifPresentOrElse(this::copyFrom, () -> scheduler.sleep(RETRY_MILLIS));
@@ -79,10 +87,15 @@ final class Replica implements HostedParts.Replica {
         return session;
     }
 
+    /** A replica that waits for a full copy must say that it cannot help, or each would wait for the other for ever. */
+    TwinCopy.Bytes entry(long epoch) {
+        return needsFullCopy ? new TwinCopy.Bytes(new byte[0]) : session().entry(epoch);
+    }
+
     TallyReport report() {
         return session != null
                 ? session.report()
-                : new TallyReport(identity.part(), identity.origin(), identity.origin(), false, 0, 0, 0, 0);
+                : new TallyReport(identity.part(), identity.origin(), identity.origin(), false, 0, new byte[0]);
     }
 
     /** Returns only with the twin that everything must be copied from. */
@@ -90,7 +103,7 @@ final class Replica implements HostedParts.Replica {
         store = new Store(platform, identity);
         store.recover();
         Scope serving = scope.child();
-        session = new Session(platform, membership, feeds, identity, store, serving);
+        session = new Session(platform, membership, feeds, peers, identity, store, serving);
         try {
             return session.run();
         } finally {
@@ -100,10 +113,21 @@ final class Replica implements HostedParts.Replica {
         }
     }
 
+    private void saveGlobalCounts() {
+        try {
+            store.saveGlobalCounts(identity.retention(membership.progress().watermark()));
+        } catch (TercetException diskFull) {
+            // Deleting the log is what makes room. The other tallies have these counts, and a recount finds them too.
+            LOG.warn("Could not keep the recent global counts of {}: {}", identity.folder(), diskFull.getMessage());
+        }
+    }
+
     private void copyFrom(String twin) {
         LOG.info("Copying {} from {}", identity.folder(), twin);
+        needsFullCopy = true;
         try {
-            TwinCopy.receiveFiles(platform, membership.network(), identity, twin);
+            TwinCopy.receiveFiles(platform, peers, identity, twin);
+            needsFullCopy = false;
         } catch (TercetException e) {
             LOG.warn("Could not copy {} from {}: {}", identity.folder(), twin, e.getMessage());
             deleteFiles();
@@ -112,6 +136,6 @@ final class Replica implements HostedParts.Replica {
     }
 
     private void deleteFiles() {
-        scheduler.offload(() -> platform.disk().delete(identity.folder()));
+        scheduler.offload(() -> platform.disk().delete(identity.tableFolder()));
     }
 }

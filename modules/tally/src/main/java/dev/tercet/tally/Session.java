@@ -1,5 +1,9 @@
 package dev.tercet.tally;
 
+import java.nio.ByteBuffer;
+import dev.tercet.model.Numbers;
+import java.util.function.LongConsumer;
+import dev.tercet.runtime.Scrubber;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.TallyReport;
 import dev.tercet.model.ErrorCode;
@@ -33,46 +37,60 @@ final class Session {
     private final Lookup lookup;
     private final Ranker ranker;
     private final CompletableFuture<String> outcome = new CompletableFuture<>();
+    private final Peers peers;
+    private final TableScrub tableScrub;
+    private final HistoryScrub historyScrub;
+    private final Scrubber.Item scrubbed;
     private int questions;
 
-    Session(Platform platform, Membership membership, Feeds feeds, Identity identity, Store store, Scope scope) {
+    Session(Platform platform, Membership membership, Feeds feeds, Peers peers, Identity identity, Store store, Scope scope) {
         this.scheduler = platform.scheduler();
         this.identity = identity;
         this.store = store;
         this.scope = scope;
-        follower = new Follower(platform, membership, feeds, identity, store, scope);
+        follower = new Follower(platform, membership, feeds, peers, identity, store, scope);
         watermark = () -> membership.progress().watermark();
         upkeep = new Upkeep(identity, store, watermark);
         lookup = new Lookup(scheduler, store, identity.origin());
         ranker = new Ranker(scheduler, store, identity.origin());
+        this.peers = peers;
+        tableScrub = new TableScrub(platform, store, peers, outcome::completeExceptionally);
+        historyScrub = new HistoryScrub(
+                identity, store, peers, () -> identity.retention(watermark.getAsLong()), platform.counters());
+        scrubbed = membership.scrubber().register(scope, identity.folder(), this::scrub);
     }
 
-    /** Returns as {@link Follower#run} does, or fails with CORRUPT as soon as anybody finds damage. */
+    /** Returns as {@link Follower#run} does, or fails with CORRUPT if the table's files are beyond repair. */
     String run() {
         spawn("apply", () -> outcome.complete(follower.run()));
         repeat("sync", store::sync);
         repeat("upkeep", upkeep::run);
-        repeat("surges", () -> ranker.keepUp(watermark.getAsLong()));
+        repeat("surges", this::slideWindows);
         return scheduler.await(outcome);
     }
 
     TallyReport report() {
-        long checkEpoch = store.applied() - Math.floorMod(store.applied(), TallyReport.CHECK_EVERY_EPOCHS);
-        Span span = store.log().span();
-        Stored stored = span.atOrBefore(checkEpoch);
-        if (stored == null && span.floor() != identity.origin()) {
-            checkEpoch = 0;
-        }
-        Counts check = stored == null ? Counts.ZERO : stored.entry().global();
         return new TallyReport(
                 identity.part(),
                 store.applied(),
                 store.durable(),
                 follower.isStuck(),
                 store.memoryBytes(),
-                checkEpoch,
-                check.triangles(),
-                check.edges());
+                fingerprints());
+    }
+
+    private byte[] fingerprints() {
+        Span span = store.log().span();
+        long first = Math.max(span.historyEnd(identity.origin()), store.applied() - TallyReport.COMPARED_EPOCHS + 1);
+        ByteBuffer out = ByteBuffer.allocate((int) (store.applied() - first + 1) * Integer.BYTES);
+        for (long epoch = first; epoch <= store.applied(); epoch++) {
+            Entry entry = span.entryAt(epoch);
+            Counts global = entry.global();
+            out.putInt(TallyReport.fingerprint(
+                    Numbers.hash(global.triangles(), Numbers.hash(global.edges(), epoch)),
+                    Numbers.hash(entry.digest(), epoch)));
+        }
+        return out.array();
     }
 
     TallyCalls.Global global(TallyCalls.AskGlobal ask) {
@@ -95,6 +113,14 @@ final class Session {
 
     TwinCopy.Tail tail(long after) {
         return in(scope, () -> TwinCopy.tail(scheduler, store, after, follower.isStranded()));
+    }
+
+    TwinCopy.Bytes entry(long epoch) {
+        return in(scope, () -> TwinCopy.entry(scheduler, store, epoch, follower.isStranded()));
+    }
+
+    TwinCopy.Bytes history(TwinCopy.AskHistory ask) {
+        return in(scope, () -> TwinCopy.history(store, ask));
     }
 
     void sendFiles(Consumer<TwinCopy.Piece> out) {
@@ -130,13 +156,41 @@ final class Session {
         }
     }
 
+    private void scrub(LongConsumer throttle) {
+        tableScrub.run(throttle, scrubbed::damaged);
+        historyScrub.run(throttle, scrubbed::damaged);
+    }
+
+    private void slideWindows() {
+        try {
+            ranker.keepUp(watermark.getAsLong());
+        } catch (TercetException e) {
+            reportIfDamage(e);
+        }
+    }
+
+    private void reportIfDamage(TercetException failure) {
+        if (failure.code() == ErrorCode.CORRUPT) {
+            scrubbed.damaged(failure.getMessage());
+        }
+    }
+
+    /** Checked after the work, which may have waited for the very epoch that brought the disagreement. */
+    private void requireAgreement() {
+        if (peers.isDisputed(report())) {
+            throw new TercetException(
+                    ErrorCode.NOT_READY, "the tallies disagree, so none answers until `tercet replan` has recounted");
+        }
+    }
+
+    /** Serves one call, from a client or from another tally. */
     private <T> T in(Scope within, Supplier<T> work) {
         try {
-            return scheduler.await(within.async(work));
+            T reply = scheduler.await(within.async(work));
+            requireAgreement();
+            return reply;
         } catch (TercetException e) {
-            if (e.code() == ErrorCode.CORRUPT) {
-                outcome.completeExceptionally(e);
-            }
+            reportIfDamage(e);
             throw e;
         }
     }

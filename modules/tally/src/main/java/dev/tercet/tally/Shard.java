@@ -11,12 +11,14 @@ import java.util.Arrays;
  * A share of a tally's subscribers: their {@link Records}, and an open-addressed index from number to id.
  *
  * <pre>
- * slot = 8 bits of the hash | id + 1 (24 bits), or 0 if free
+ * slot = tag | id + 1, or 0 if free      (32 bits)
  * </pre>
+ *
+ * The id takes as many bits as the number of slots needs. The rest is a tag from the number's hash, which spares most
+ * reads of a record that would not match. So a shard has room for 805 million subscribers or more, and a tally for 51
+ * billion, which is more than fits in the largest memory budget that a node accepts.
  */
 final class Shard {
-    private static final int ID_MASK = (1 << 24) - 1;
-
     /** Rows are looked up this many at a time, one level after the other, so that their cache misses overlap. */
     private static final int BATCH = 128;
 
@@ -25,6 +27,7 @@ final class Shard {
     private final long seed;
     private MemorySegment index;
     private int slots;
+    private int idMask;
     private int indexed;
 
     /** @param slots differs from shard to shard, so that they do not all double in the same epoch */
@@ -33,6 +36,7 @@ final class Shard {
         this.records = new Records(memory);
         this.seed = seed;
         this.slots = slots;
+        this.idMask = maskFor(slots);
         index = memory.allocate((long) slots * Integer.BYTES);
     }
 
@@ -118,13 +122,11 @@ final class Shard {
     /** Makes the records that were added since the last call findable. */
     void indexNewRecords() {
         int size = records.size();
-        if (size >= ID_MASK) {
-            throw new IllegalStateException("one tally cannot hold more than a billion subscribers");
-        }
         if (size > slots - slots / 4) {
             while (size > slots - slots / 4) {
-                slots *= 2;
+                slots = Math.multiplyExact(slots, 2);
             }
+            idMask = maskFor(slots);
             MemorySegment old = index;
             index = memory.allocate((long) slots * Integer.BYTES);
             memory.free(old);
@@ -196,15 +198,20 @@ final class Shard {
         return slot + 1 == slots ? 0 : slot + 1;
     }
 
-    private static int tag(long hash) {
-        return (int) (hash >>> 32) << 24;
+    private static int maskFor(int slots) {
+        return -1 >>> Integer.numberOfLeadingZeros(slots);
     }
 
-    private static boolean isTagged(int cell, long hash) {
-        return (cell & ~ID_MASK) == tag(hash);
+    /** The hash's lowest 32 bits choose the slot and its highest 6 the shard, so the tag takes those in between. */
+    private int tag(long hash) {
+        return Integer.reverse((int) (hash >>> 32)) & ~idMask;
     }
 
-    private static int idIn(int cell) {
-        return (cell & ID_MASK) - 1;
+    private boolean isTagged(int cell, long hash) {
+        return (cell & ~idMask) == tag(hash);
+    }
+
+    private int idIn(int cell) {
+        return (cell & idMask) - 1;
     }
 }

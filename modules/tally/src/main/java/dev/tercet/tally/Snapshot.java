@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import java.util.function.LongConsumer;
 import dev.tercet.model.PackedReader;
 import dev.tercet.model.PackedWriter;
 import dev.tercet.runtime.Disk;
@@ -23,6 +24,7 @@ import java.util.stream.LongStream;
 record Snapshot(long began, long ended) {
     private static final int VERSION = 1;
     private static final int FRAME_RECORDS = 4096;
+    private static final int VERIFIED_AT_ONCE = 1 << 18;
 
     /**
      * Called by a task, as is {@code out}. Once it returns, the log must be made durable before the frames are used.
@@ -75,6 +77,25 @@ record Snapshot(long began, long ended) {
         return new Snapshot(began, frames.next().varint());
     }
 
+    /** Called by a task. Fails with CORRUPT if {@link #load} would. */
+    static void verify(Disk.File file, Scheduler scheduler, LongConsumer throttle) {
+        Frames frames = new Frames(file);
+        PackedReader header = scheduler.offload(frames::next);
+        header.varint();
+        header.varint();
+        long fields = 0;
+        for (int shard = 0; shard < Table.SHARDS; shard++) {
+            fields += header.varint() * Records.FIELDS;
+        }
+        // One more number ends the file.
+        for (long left = fields + 1; left > 0; ) {
+            long start = frames.offset;
+            long wanted = Math.min(left, VERIFIED_AT_ONCE);
+            left -= scheduler.offload(() -> frames.skipNumbers(wanted));
+            throttle.accept(frames.offset - start);
+        }
+    }
+
     private static long[] copy(Records records, int first, int count) {
         long[] fields = new long[count * Records.FIELDS];
         Arrays.setAll(fields, i -> records.get(first + i / Records.FIELDS, i % Records.FIELDS));
@@ -101,6 +122,17 @@ record Snapshot(long began, long ended) {
 
         Frames(Disk.File file) {
             this.file = file;
+        }
+
+        /** Reads whole frames until they have held at least this many numbers, and returns how many they held. */
+        long skipNumbers(long atLeast) {
+            long count = 0;
+            while (count < atLeast) {
+                for (PackedReader in = next(); in.hasMore(); in.varint()) {
+                    count++;
+                }
+            }
+            return count;
         }
 
         PackedReader next() {

@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -38,10 +39,43 @@ final class Span {
         return after >= through ? List.of() : all().subList(countThrough(after), countThrough(through));
     }
 
+    /** The entries after the epoch that share a segment with the first of them. */
+    List<Stored> inNextSegment(long after) {
+        List<Stored> later = between(after, lastEpoch());
+        return later.stream()
+                .takeWhile(stored -> stored.segment().equals(later.getFirst().segment()))
+                .toList();
+    }
+
+    /** From this epoch on, the span knows the whole graph's counts. Earlier ones are in the {@link GlobalHistory}. */
+    long historyEnd(long origin) {
+        return floor == origin || size == 0 ? floor : entries[0].epoch();
+    }
+
+    /** The whole graph's counts from {@link #historyEnd} up to but not including an epoch that has been reached. */
+    List<Interval> intervals(long origin, long until) {
+        List<Interval> intervals = new ArrayList<>();
+        long from = historyEnd(origin);
+        Counts counts = Counts.ZERO;
+        for (Stored stored : between(floor, until - 1)) {
+            intervals.add(new Interval(from, stored.epoch(), counts));
+            from = stored.epoch();
+            counts = stored.entry().global();
+        }
+        intervals.add(new Interval(from, until, counts));
+        return Interval.clip(intervals, origin, until);
+    }
+
     /** The newest entry that is not after the epoch, or null. */
     Stored atOrBefore(long epoch) {
         int count = countThrough(epoch);
         return count == 0 ? null : entries[count - 1];
+    }
+
+    /** The header that holds at an epoch from {@link #historyEnd} on. Before the first entry ever, it is all zeros. */
+    Entry entryAt(long epoch) {
+        int count = countThrough(epoch);
+        return count == 0 ? Entry.initial(floor) : entries[count - 1].entry();
     }
 
     /** Shares this span's array, so it may be called only on the newest. */

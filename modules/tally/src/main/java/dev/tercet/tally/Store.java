@@ -1,5 +1,8 @@
 package dev.tercet.tally;
 
+import java.util.function.LongConsumer;
+import java.util.function.Consumer;
+import java.util.Map;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Disk;
 import dev.tercet.runtime.Platform;
@@ -18,7 +21,6 @@ import java.util.function.Supplier;
 final class Store implements AutoCloseable {
     static final String SNAPSHOT = "snapshot";
     static final String NEW_SNAPSHOT = "snapshot.new";
-    static final String GLOBAL = "global";
     static final String LOG = "log";
     private static final String MARK = "quiet";
     private static final int SEGMENTS_PER_HISTORY = 16;
@@ -29,7 +31,11 @@ final class Store implements AutoCloseable {
     private final Table table;
     private final ChangeLog log;
     private final List<Runnable> waitingForCommit = new ArrayList<>();
-    private GlobalHistory globalHistory;
+    private final GlobalHistory globalHistory;
+    private final Mutex logWriter;
+    private final Mutex snapshotWriter;
+    private final Mutex historyWriter;
+    private boolean hasSnapshot;
     private boolean committing;
     private long applied;
     private long durable;
@@ -42,7 +48,11 @@ final class Store implements AutoCloseable {
         this.identity = identity;
         table = new Table(identity.seed(), platform.threads());
         long segmentEpochs = Math.ceilDiv(identity.historyEpochs(), SEGMENTS_PER_HISTORY);
-        log = new ChangeLog(scheduler, disk, identity.path(LOG), identity.origin(), segmentEpochs);
+        log = new ChangeLog(scheduler, disk, identity.tablePath(LOG), identity.origin(), segmentEpochs);
+        globalHistory = new GlobalHistory(disk, identity);
+        logWriter = new Mutex(scheduler);
+        snapshotWriter = new Mutex(scheduler);
+        historyWriter = new Mutex(scheduler);
     }
 
     /**
@@ -50,8 +60,9 @@ final class Store implements AutoCloseable {
      */
     void recover() {
         scheduler.offload(() -> {
-            Snapshot snapshot = loadSnapshot();
+            globalHistory.scan();
             log.scan();
+            Snapshot snapshot = loadSnapshot();
             long floor = log.span().floor();
             if (floor > snapshot.began()) {
                 throw Checksums.corrupt(identity.folder() + " has no snapshot as new as the start of its log");
@@ -61,10 +72,8 @@ final class Store implements AutoCloseable {
                 throw Checksums.corrupt(identity.folder() + " has a log that ends too early");
             }
             log.cut(reached);
-            globalHistory = new GlobalHistory(disk.open(identity.path(GLOBAL)));
-            globalHistory.recover(identity.origin(), floor);
             snapshotEpoch = snapshot.began();
-            applied = QuietMark.read(disk, identity.path(MARK), reached);
+            applied = QuietMark.read(disk, identity.tablePath(MARK), reached);
         });
         durable = applied;
         memoryBytes = table.bytes();
@@ -107,10 +116,8 @@ final class Store implements AutoCloseable {
         if (epoch <= applied) {
             throw new IllegalStateException("epoch " + epoch + " has already been applied to " + identity.folder());
         }
-        Stored last = log.span().atOrBefore(applied);
-        Counts global = last == null ? Counts.ZERO : last.entry().global();
-        long previous = lastEntryEpoch();
-        byte[] entry = scheduler.offload(() -> table.prepare(identity.part(), epoch, credits, previous, global));
+        Entry previous = log.span().entryAt(applied);
+        byte[] entry = scheduler.offload(() -> table.prepare(identity.part(), epoch, credits, previous));
         if (entry != null) {
             append(entry);
         }
@@ -119,6 +126,15 @@ final class Store implements AutoCloseable {
 
     /** Applies the next entry, ours or the twin's. */
     void append(byte[] bytes) {
+        logWriter.run(() -> writeAndCommit(bytes));
+    }
+
+    /** See {@link ChangeLog#rewrite}. */
+    void rewrite(Segment segment, Map<Long, byte[]> replacements) {
+        logWriter.run(() -> log.rewrite(segment, replacements));
+    }
+
+    private void writeAndCommit(byte[] bytes) {
         Entry entry = Entry.decode(bytes);
         if (entry.previous() != lastEntryEpoch() || entry.epoch() <= applied) {
             throw Checksums.corrupt("the entry for epoch " + entry.epoch() + " does not follow " + identity.folder());
@@ -156,17 +172,29 @@ final class Store implements AutoCloseable {
         if (lastEntry > durable) {
             durable = Math.max(log.sync(), durable);
         } else if (through > durable) {
-            scheduler.offload(() -> QuietMark.write(disk, identity.path(MARK), lastEntry, through));
+            scheduler.offload(() -> QuietMark.write(disk, identity.tablePath(MARK), lastEntry, through));
             durable = through;
         }
     }
 
     /** Does nothing if the disk has no room for one: trying would only take the last of it from the logs. */
     void takeSnapshot() {
-        if (scheduler.offload(disk::freeBytes) < memoryBytes) {
-            return;
+        if (scheduler.offload(disk::freeBytes) >= memoryBytes) {
+            snapshotWriter.run(this::writeSnapshot);
         }
-        String path = identity.path(NEW_SNAPSHOT);
+    }
+
+    /** Fails with CORRUPT if a restart could not load the snapshot. */
+    void verifySnapshot(LongConsumer throttle) {
+        if (hasSnapshot) {
+            try (Disk.File file = scheduler.offload(() -> disk.open(identity.tablePath(SNAPSHOT)))) {
+                Snapshot.verify(file, scheduler, throttle);
+            }
+        }
+    }
+
+    private void writeSnapshot() {
+        String path = identity.tablePath(NEW_SNAPSHOT);
         try (Disk.File file = scheduler.offload(() -> disk.open(path))) {
             scheduler.offload(() -> file.truncate(0));
             Snapshot taken = Snapshot.take(
@@ -174,9 +202,10 @@ final class Store implements AutoCloseable {
             log.sync();
             scheduler.offload(() -> {
                 file.sync();
-                disk.rename(path, identity.path(SNAPSHOT));
+                disk.rename(path, identity.tablePath(SNAPSHOT));
             });
             snapshotEpoch = taken.began();
+            hasSnapshot = true;
         } catch (TercetException e) {
             scheduler.offload(() -> disk.delete(path));
             throw e;
@@ -184,15 +213,42 @@ final class Store implements AutoCloseable {
     }
 
     /** Lets go of subscribers' history through this epoch, as far as the snapshot allows. */
-    void trim(long horizon) {
+    void trim(long horizon, Retention retention) {
         long through = Math.min(horizon, snapshotEpoch);
         for (List<Stored> expired = log.expired(through); !expired.isEmpty(); expired = log.expired(through)) {
-            List<Stored> leaving = expired;
+            Span span = log.span();
+            long until = span.after(expired.getLast().epoch()).historyEnd(identity.origin());
             // Recovery learns the floor from the first entry that remains, so that one must be durable.
             log.sync();
-            scheduler.offload(() -> globalHistory.add(leaving));
-            log.dropOldest(leaving);
+            changeHistory(history -> history.add(span.intervals(identity.origin(), until), retention));
+            log.dropOldest(expired);
         }
+    }
+
+    /** Copies the log's global counts to the history, before the log is deleted. It works after a failed recovery too. */
+    void saveGlobalCounts(Retention retention) {
+        Span span = log.span();
+        if (!span.all().isEmpty()) {
+            changeHistory(history -> history.add(span.intervals(identity.origin(), span.lastEpoch() + 1), retention));
+        }
+    }
+
+    void changeHistory(Consumer<GlobalHistory> change) {
+        historyWriter.run(() -> scheduler.offload(() -> change.accept(globalHistory)));
+    }
+
+    GlobalHistory.Tidied tidyHistory(long period, Retention retention) {
+        return historyWriter.get(() -> scheduler.offload(() -> globalHistory.tidy(period, retention)));
+    }
+
+    /** The first intervals in a range of epochs that the history has, or else those that the log has. */
+    List<Interval> intervals(long from, long until) {
+        Span span = log.span();
+        long known = Math.min(until, applied + 1);
+        return scheduler.offload(() -> {
+            List<Interval> older = globalHistory.firstIn(from, until);
+            return older.isEmpty() ? Interval.clip(span.intervals(identity.origin(), known), from, until) : older;
+        });
     }
 
     /** Only once every task that used the store has ended. */
@@ -200,16 +256,14 @@ final class Store implements AutoCloseable {
     public void close() {
         table.close();
         log.close();
-        if (globalHistory != null) {
-            globalHistory.close();
-        }
     }
 
     private Snapshot loadSnapshot() {
-        if (!disk.list(identity.folder()).contains(SNAPSHOT)) {
+        hasSnapshot = disk.list(identity.tableFolder()).contains(SNAPSHOT);
+        if (!hasSnapshot) {
             return new Snapshot(identity.origin(), identity.origin());
         }
-        try (Disk.File file = disk.open(identity.path(SNAPSHOT))) {
+        try (Disk.File file = disk.open(identity.tablePath(SNAPSHOT))) {
             return Snapshot.load(file, table);
         }
     }

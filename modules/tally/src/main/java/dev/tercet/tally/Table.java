@@ -55,12 +55,12 @@ final class Table implements AutoCloseable {
     }
 
     /** @return null if the credits hold nothing for this tally */
-    byte[] prepare(Part part, long epoch, List<byte[]> credits, long previousEpoch, Counts previousGlobal) {
+    byte[] prepare(Part part, long epoch, List<byte[]> credits, Entry previous) {
         int creditBytes = credits.stream().mapToInt(payload -> payload.length).sum();
-        Sorter sorter = new Sorter(previousGlobal, creditBytes / SHARDS / LEAST_USUAL_ROW_BYTES);
+        Sorter sorter = new Sorter(previous.global(), creditBytes / SHARDS / LEAST_USUAL_ROW_BYTES);
         credits.forEach(payload -> CreditCodec.decode(payload, part, sorter));
         Counts global = new Counts(sorter.triangles, sorter.edges);
-        if (global.equals(previousGlobal) && Arrays.stream(sorter.byShard).allMatch(Objects::isNull)) {
+        if (global.equals(previous.global()) && Arrays.stream(sorter.byShard).allMatch(Objects::isNull)) {
             return null;
         }
         byte[][] blocks = new byte[SHARDS][];
@@ -70,7 +70,7 @@ final class Table implements AutoCloseable {
                 blocks[shard] = rows == null ? new byte[0] : shards[shard].prepare(epoch, rows);
             }
         });
-        return Entry.encode(epoch, previousEpoch, global, blocks);
+        return Entry.encode(epoch, previous, global, blocks);
     }
 
     /** @param blocks as from {@link Entry#blocks} */

@@ -29,6 +29,8 @@ public final class Tallies {
         network.serve(TallyCalls.SUBSCRIBERS, ask -> on(ask.part(), session -> session.subscribers(ask)));
         network.serve(TallyCalls.SURGES, ask -> on(ask.part(), session -> session.surges(ask)));
         network.serve(TwinCopy.TAIL, ask -> on(ask.part(), session -> session.tail(ask.after())));
+        network.serve(TwinCopy.ENTRY, ask -> replicas.get(ask.part()).entry(ask.epoch()));
+        network.serve(TwinCopy.HISTORY, ask -> on(ask.part(), session -> session.history(ask)));
         network.serveStream(
                 TwinCopy.FILES, (part, out) -> replicas.get(part).session().sendFiles(out));
         membership

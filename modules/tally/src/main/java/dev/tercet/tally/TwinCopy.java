@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 /** How one twin catches up from the other. Twins give a subscriber the same id, so their entries are the same bytes. */
 final class TwinCopy {
     private static final int TAIL_BYTES = 4 << 20;
-    private static final int GLOBAL_PIECE_BYTES = 1 << 20;
+    private static final int HISTORY_PAGE_INTERVALS = 1 << 16;
     private static final long SILENCE_MILLIS = 10_000;
 
     /** @param after the epoch of the asker's last entry */
@@ -29,6 +29,18 @@ final class TwinCopy {
     /** The next bytes of a file. Files come one after another, and a piece without a file ends the copy. */
     record Piece(String file, byte[] bytes) {}
 
+    record AskEntry(Part part, long epoch) {}
+
+    record AskHistory(Part part, long from, long until) {}
+
+    /** Records as they are stored, with their checksums. */
+    record Bytes(byte[] bytes) {}
+
+    /** No bytes mean that the replica will never have the entry intact. */
+    static final Rpc<AskEntry, Bytes> ENTRY = new Rpc<>("tally.entry", AskEntry.class, Bytes.class);
+
+    static final Rpc<AskHistory, Bytes> HISTORY = new Rpc<>("tally.history", AskHistory.class, Bytes.class);
+
     /** Fails with TRIMMED if the log does not reach back that far. */
     static final Rpc<AskTail, Tail> TAIL = new Rpc<>("tally.tail", AskTail.class, Tail.class);
 
@@ -42,30 +54,35 @@ final class TwinCopy {
                 throw new TercetException(ErrorCode.TRIMMED, "the tally's log starts after epoch " + span.floor());
             }
             List<Stored> missing = span.between(after, span.lastEpoch());
-            int count = 0;
-            for (long bytes = 0; count < missing.size() && bytes < TAIL_BYTES; count++) {
-                bytes += missing.get(count).entry().bytes();
-            }
-            List<Stored> sent = missing.subList(0, count);
-            boolean more = count < missing.size();
+            List<Stored> sent = Stored.firstBytes(missing, TAIL_BYTES);
+            boolean more = sent.size() < missing.size();
             long through = more ? sent.getLast().epoch() : store.applied();
             return new Tail(
                     scheduler.offload(() -> sent.stream().map(Stored::copy).toList()), through, more, stranded);
         });
     }
 
+    static Bytes entry(Scheduler scheduler, Store store, long epoch, boolean stranded) {
+        if (epoch > store.applied() && !stranded) {
+            throw new TercetException(ErrorCode.NOT_READY, "the other replica has not reached epoch " + epoch);
+        }
+        return new Bytes(store.log().reading(epoch - 1, span -> scheduler.offload(() -> span.between(epoch - 1, epoch).stream()
+                .findFirst()
+                .flatMap(stored -> stored.intactIn(stored.segment().file()))
+                .orElse(new byte[0]))));
+    }
+
+    static Bytes history(Store store, AskHistory ask) {
+        List<Interval> found = store.intervals(ask.from(), ask.until());
+        return new Bytes(Interval.encode(found.subList(0, Math.min(found.size(), HISTORY_PAGE_INTERVALS))));
+    }
+
     /**
-     * Sends a fresh snapshot, the global history and the log, all of them verified, while the store goes on applying.
+     * Sends a fresh snapshot and the log, all of them verified, while the store goes on applying.
      */
     static void sendFiles(Scheduler scheduler, Store store, Consumer<Piece> out) {
         store.log().reading(Long.MIN_VALUE, _ -> {
             Snapshot.take(store, scheduler, frame -> out.accept(new Piece(Store.NEW_SNAPSHOT, frame)));
-            GlobalHistory global = store.globalHistory();
-            for (long next = 0, size = global.bytes(); next < size; next += GLOBAL_PIECE_BYTES) {
-                long offset = next;
-                int length = (int) Math.min(GLOBAL_PIECE_BYTES, size - offset);
-                out.accept(new Piece(Store.GLOBAL, scheduler.offload(() -> global.copy(offset, length))));
-            }
             for (Stored stored : store.log().span().all()) {
                 out.accept(new Piece(Store.LOG + "/" + stored.segment().name, scheduler.offload(stored::copy)));
             }
@@ -75,13 +92,13 @@ final class TwinCopy {
     }
 
     /** Fills an empty folder. The snapshot gets its name last, so recovery never takes half a copy for a whole one. */
-    static void receiveFiles(Platform platform, Network network, Identity identity, String twin) {
+    static void receiveFiles(Platform platform, Peers peers, Identity identity, String twin) {
         Scheduler scheduler = platform.scheduler();
         Disk disk = platform.disk();
-        try (Network.Inbound<Piece> pieces = network.open(twin, FILES, identity.part())) {
+        try (Network.Inbound<Piece> pieces = peers.files(twin)) {
             for (Piece piece = pieces.next(SILENCE_MILLIS); piece.file() != null; ) {
                 String name = piece.file();
-                try (Disk.File file = scheduler.offload(() -> disk.open(identity.path(name)))) {
+                try (Disk.File file = scheduler.offload(() -> disk.open(identity.tablePath(name)))) {
                     for (; name.equals(piece.file()); piece = pieces.next(SILENCE_MILLIS)) {
                         byte[] bytes = piece.bytes();
                         scheduler.offload(() -> file.append(bytes, 0, bytes.length));
@@ -90,6 +107,6 @@ final class TwinCopy {
                 }
             }
         }
-        scheduler.offload(() -> disk.rename(identity.path(Store.NEW_SNAPSHOT), identity.path(Store.SNAPSHOT)));
+        scheduler.offload(() -> disk.rename(identity.tablePath(Store.NEW_SNAPSHOT), identity.tablePath(Store.SNAPSHOT)));
     }
 }

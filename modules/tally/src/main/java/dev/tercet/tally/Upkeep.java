@@ -30,7 +30,7 @@ final class Upkeep {
     void run() {
         long history = identity.historyEpochs();
         long horizon = watermark.getAsLong() - history - Math.min(history, identity.epochs(SLACK_MILLIS));
-        store.trim(horizon);
+        store.trim(horizon, identity.retention(watermark.getAsLong()));
         if (isSnapshotDue(horizon)) {
             store.takeSnapshot();
         }
@@ -38,7 +38,7 @@ final class Upkeep {
 
     private boolean isSnapshotDue(long horizon) {
         List<Stored> replay = store.log().span().between(store.snapshotEpoch(), store.lastEntryEpoch());
-        long bytes = replay.stream().mapToLong(stored -> stored.entry().bytes()).sum();
+        long bytes = Stored.bytes(replay);
         boolean repays = bytes > LOG_BYTES_PER_TABLE_BYTE * store.memoryBytes();
         return replay.size() > MAX_ENTRIES
                 || (repays && (bytes > MIN_LOG_BYTES || replay.getFirst().epoch() <= horizon));

@@ -48,7 +48,7 @@ final class Window {
 
     private void add(List<Stored> entries, int sign) {
         table.forEachGroup(
-                entries.stream().mapToLong(stored -> stored.entry().bytes()).sum(), first -> {
+                Stored.bytes(entries), first -> {
                     for (Stored stored : entries) {
                         Block[] blocks = stored.read(first, Table.GROUP_SHARDS);
                         for (int i = 0; i < blocks.length; i++) {

@@ -203,7 +203,7 @@ class StoreTest {
 
         void tidy() {
             store.takeSnapshot();
-            store.trim(store.applied() - 2 * Block.MAX_BACK);
+            store.trim(store.applied() - 2 * Block.MAX_BACK, IDENTITY.retention(OneTally.ORIGIN));
         }
 
         void ask() {
