@@ -1,6 +1,5 @@
 package dev.tercet.answer;
 
-import dev.tercet.tally.Retention;
 import dev.tercet.answer.Watermarks.Mark;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
@@ -15,6 +14,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Platform;
 import dev.tercet.tally.Counts;
 import dev.tercet.tally.Rank;
+import dev.tercet.tally.Retention;
 import dev.tercet.tally.TallyCalls.Epochs;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -137,7 +137,8 @@ public final class Answerer implements Answers {
     }
 
     private Retention retention() {
-        return new Retention(settings(), settings().stampOf(membership.progress().watermark()));
+        return new Retention(
+                settings(), settings().stampOf(membership.progress().watermark()));
     }
 
     private List<Counts> global(List<Long> epochs) {

@@ -69,10 +69,12 @@ final class Watermarks {
         }
         ClusterRecord record = membership.record();
         Progress progress = membership.progress();
-        Generation answering = record.generation(progress.generation()).orElse(record.generations().getFirst());
+        Generation answering = record.generation(progress.generation())
+                .orElse(record.generations().getFirst());
         if (progress.isDisputed(answering.id())) {
             throw new TercetException(
-                    ErrorCode.NOT_READY, "the tallies disagree, so nothing is answered until `tercet replan` has recounted");
+                    ErrorCode.NOT_READY,
+                    "the tallies disagree, so nothing is answered until `tercet replan` has recounted");
         }
         return answering;
     }

@@ -209,7 +209,8 @@ final class Rig implements AutoCloseable {
                 long watermark = Math.max(old.watermark(), least(membership, generation, TallyReport::applied));
                 long tallied =
                         Math.max(old.talliedThrough(generation), least(membership, generation, TallyReport::durable));
-                Progress next = new Progress(old.version() + 1, watermark, generation, 0, Map.of(generation, tallied), List.of());
+                Progress next = new Progress(
+                        old.version() + 1, watermark, generation, 0, Map.of(generation, tallied), List.of());
                 if (scheduler.await(platform.registry().write(Progress.KEY, Json.write(next), old.registryVersion()))) {
                     membership.learn(next);
                 }

@@ -40,7 +40,9 @@ class TallyRepairTest {
         }
         rig.world.runFor(SCRUBBED_MILLIS);
 
-        HOSTS.stream().filter(node -> !node.equals("b-2")).forEach(node -> machine(node).kill());
+        HOSTS.stream()
+                .filter(node -> !node.equals("b-2"))
+                .forEach(node -> machine(node).kill());
         assertWholeHistoryAt("b-2");
         assertThat(machine("b-2").disk().files()).noneMatch(path -> path.endsWith(".damaged"));
         assertThat(count("b-2", Counter.TALLY_REBUILDS)).isZero();
@@ -60,7 +62,9 @@ class TallyRepairTest {
         rig.world.runFor(SCRUBBED_MILLIS);
 
         assertThat(count("b-2", Counter.TALLY_REBUILDS)).isPositive();
-        HOSTS.stream().filter(node -> !node.equals("c-3")).forEach(node -> machine(node).kill());
+        HOSTS.stream()
+                .filter(node -> !node.equals("c-3"))
+                .forEach(node -> machine(node).kill());
         assertWholeHistoryAt("c-3");
     }
 

@@ -1,9 +1,5 @@
 package dev.tercet.engine;
 
-import dev.tercet.runtime.Counter;
-import java.util.TreeSet;
-import java.util.List;
-import java.util.Set;
 import dev.tercet.membership.ClusterRecord;
 import dev.tercet.membership.Frontier;
 import dev.tercet.membership.Membership;
@@ -12,13 +8,17 @@ import dev.tercet.model.Generation;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.runtime.Counter;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Registry;
 import dev.tercet.runtime.Scheduler;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,7 +85,11 @@ final class Publisher {
         LOG.error(
                 "Tallies of generation {} disagree, so it gives no more answers. The odd ones out are on {}",
                 id,
-                membership.record().generation(id).map(disputed -> new Frontier(membership.peers(), disputed).oddOnesOut()).orElse(List.of()));
+                membership
+                        .record()
+                        .generation(id)
+                        .map(disputed -> new Frontier(membership.peers(), disputed).oddOnesOut())
+                        .orElse(List.of()));
     }
 
     private Optional<Progress> next(Progress present) {

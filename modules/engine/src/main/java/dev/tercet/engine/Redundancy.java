@@ -75,7 +75,8 @@ final class Redundancy {
             }
         }
         if (state.progress().isDisputed(record.newest().id())) {
-            repairs.add("the tallies of generation " + record.newest().id() + " disagree; recount with `tercet replan`");
+            repairs.add(
+                    "the tallies of generation " + record.newest().id() + " disagree; recount with `tercet replan`");
         }
         return repairs;
     }

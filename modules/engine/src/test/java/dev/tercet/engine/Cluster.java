@@ -96,7 +96,8 @@ final class Cluster implements AutoCloseable {
     void grow(int batches) {
         for (int batch = 0; batch < batches; batch++) {
             lastStamp = world.await(saveBatch());
-            truth.put(lastStamp, List.of(triangles, edges, (long) neighbours.get(1).cardinality()));
+            truth.put(lastStamp, List.of(triangles, edges, (long)
+                    neighbours.get(1).cardinality()));
             world.runFor(100);
         }
     }

@@ -58,7 +58,8 @@ class DisagreementTest {
         Status status = cluster.status();
         assertThat(status.state()).isEqualTo(Status.State.FROZEN);
         assertThat(status.heldBackBy())
-                .anyMatch(cause -> cause.kind().equals("alarm") && cause.remedy().contains("tercet replan"));
+                .anyMatch(
+                        cause -> cause.kind().equals("alarm") && cause.remedy().contains("tercet replan"));
         assertThat(cluster.answersExactlyIfAtAll("c-1", Moment.LATEST)).isFalse();
     }
 

@@ -1,11 +1,11 @@
 package dev.tercet.engine;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.membership.Progress;
 import dev.tercet.model.Json;
 import dev.tercet.runtime.Registry;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,11 +1,11 @@
 package dev.tercet.membership;
 
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.Set;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
@@ -76,7 +76,9 @@ public record Frontier(Peers peers, Generation generation) {
                 byDisagreements.computeIfAbsent(count, _ -> new TreeSet<>()).add(tally.node());
             }
         }
-        return byDisagreements.isEmpty() ? List.of() : List.copyOf(byDisagreements.lastEntry().getValue());
+        return byDisagreements.isEmpty()
+                ? List.of()
+                : List.copyOf(byDisagreements.lastEntry().getValue());
     }
 
     private <T> Stream<T> all(Function<Part, List<From<T>>> twins) {

@@ -1,8 +1,8 @@
 package dev.tercet.membership;
 
-import java.util.List;
 import dev.tercet.model.Json;
 import dev.tercet.runtime.Registry;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -16,7 +16,13 @@ import java.util.Map;
  * @param disputed generations in which two tallies have disagreed. Nobody can tell which was right, so they never
  *     answer or move T again, even if one of the two goes away.
  */
-public record Progress(long version, long watermark, int generation, long archived, Map<Integer, Long> tallied, List<Integer> disputed) {
+public record Progress(
+        long version,
+        long watermark,
+        int generation,
+        long archived,
+        Map<Integer, Long> tallied,
+        List<Integer> disputed) {
     public static final String KEY = "progress";
 
     /** What holds before anything was published. */

@@ -1,8 +1,8 @@
 package dev.tercet.membership;
 
-import java.nio.ByteBuffer;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.model.Part;
+import java.nio.ByteBuffer;
 
 /**
  * One replica of a tally.

@@ -31,12 +31,12 @@ public enum Counter {
     BAD_SECTOR_READS("Reads of a sector that stayed unreadable, and was treated as damage"),
     LOG_FILES_REPAIRED("Damaged files of first-seen logs that were rewritten with patches from other copies"),
 
-// Tallies and queries.
+    // Tallies and queries.
     TALLY_FILE_REPAIRS("Damaged snapshots and log files of tallies that were written again"),
     TALLY_HISTORY_FETCHES("Pieces of the global history that were fetched from another tally"),
     TALLY_REBUILDS("Tallies whose files were beyond repair or too old, and that were started from nothing"),
     TALLY_DISPUTES("Generations that this node found to have tallies that disagree"),
-;
+    ;
 
     private final String description;
 

@@ -1,6 +1,5 @@
 package dev.tercet.slice;
 
-import java.util.function.BooleanSupplier;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.route.EpochLog;
@@ -9,6 +8,7 @@ import dev.tercet.route.LogRepair;
 import dev.tercet.runtime.Scope;
 import dev.tercet.runtime.Scrubber;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,7 +69,8 @@ final class LogKeeper {
             throw new TercetException(ErrorCode.CORRUPT, describeGaps());
         }
         // The other sites' reports trail this log by a sync and a round of gossip, so they get a moment to catch up.
-        BooleanSupplier isSafe = () -> log.durable() >= needed && slice.archives().isVerifiedElsewhere(needed);
+        BooleanSupplier isSafe =
+                () -> log.durable() >= needed && slice.archives().isVerifiedElsewhere(needed);
         if (!setAside.isEmpty() && slice.membership().changed().await(isSafe, 3 * slice.tuning().syncMillis)) {
             repair.discard(setAside);
         }

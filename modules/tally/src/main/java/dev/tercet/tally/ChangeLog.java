@@ -1,12 +1,12 @@
 package dev.tercet.tally;
 
-import java.util.Objects;
-import java.util.Map;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Disk;
 import dev.tercet.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 
 /**

@@ -55,8 +55,12 @@ record Entry(long epoch, long previous, Counts global, long digest, int[] ends) 
         if (in.getInt() != VERSION) {
             throw Checksums.corrupt("the tally's log is in an unknown format");
         }
-        Entry entry =
-                new Entry(in.getLong(), in.getLong(), new Counts(in.getLong(), in.getLong()), in.getLong(), new int[Table.SHARDS]);
+        Entry entry = new Entry(
+                in.getLong(),
+                in.getLong(),
+                new Counts(in.getLong(), in.getLong()),
+                in.getLong(),
+                new int[Table.SHARDS]);
         in.asIntBuffer().get(entry.ends);
         return entry;
     }

@@ -51,7 +51,14 @@ final class Follower {
     private boolean stuck;
     private long hopeMillis;
 
-    Follower(Platform platform, Membership membership, Feeds feeds, Peers peers, Identity identity, Store store, Scope scope) {
+    Follower(
+            Platform platform,
+            Membership membership,
+            Feeds feeds,
+            Peers peers,
+            Identity identity,
+            Store store,
+            Scope scope) {
         this.scheduler = platform.scheduler();
         this.peers = peers;
         this.membership = membership;

@@ -79,7 +79,8 @@ final class GlobalHistory {
     /** Durable once it returns. The intervals must be sorted, and may repeat or precede those that are stored. */
     void add(List<Interval> intervals, Retention retention) {
         intervals.stream()
-                .collect(Collectors.groupingBy(interval -> periodOf(interval.from()), TreeMap::new, Collectors.toList()))
+                .collect(
+                        Collectors.groupingBy(interval -> periodOf(interval.from()), TreeMap::new, Collectors.toList()))
                 .forEach((period, added) -> {
                     if (!tryToAppend(period, thin(period, added, retention))) {
                         merge(period, added, retention);
@@ -107,7 +108,8 @@ final class GlobalHistory {
                     || added.isEmpty()
                     || (size % Interval.BYTES == 0
                             && recordAt(file, size / Interval.BYTES - 1)
-                                    .filter(last -> last.until() <= added.getFirst().from())
+                                    .filter(last ->
+                                            last.until() <= added.getFirst().from())
                                     .isPresent());
             if (follows) {
                 appendAndSync(file, Interval.encode(added));

@@ -48,7 +48,8 @@ final class Peers {
                 .sorted(Comparator.comparing(other -> other.site() != part.site()))
                 .flatMap(other -> membership.tallies(other).stream())
                 .map(heard -> new Peer(heard.node(), heard.report()))
-                .filter(peer -> !(peer.node.equals(membership.self()) && peer.report.part().equals(part)))
+                .filter(peer -> !(peer.node.equals(membership.self())
+                        && peer.report.part().equals(part)))
                 .toList();
     }
 
@@ -69,7 +70,8 @@ final class Peers {
     /** The other replica's copy. Empty if it will never have one; any failure means that it may have one later. */
     Optional<byte[]> entry(long epoch) {
         return otherReplica()
-                .map(node -> call(node, TwinCopy.ENTRY, new TwinCopy.AskEntry(part, epoch)).bytes())
+                .map(node -> call(node, TwinCopy.ENTRY, new TwinCopy.AskEntry(part, epoch))
+                        .bytes())
                 .filter(bytes -> bytes.length > 0);
     }
 

@@ -1,12 +1,12 @@
 package dev.tercet.tally;
 
-import dev.tercet.runtime.Counter;
 import dev.tercet.membership.HostedParts;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.TallyReport;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.route.Feeds;
+import dev.tercet.runtime.Counter;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
 import dev.tercet.runtime.Scope;

@@ -1,20 +1,20 @@
 package dev.tercet.tally;
 
-import java.nio.ByteBuffer;
-import dev.tercet.model.Numbers;
-import java.util.function.LongConsumer;
-import dev.tercet.runtime.Scrubber;
 import dev.tercet.membership.Membership;
 import dev.tercet.membership.TallyReport;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import dev.tercet.route.Feeds;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
 import dev.tercet.runtime.Scope;
+import dev.tercet.runtime.Scrubber;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
@@ -43,7 +43,14 @@ final class Session {
     private final Scrubber.Item scrubbed;
     private int questions;
 
-    Session(Platform platform, Membership membership, Feeds feeds, Peers peers, Identity identity, Store store, Scope scope) {
+    Session(
+            Platform platform,
+            Membership membership,
+            Feeds feeds,
+            Peers peers,
+            Identity identity,
+            Store store,
+            Scope scope) {
         this.scheduler = platform.scheduler();
         this.identity = identity;
         this.store = store;

@@ -1,6 +1,5 @@
 package dev.tercet.tally;
 
-import java.util.function.LongConsumer;
 import dev.tercet.model.PackedReader;
 import dev.tercet.model.PackedWriter;
 import dev.tercet.runtime.Disk;
@@ -8,6 +7,7 @@ import dev.tercet.runtime.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /**

@@ -1,15 +1,15 @@
 package dev.tercet.tally;
 
-import java.util.function.LongConsumer;
-import java.util.function.Consumer;
-import java.util.Map;
 import dev.tercet.model.TercetException;
 import dev.tercet.runtime.Disk;
 import dev.tercet.runtime.Platform;
 import dev.tercet.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**

@@ -97,7 +97,8 @@ final class TableScrub {
                 .or(() -> peers.entry(stored.epoch()))
                 .filter(stored::isEncodedBy);
         if (found.isEmpty()) {
-            TercetException lost = Checksums.corrupt("no replica has the entry for epoch " + stored.epoch() + " intact");
+            TercetException lost =
+                    Checksums.corrupt("no replica has the entry for epoch " + stored.epoch() + " intact");
             onLoss.accept(lost);
             throw lost;
         }

@@ -66,10 +66,14 @@ final class TwinCopy {
         if (epoch > store.applied() && !stranded) {
             throw new TercetException(ErrorCode.NOT_READY, "the other replica has not reached epoch " + epoch);
         }
-        return new Bytes(store.log().reading(epoch - 1, span -> scheduler.offload(() -> span.between(epoch - 1, epoch).stream()
-                .findFirst()
-                .flatMap(stored -> stored.intactIn(stored.segment().file()))
-                .orElse(new byte[0]))));
+        return new Bytes(store.log()
+                .reading(
+                        epoch - 1,
+                        span -> scheduler.offload(() -> span.between(epoch - 1, epoch).stream()
+                                .findFirst()
+                                .flatMap(stored ->
+                                        stored.intactIn(stored.segment().file()))
+                                .orElse(new byte[0]))));
     }
 
     static Bytes history(Store store, AskHistory ask) {
@@ -107,6 +111,7 @@ final class TwinCopy {
                 }
             }
         }
-        scheduler.offload(() -> disk.rename(identity.tablePath(Store.NEW_SNAPSHOT), identity.tablePath(Store.SNAPSHOT)));
+        scheduler.offload(
+                () -> disk.rename(identity.tablePath(Store.NEW_SNAPSHOT), identity.tablePath(Store.SNAPSHOT)));
     }
 }

@@ -47,16 +47,15 @@ final class Window {
     }
 
     private void add(List<Stored> entries, int sign) {
-        table.forEachGroup(
-                Stored.bytes(entries), first -> {
-                    for (Stored stored : entries) {
-                        Block[] blocks = stored.read(first, Table.GROUP_SHARDS);
-                        for (int i = 0; i < blocks.length; i++) {
-                            if (blocks[i] != null) {
-                                shards[first + i].add(blocks[i], sign);
-                            }
-                        }
+        table.forEachGroup(Stored.bytes(entries), first -> {
+            for (Stored stored : entries) {
+                Block[] blocks = stored.read(first, Table.GROUP_SHARDS);
+                for (int i = 0; i < blocks.length; i++) {
+                    if (blocks[i] != null) {
+                        shards[first + i].add(blocks[i], sign);
                     }
-                });
+                }
+            }
+        });
     }
 }
