@@ -32,14 +32,15 @@ A committed write is on three of five disks. Roll one back, and it and the two t
 `RegistryTest.anOldDiskCannotOutvoteACommittedWrite` stages exactly that.
 
 - **With a quorum elsewhere**, a starting voter has the others commit a write without it. Then a quorum of them holds
-  everything, so it deletes its files and takes a fresh snapshot.
+  everything, so it sets its files aside and takes a fresh snapshot.
 - **Without one**, the voters exchange positions, and need four reports of five. The first idea was that only the most
   advanced may start a quorum. But a voter that is already running cannot be held back, and voters hear from different
   peers. What works is the reverse: *the least advanced of the waiting voters stays out*. The argument is in `ColdStart`;
   `ColdStartTest` tries every arrangement of four positions, running voters and who hears whom, for safety, and checks that
   enough reports always start a quorum.
 
-This tolerates one bad voter's disk at a time. It costs availability: with two of five gone, or one of three, a further
+This tolerates one old disk at a time. A disk that is [known to be bad](bugs/voter-fell-back-to-an-old-snapshot.md) does not vote at all.
+It costs availability: with two of five gone, or one of three, a further
 voter that restarts stays out until one of them is back. `-Dtercet.trustVoterDisk=true` overrides that for one start, on
 the operator's word.
 

@@ -47,6 +47,13 @@
       <version>5.9.0</version>
     </dependency>
     <dependency>
+      <!-- Only to compile against ZooKeeper's AuthenticationProvider, which names one of its types. -->
+      <groupId>javax.servlet</groupId>
+      <artifactId>javax.servlet-api</artifactId>
+      <version>3.1.0</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>io.dropwizard.metrics</groupId>
       <artifactId>metrics-core</artifactId>
       <version>4.2.40</version>

@@ -9,8 +9,9 @@
 
   <logger name="dev.tercet" level="${TERCET_LOG:-INFO}"/>
 
+  <logger name="org.apache.zookeeper" level="${TERCET_LIBRARY_LOG:-ERROR}"/>
+
   <!-- These log a stack trace for every lost connection. Tercet says once what that means for the cluster. -->
-  <logger name="org.apache.zookeeper" level="${TERCET_LIBRARY_LOG:-OFF}"/>
   <logger name="org.apache.curator" level="${TERCET_LIBRARY_LOG:-OFF}"/>
   <logger name="org.apache.bookkeeper" level="${TERCET_LIBRARY_LOG:-OFF}"/>
   <logger name="org.apache.bookkeeper.bookie" level="${TERCET_LIBRARY_LOG:-ERROR}"/>

@@ -66,6 +66,16 @@ final class Bookie {
         return new Ledgers.Entry(neverHadIt ? Ledgers.Presence.ABSENT : Ledgers.Presence.UNSURE, null);
     }
 
+    /** Stops after 1,024 entries, as the real bookie does. */
+    long countIntact(long ledger, long first) {
+        Held held = ledgers.get(ledger);
+        long count = 0;
+        while (held != null && count < 1_024 && held.entries.containsKey(first + count)) {
+            count++;
+        }
+        return count;
+    }
+
     void delete(long ledger) {
         ledgers.remove(ledger);
         createdSinceBoot.remove(ledger);

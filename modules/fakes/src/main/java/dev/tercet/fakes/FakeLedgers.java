@@ -59,11 +59,21 @@ final class FakeLedgers implements Ledgers {
     @Override
     public CompletableFuture<Entry> read(String node, long ledger, long entry) {
         Machine host = world.machine(node);
+        return askToRead(host, () -> host.bookie.read(ledger, entry));
+    }
+
+    @Override
+    public CompletableFuture<Long> countIntact(String node, long ledger, long firstEntry) {
+        Machine host = world.machine(node);
+        return askToRead(host, () -> host.bookie.countIntact(ledger, firstEntry));
+    }
+
+    private <T> CompletableFuture<T> askToRead(Machine host, Supplier<T> read) {
         return ask(host, 0, () -> {
             if (host.disk().fails(DiskOperation.OPEN) || host.disk().fails(DiskOperation.READ)) {
                 throw new TercetException(ErrorCode.NO_REPLY, "the bookie on " + host.name() + " cannot read");
             }
-            return host.bookie.read(ledger, entry);
+            return read.get();
         });
     }
 

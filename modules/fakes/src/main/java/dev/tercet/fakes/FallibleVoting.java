@@ -56,7 +56,9 @@ final class FallibleVoting implements Voting {
     }
 
     private VoterRule.Report report(Machine voter) {
-        return new VoterRule.Report(voter, !mayVote(voter), voter.voterDisk.epoch(), voter.voterDisk.writes());
+        VoterDisk disk = voter.voterDisk;
+        long cluster = disk.equals(VoterDisk.EMPTY) ? 0 : (disk.world() << 1 | 1) & Long.MAX_VALUE;
+        return new VoterRule.Report(voter, !mayVote(voter), disk.epoch(), disk.writes(), cluster);
     }
 
     @Override

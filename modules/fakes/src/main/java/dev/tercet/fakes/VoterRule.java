@@ -9,8 +9,9 @@ public interface VoterRule {
      *
      * @param waiting whether it is still waiting to be allowed to vote
      * @param writes how many committed writes its disk holds
+     * @param cluster positive and different for each world, or 0 if the disk is empty
      */
-    record Report(Machine voter, boolean waiting, long epoch, long writes) {}
+    record Report(Machine voter, boolean waiting, long epoch, long writes, long cluster) {}
 
     /** @param others the reports of those other voters that it can reach */
     boolean mayStart(int voters, Report self, List<Report> others);

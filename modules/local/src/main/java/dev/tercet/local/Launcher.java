@@ -8,6 +8,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.node.Certificates;
+import dev.tercet.storage.Password;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,7 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
 
     void writeConfiguration() throws IOException {
         TokenIssuer.loadOrCreate(folder.secrets());
+        Password.createIn(folder.secrets());
         if (options.tls()) {
             Certificates.make(layout.topology(), folder.secrets(), List.of());
         }

@@ -104,6 +104,11 @@ final class Bookies {
         return !membership.isAlive(node);
     }
 
+    /** Requests to bookies are not relayed. */
+    boolean isReachable(String node) {
+        return membership.isAlive(node) && !membership.needsRelay(node);
+    }
+
     boolean areSound(List<Copy> copies) {
         return copies.stream()
                 .allMatch(copy ->

@@ -102,6 +102,10 @@ final class Catalog {
         return Collections.unmodifiableNavigableMap(closed);
     }
 
+    boolean lists(long ledger) {
+        return Stream.concat(closed.values().stream(), open.stream()).anyMatch(segment -> segment.ledger() == ledger);
+    }
+
     long bytesOf(Segment segment) {
         Map.Entry<Long, Segment> before = closed.lowerEntry(segment.number());
         return segment.offsetBytes() - (before == null ? trimmed : before.getValue()).offsetBytes();

@@ -10,6 +10,7 @@ import dev.tercet.runtime.Scope;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -88,7 +89,9 @@ public final class ReplicatedLog implements AutoCloseable {
             Consumer<List<String>> waitingFor) {
         Bookies bookies = new Bookies(platform, membership);
         Takeover.Result taken = new Takeover(platform, bookies, waitingFor).run(scope, key);
-        return new ReplicatedLog(platform, scope.child(), key, rolling, bookies, taken);
+        ReplicatedLog log = new ReplicatedLog(platform, scope.child(), key, rolling, bookies, taken);
+        membership.scrubber().register(log.scope, key, log::scrub);
+        return log;
     }
 
     /**
@@ -139,7 +142,8 @@ public final class ReplicatedLog implements AutoCloseable {
 
     /** Whether, as far as this node has heard, every record has two copies. */
     public boolean isRedundant() {
-        return bookies.areSound(appender.confirmed().copies()) && repair.isWhole();
+        Segment open = appender.confirmed();
+        return bookies.areSound(open.copies()) && !repair.isDamaged(open) && repair.isWhole();
     }
 
     /** Also true once this writer has learnt that another has taken over. */
@@ -177,6 +181,10 @@ public final class ReplicatedLog implements AutoCloseable {
         });
     }
 
+    private void scrub(LongConsumer throttle) {
+        repair.scrub(appender.confirmed(), throttle);
+    }
+
     private void collectGarbage() {
         if (scheduler.monotonicMillis() >= sweepAtMillis) {
             catalog.discardStrays();
@@ -198,6 +206,7 @@ public final class ReplicatedLog implements AutoCloseable {
         boolean large = present.offsetBytes() - catalog.open().getFirst().offsetBytes() >= rolling.afterBytes();
         boolean suspect = blamedLedger == present.ledger() || !bookies.areSound(present.copies());
         if (appender.isBroken()
+                || repair.isDamaged(present)
                 || old
                 || large
                 || (suspect && !bookies.best().orElse(present.copies()).equals(present.copies()))) {

@@ -131,6 +131,26 @@ class ReplicatedLogTest {
         }
     }
 
+    /** Neither copy is whole, in the closed segment or the open one, and no node restarts. */
+    @Test
+    void aScrubMendsEachCopyFromTheOther() {
+        try (Writers writers = new Writers(9, Topologies.of(3, 2))) {
+            writers.rolling = new ReplicatedLog.Rolling(3_600_000, 4L * Entry.MAX_BODY_BYTES);
+            Writers.Writer writer = writers.takeOver("a-2");
+            writers.write(writer, 0, 140);
+            Machine partner = writers.world.machine(writer.log().partner());
+            writer.machine().disk().damageLedgers(entry -> entry % 10 == 1);
+            partner.disk().damageLedgers(entry -> entry % 10 == 2);
+
+            assertThat(writers.world.runUntil(() -> !writer.log().isRedundant(), 40_000))
+                    .as("the damage is noticed")
+                    .isTrue();
+            writers.awaitRedundant(writer);
+            writer.machine().wipe();
+            assertThat(writers.marks(writers.takeOver("a-1"), 0)).isEqualTo(Writers.range(0, 140));
+        }
+    }
+
     @Test
     void theWriterLeavesAPausedOrStarvedPartnerAndComesBack() {
         try (Writers writers = new Writers(5, Topologies.of(3, 2))) {

@@ -7,14 +7,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 
-/** A node's folder, locked against a second process for as long as this one lives. */
+/** A node's folder, which only its user may enter, locked against a second process for as long as this one lives. */
 final class DataFolder implements AutoCloseable {
     private final Path root;
     private final FileChannel lock;
 
     DataFolder(Path root) throws IOException {
         this.root = Files.createDirectories(root);
+        Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
         this.lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (lock.tryLock() == null) {
             lock.close();

@@ -12,6 +12,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
+import dev.tercet.runtime.FolderCheck;
 import dev.tercet.runtime.Platform;
 import dev.tercet.storage.Storage;
 import java.io.IOException;
@@ -93,6 +94,8 @@ public final class Node {
     }
 
     private void serve(DataFolder data) throws IOException, InterruptedException {
+        // Before anything votes or serves. Storage checks its own folders in the same way.
+        FolderCheck.ownerOf(new FileDisk(data.files()), self.name());
         CompletableFuture<Void> rehearsal =
                 Rehearsal.start(data.scratch(), threads(), Duration.ofSeconds(options.rehearseS()));
         Optional<Path> tlsFolder = secrets.tls() == null ? Optional.empty() : Optional.of(options.secrets());
@@ -103,6 +106,7 @@ public final class Node {
                 Storage storage = Storage.start(topology, self.name(), data.storage(), options.secrets(), network);
                 // Closed first, so that no task finds its storage or network gone.
                 HostScheduler _ = scheduler) {
+            storage.failure().thenAccept(scheduler::halt);
             rehearsal.get();
             Platform platform = new Platform(
                     scheduler,
@@ -119,6 +123,11 @@ public final class Node {
             platform.scope()
                     .async(() -> {
                         engine.start();
+                        engine.scrubber()
+                                .register(
+                                        platform.scope(),
+                                        "storage",
+                                        throttle -> throttle.accept(scheduler.offload(storage::scrub)));
                         bridge.open(
                                 platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
                         network.dialAll();

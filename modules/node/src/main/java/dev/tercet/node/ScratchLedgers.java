@@ -81,6 +81,11 @@ final class ScratchLedgers implements Ledgers {
     }
 
     @Override
+    public CompletableFuture<Long> countIntact(String node, long ledger, long firstEntry) {
+        return read(node, ledger, firstEntry).thenApply(entry -> entry.presence() == Presence.FOUND ? 1L : 0L);
+    }
+
+    @Override
     public CompletableFuture<Void> delete(long ledger) {
         ledgers.remove(ledger);
         return CompletableFuture.completedFuture(null);

@@ -11,6 +11,7 @@ public enum Counter {
     // Links and feeds.
 
     // Logs.
+    SEGMENT_REPAIRS("Segments of a log that were copied to a new ledger because one copy was lost or damaged"),
 
     // Ingest.
     ADMISSION_NORMAL("Times that admission returned to its normal state"),

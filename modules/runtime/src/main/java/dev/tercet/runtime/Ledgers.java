@@ -57,5 +57,12 @@ public interface Ledgers {
     /** Reads from one bookie, whether or not the entry was confirmed. */
     CompletableFuture<Entry> read(String node, long ledger, long entry);
 
+    /**
+     * Has one bookie read entries back from its disk and verify their checksums, without sending them. Returns how many
+     * in a row are intact, from the given one on. The bookie may stop early, so only 0 means that an entry is damaged or
+     * missing.
+     */
+    CompletableFuture<Long> countIntact(String node, long ledger, long firstEntry);
+
     CompletableFuture<Void> delete(long ledger);
 }

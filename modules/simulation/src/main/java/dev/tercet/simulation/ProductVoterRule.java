@@ -29,6 +29,9 @@ final class ProductVoterRule implements VoterRule {
 
     private static ColdStart.Report convert(Report report) {
         ColdStart.State state = report.waiting() ? ColdStart.State.WAITING : ColdStart.State.LEADERLESS;
-        return new ColdStart.Report(report.voter().site() + 1, state, report.epoch(), report.writes(), report.epoch());
+        // A real registry's first write is its cluster's id.
+        long zxid = report.cluster() == 0 ? 0 : report.writes() + 1;
+        return new ColdStart.Report(
+                report.voter().site() + 1, state, report.epoch(), zxid, report.epoch(), report.cluster());
     }
 }

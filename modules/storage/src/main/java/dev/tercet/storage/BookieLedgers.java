@@ -10,7 +10,6 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -45,9 +44,9 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
     /** Nodes that have left are remembered, since old ledgers may still be on them. */
     private final Map<String, BookieLink> linkOfNode = new ConcurrentHashMap<>();
 
-    BookieLedgers(Topology topology, LedgerIds ids, Optional<Certificates> certificates) throws IOException {
+    BookieLedgers(Topology topology, LedgerIds ids, Credentials credentials) throws IOException {
         this.ids = ids;
-        ClientConfiguration settings = BookieSettings.client(certificates).setNumIOThreads(2);
+        ClientConfiguration settings = BookieSettings.client(credentials).setNumIOThreads(2);
         sockets = EventLoopUtil.getClientEventLoopGroup(settings, new DefaultThreadFactory("ledger-io", true));
         callbacks =
                 OrderedExecutor.newBuilder().name("ledger-reply").numThreads(1).build();
@@ -103,6 +102,11 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
     @Override
     public CompletableFuture<Entry> read(String node, long ledger, long entry) {
         return with(node, link -> link.read(ledger, entry));
+    }
+
+    @Override
+    public CompletableFuture<Long> countIntact(String node, long ledger, long firstEntry) {
+        return with(node, link -> link.countIntact(ledger, firstEntry));
     }
 
     @Override

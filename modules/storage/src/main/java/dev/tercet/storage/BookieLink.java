@@ -78,6 +78,12 @@ final class BookieLink {
                         reply.presence() == Presence.FOUND ? reply.entry().payload() : null));
     }
 
+    CompletableFuture<Long> countIntact(long ledger, long firstEntry) {
+        return fetch(ledger, DoubtingBookie.SCRUB_FLAG | firstEntry, BookieProtocol.FLAG_NONE)
+                .thenApply(reply ->
+                        reply.presence() == Presence.FOUND ? reply.entry().confirmed() + 1 - firstEntry : 0);
+    }
+
     private CompletableFuture<Reply> fetch(long ledger, long entry, int flags) {
         CompletableFuture<Reply> reply = outstanding.add();
         bytesSent.add(FRAMING_BYTES);

@@ -4,7 +4,6 @@ import dev.tercet.model.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.conf.ClientConfiguration;
@@ -16,8 +15,7 @@ final class BookieSettings {
 
     private BookieSettings() {}
 
-    static ServerConfiguration server(Topology.Node self, Path folder, Optional<Certificates> certificates)
-            throws IOException {
+    static ServerConfiguration server(Topology.Node self, Path folder, Credentials credentials) throws IOException {
         ServerConfiguration server = new ServerConfiguration();
         server.setAdvertisedAddress(self.host());
         server.setBookiePort(self.bookiePort());
@@ -65,14 +63,11 @@ final class BookieSettings {
         server.setDiskLowWaterMarkUsageThreshold(full);
         server.setDiskCheckInterval(1000);
 
-        certificates.ifPresent(found -> {
-            BookieTls.configure(server, found);
-            server.setBookieAuthProviderFactoryClass(BookieTls.Required.class.getName());
-        });
+        BookieGate.configure(server, credentials);
         return server;
     }
 
-    static ClientConfiguration client(Optional<Certificates> certificates) {
+    static ClientConfiguration client(Credentials credentials) {
         ClientConfiguration client = new ClientConfiguration();
         // A fixed buffer caps a long link at a few MB/s; 0 lets the kernel grow it.
         client.setClientSendBufferSize(0);
@@ -82,7 +77,7 @@ final class BookieSettings {
         client.setAddEntryTimeout(8);
         client.setReadEntryTimeout(8);
         client.setTimeoutMonitorIntervalSec(1);
-        certificates.ifPresent(found -> BookieTls.configure(client, found));
+        BookieGate.configure(client, credentials);
         return client;
     }
 }

@@ -7,13 +7,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.File;
 import javax.net.ssl.SSLException;
-import org.apache.bookkeeper.auth.AuthCallbacks.GenericCallback;
-import org.apache.bookkeeper.auth.AuthToken;
-import org.apache.bookkeeper.auth.BookieAuthProvider;
-import org.apache.bookkeeper.client.api.BKException;
 import org.apache.bookkeeper.conf.AbstractConfiguration;
-import org.apache.bookkeeper.conf.ServerConfiguration;
-import org.apache.bookkeeper.proto.BookieConnectionPeer;
 import org.apache.bookkeeper.tls.SecurityException;
 import org.apache.bookkeeper.tls.SecurityHandlerFactory;
 
@@ -64,33 +58,5 @@ public final class BookieTls implements SecurityHandlerFactory {
     @Override
     public SslHandler newTLSHandler() {
         return context.newHandler(allocator);
-    }
-
-    /** A bookie's connections begin in the clear. Without this, it would serve a client that never asks for TLS. */
-    public static final class Required implements BookieAuthProvider.Factory {
-        @Override
-        public void init(ServerConfiguration settings) {}
-
-        @Override
-        public String getPluginName() {
-            return "tls";
-        }
-
-        @Override
-        public BookieAuthProvider newProvider(BookieConnectionPeer peer, GenericCallback<Void> verdict) {
-            return new BookieAuthProvider() {
-                @Override
-                public void onProtocolUpgrade() {
-                    boolean certified = !peer.getProtocolPrincipals().isEmpty();
-                    verdict.operationComplete(
-                            certified ? BKException.Code.OK : BKException.Code.UnauthorizedAccessException, null);
-                }
-
-                @Override
-                public void process(AuthToken token, GenericCallback<AuthToken> reply) {
-                    reply.operationComplete(BKException.Code.UnauthorizedAccessException, null);
-                }
-            };
-        }
     }
 }

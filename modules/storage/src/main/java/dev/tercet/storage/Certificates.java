@@ -8,10 +8,10 @@ import java.util.stream.Stream;
 /** The PEM files for mutual TLS. Whoever holds a certificate from the cluster's own authority is trusted as a node. */
 record Certificates(Path authority, Path certificate, Path key) {
     static Optional<Certificates> find(Path secrets, String node) {
-        return Optional.ofNullable(secrets)
-                .map(folder -> new Certificates(
-                        folder.resolve("ca.pem"), folder.resolve(node + ".pem"), folder.resolve(node + ".key")))
-                .filter(found ->
-                        Stream.of(found.authority, found.certificate, found.key).allMatch(Files::exists));
+        Certificates found = new Certificates(
+                secrets.resolve("ca.pem"), secrets.resolve(node + ".pem"), secrets.resolve(node + ".key"));
+        return Stream.of(found.authority, found.certificate, found.key).allMatch(Files::exists)
+                ? Optional.of(found)
+                : Optional.empty();
     }
 }

@@ -1,6 +1,12 @@
 package dev.tercet.storage;
 
+import com.google.common.base.Throwables;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.storage.EntryLogger;
@@ -9,6 +15,7 @@ import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.stats.StatsLogger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,7 +26,34 @@ import org.slf4j.LoggerFactory;
 final class FailStopStorage extends DbLedgerStorage {
     private static final Logger LOG = LoggerFactory.getLogger(FailStopStorage.class);
 
+    private final Path entryLogs;
     private volatile boolean failed;
+    private volatile @Nullable EntryLogger entries;
+
+    FailStopStorage(Path folder) {
+        entryLogs = folder.resolve("ledgers/current");
+    }
+
+    /** Passes the read cache by, which would hide damage on the disk. The caller releases the entry. */
+    ByteBuf readStored(long ledger, long entry) throws IOException, BookieException {
+        long location = getLocation(ledger, entry);
+        // An entry without a location has not left the write cache yet, or does not exist.
+        return location == 0
+                ? getEntry(ledger, entry)
+                : Objects.requireNonNull(entries).readEntry(ledger, entry, location);
+    }
+
+    /** Whether a read of this entry failed for a reason that says nothing about the stored bytes. */
+    boolean isIoError(Exception failure, long ledger, long entry) throws IOException {
+        if (Folders.isIoError(failure)) {
+            return true;
+        }
+        // BookKeeper calls every file that it cannot open missing, and drops the reason.
+        boolean unopened =
+                Throwables.getRootCause(failure).getClass().getSimpleName().equals("MissingLogFileException");
+        return unopened
+                && !Files.notExists(entryLogs.resolve(Long.toHexString(getLocation(ledger, entry) >> 32) + ".log"));
+    }
 
     /** If so, the bookie needs to start again and replay its journal. */
     boolean hasFailed() {
@@ -44,6 +78,7 @@ final class FailStopStorage extends DbLedgerStorage {
             int readAheadEntries,
             long readAheadBytes)
             throws IOException {
+        entries = entryLog;
         return new SingleDirectoryDbLedgerStorage(
                 settings,
                 ledgers,

@@ -1,15 +1,15 @@
 package dev.tercet.storage;
 
-import com.google.common.base.Throwables;
 import dev.tercet.model.Topology;
 import dev.tercet.runtime.Ledgers;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Optional;
-import java.util.concurrent.CountDownLatch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.BookieResources;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
@@ -24,7 +24,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps this node's bookie running. It serves reads and fences as soon as its files are open, and appends once
- * ZooKeeper has told it which ledgers are newer than itself. Files that cannot be opened are set aside.
+ * ZooKeeper has told it which ledgers are newer than itself.
+ *
+ * <p>After an I/O error it tries again. Files that are too damaged to open are set aside, and deleted only when every
+ * ledger that they may hold has been trimmed or copied elsewhere.
  */
 final class LocalBookie implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalBookie.class);
@@ -32,24 +35,37 @@ final class LocalBookie implements AutoCloseable {
     private static final int POLLS_PER_COLLECTION = 20;
     private static final long ROOM_TO_OPEN_BYTES = 8 << 20;
 
+    private static final int ATTEMPTS = 3;
+
     private final Topology.Node self;
     private final BookieFolders folders;
-    private final Optional<Certificates> certificates;
+    private final Label label;
+    private final Credentials credentials;
     private final LedgerIds ids;
-    private final CountDownLatch writable = new CountDownLatch(1);
+    private final CompletableFuture<Void> writable = new CompletableFuture<>();
     private final Supervisor supervisor;
-    private boolean replayFailedBefore;
+    private int failedOpenings;
+    private int failedReplays;
 
-    LocalBookie(Topology.Node self, Path folder, Optional<Certificates> certificates, LedgerIds ids) {
+    /** @param folders must be known to be this cluster's, since another cluster's ledgers have the same numbers */
+    LocalBookie(
+            Topology.Node self,
+            BookieFolders folders,
+            Label label,
+            Credentials credentials,
+            LedgerIds ids,
+            Consumer<String> giveUp) {
         this.self = self;
-        this.folders = new BookieFolders(folder);
-        this.certificates = certificates;
+        this.folders = folders;
+        this.label = label;
+        this.credentials = credentials;
         this.ids = ids;
-        supervisor = new Supervisor("bookie", this::run);
+        supervisor = new Supervisor("bookie", this::run, giveUp);
     }
 
-    void awaitWritable() throws InterruptedException {
-        writable.await();
+    /** Done once the bookie has begun to take appends. */
+    CompletableFuture<Void> writable() {
+        return writable;
     }
 
     private void run() throws Exception {
@@ -60,11 +76,12 @@ final class LocalBookie implements AutoCloseable {
         // By default RocksDB unpacks itself under a new temporary name, which every killed process leaves behind.
         NativeLibraryLoader.getInstance().loadLibrary(folders.root().getParent().toString());
         Doubt doubt = new Doubt();
-        FailStopStorage storage = new FailStopStorage();
+        FailStopStorage storage = new FailStopStorage(folder);
         BookieServer server = start(folder, storage, doubt);
         try {
-            doubt.beganAt(freshLedger());
-            writable.countDown();
+            long firstLedger = freshLedger();
+            doubt.beganAt(firstLedger);
+            writable.complete(null);
             for (long poll = 1; server.isRunning(); poll++) {
                 Thread.sleep(POLL_MILLIS);
                 boolean room = Folders.freeBytes(folder) >= Folders.ROOM_BYTES;
@@ -74,6 +91,7 @@ final class LocalBookie implements AutoCloseable {
                 if (poll % POLLS_PER_COLLECTION == 0) {
                     // BookKeeper's own schedule begins one period later for each bookie that the process has had.
                     storage.forceGC(false, room);
+                    deleteSetAside(firstLedger);
                 }
             }
         } finally {
@@ -81,18 +99,40 @@ final class LocalBookie implements AutoCloseable {
         }
     }
 
+    private void deleteSetAside(long firstLedger) throws InterruptedException {
+        try {
+            List<Path> setAside = folders.setAside();
+            if (!setAside.isEmpty() && ids.live().get().stream().allMatch(ledger -> ledger > firstLedger)) {
+                for (Path folder : setAside) {
+                    LOG.info("Deleting {}, since none of its ledgers is in use any more", folder);
+                    Folders.delete(folder);
+                }
+            }
+        } catch (IOException | ExecutionException notNow) {
+            LOG.debug("The bookie's old folders stay for now", notNow);
+        }
+    }
+
     private BookieServer start(Path folder, FailStopStorage storage, Doubt doubt) throws Exception {
-        ServerConfiguration settings = BookieSettings.server(self, folder, certificates);
+        ServerConfiguration settings = BookieSettings.server(self, folder, credentials);
         ByteBufAllocator allocator = BookieResources.createAllocator(settings);
         DiskChecker disk = BookieResources.createDiskChecker(settings);
         BookieImpl.checkDirectoryStructure(BookieImpl.getCurrentDirectory(settings.getLedgerDirs()[0]));
         LedgerDirsManager dirs = BookieResources.createLedgerDirsManager(settings, disk, NullStatsLogger.INSTANCE);
+        // A failed opening leaks BookKeeper's caches and RocksDB's locks. So wait here for as long as the disk is
+        // unwell, and have the process restarted if an opening fails all the same.
+        for (String index : List.of("ledgers", "locations")) {
+            Folders.requireReadable(Files.createDirectories(folder.resolve("ledgers/current/" + index)));
+        }
         try {
             storage.initialize(settings, new LiveLedgers(ids), dirs, dirs, NullStatsLogger.INSTANCE, allocator);
+            failedOpenings = 0;
         } catch (IOException | RuntimeException e) {
-            // An earlier life's lock is no sign of damage.
-            if (!Throwables.getStackTraceAsString(e).contains("lock hold by current process")) {
-                setAside(folder, e);
+            if (++failedOpenings == ATTEMPTS) {
+                throw new Supervisor.Fatal("cannot open " + folder, e);
+            }
+            if (!Folders.isIoError(e)) {
+                setAside(folder);
             }
             throw e;
         }
@@ -125,28 +165,31 @@ final class LocalBookie implements AutoCloseable {
             throw new InterruptedException();
         }
         if (server.isRunning()) {
-            replayFailedBefore = false;
+            failedReplays = 0;
             return;
         }
         IOException failure = new IOException("cannot replay the journal in " + folder, cause);
-        if (storage.hasFailed()) {
-            throw failure; // the trouble is with writing, not with what was written
+        if (storage.hasFailed() || Folders.isIoError(failure)) {
+            throw failure;
         }
-        if (replayFailedBefore) {
-            setAside(folder, failure);
+        // BookKeeper does not say why a replay failed. It is damage only if it keeps failing on files that can be read.
+        Folders.requireReadable(folder.resolve("journal/current"));
+        if (Folders.freeBytes(folder) < Folders.ROOM_BYTES) {
+            throw new IOException("the disk of " + folder + " is full", failure);
+        }
+        if (++failedReplays == ATTEMPTS) {
+            setAside(folder);
         } else {
             // The mark says where the replay begins. Without it, all of the journal is replayed.
             Files.deleteIfExists(folder.resolve("ledgers/current/lastMark"));
-            replayFailedBefore = true;
         }
         throw failure;
     }
 
-    private void setAside(Path folder, Exception failure) throws IOException {
-        Folders.requireRoom(folder, failure);
+    private void setAside(Path folder) throws IOException {
+        failedReplays = 0;
         LOG.error("The bookie's files in {} are damaged, and are set aside", folder);
-        folders.startAfresh();
-        replayFailedBefore = false;
+        folders.startAfresh(label);
     }
 
     private long freshLedger() throws InterruptedException {

@@ -38,6 +38,7 @@ final class Quorum implements AutoCloseable {
             Function<Session, CompletableFuture<T>> request, boolean repeatable, CompletableFuture<T> result) {}
 
     private final List<InetSocketAddress> voters;
+    private final Optional<Password> password;
     private final Session[] sessions;
     private final long[] redialTick;
     private final Deque<Call<?>> unsent = new ArrayDeque<>();
@@ -48,7 +49,8 @@ final class Quorum implements AutoCloseable {
     private long homeTroubleTick;
 
     /** @param voters nearest first */
-    Quorum(List<InetSocketAddress> voters) {
+    Quorum(List<InetSocketAddress> voters, Optional<Password> password) {
+        this.password = password;
         this.voters = voters;
         sessions = new Session[voters.size()];
         redialTick = new long[voters.size()];
@@ -149,7 +151,7 @@ final class Quorum implements AutoCloseable {
         if (session == null) {
             if (tick >= redialTick[voter] && (home || homeTroubleTick == tick)) {
                 redialTick[voter] = tick + (home ? HOME_REDIAL_TICKS : AWAY_REDIAL_TICKS);
-                sessions[voter] = new Session(voters.get(voter));
+                sessions[voter] = new Session(voters.get(voter), password);
             }
         } else if (session.isLost() || !home && tick - homeTroubleTick > AWAY_LINGER_TICKS) {
             sessions[voter] = null;

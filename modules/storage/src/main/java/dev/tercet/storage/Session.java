@@ -5,8 +5,10 @@ import dev.tercet.model.TercetException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.curator.framework.AuthInfo;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
 import org.apache.curator.framework.api.BackgroundCallback;
@@ -42,11 +44,14 @@ final class Session implements AutoCloseable {
     private volatile boolean proven;
     private volatile boolean broken;
 
-    Session(InetSocketAddress voter) {
+    Session(InetSocketAddress voter, Optional<Password> password) {
         client = CuratorFrameworkFactory.builder()
                 .connectString(voter.getHostString() + ":" + voter.getPort())
                 .zookeeperFactory((address, timeout, watcher, readOnly) ->
                         new ZooKeeper(address, timeout, watcher, false, new OneAttempt(voter)))
+                .authorization(password.stream()
+                        .map(known -> new AuthInfo(RegistryAuthentication.SCHEME, known.token()))
+                        .toList())
                 .ensembleTracker(false)
                 .defaultData(new byte[0])
                 .sessionTimeoutMs(TIMEOUT_MILLIS)

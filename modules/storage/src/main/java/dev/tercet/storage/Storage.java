@@ -8,16 +8,16 @@ import dev.tercet.runtime.Network;
 import dev.tercet.runtime.Registry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,14 +26,19 @@ public final class Storage implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+    private final CompletableFuture<String> failure = new CompletableFuture<>();
     private Registry registry;
     private BookieLedgers ledgers;
+    private Identity identity;
+    private Optional<Voter> voter;
 
     private Storage() {}
 
     /**
      * Waits until the registry has a quorum and this node's bookie takes appends, so it must not be called from a task.
-     * All traffic uses mutual TLS if the secrets folder holds {@code ca.pem}, {@code NODE.pem} and {@code NODE.key}.
+     * Fails with CONFLICT if the folder is another node's or another cluster's. All traffic uses mutual TLS if the
+     * secrets folder holds {@code ca.pem}, {@code NODE.pem} and {@code NODE.key}, and otherwise any {@link Password}
+     * that it holds.
      *
      * <p>If the system property {@code tercet.zookeeper} lists an ensemble as {@code host:port,...}, nearest first,
      * that is used and no voter is run.
@@ -49,6 +54,9 @@ public final class Storage implements AutoCloseable {
         } catch (IOException e) {
             storage.close();
             throw new UncheckedIOException(e);
+        } catch (RuntimeException e) {
+            storage.close();
+            throw e;
         } catch (InterruptedException e) {
             storage.close();
             Thread.currentThread().interrupt();
@@ -65,27 +73,45 @@ public final class Storage implements AutoCloseable {
         if (lock.tryLock() == null) {
             throw new IOException(data + " is in use by another process");
         }
-        Optional<Certificates> certificates = Certificates.find(secrets, self.name());
-        ZooKeeperSettings.apply(certificates, data);
+        Credentials credentials = Credentials.find(secrets, self.name());
+        ZooKeeperSettings.apply(credentials);
 
         String external = System.getProperty("tercet.zookeeper");
         Voters voters = new Voters(topology);
-        List<InetSocketAddress> servers =
-                external == null ? voters.nearestFirst(self.name()) : Quorum.addresses(external);
-        Quorum quorum = own(new Quorum(servers));
-        if (external == null && voters.includes(self)) {
-            own(new Voter(voters, self, data.resolve("voter"), certificates.isPresent(), network, quorum));
-        }
-        LedgerIds ids = new LedgerIds(quorum);
-        LocalBookie bookie = own(new LocalBookie(self, data.resolve("bookie"), certificates, ids));
+        Optional<Path> voterFolder =
+                external == null && voters.includes(self) ? Optional.of(data.resolve("voter")) : Optional.empty();
+        BookieFolders bookieFolders = new BookieFolders(data.resolve("bookie"));
+        identity = new Identity(self.name(), voterFolder, bookieFolders);
+
+        Quorum quorum = own(
+                external == null
+                        ? new Quorum(voters.nearestFirst(self.name()), credentials.password())
+                        : new Quorum(Quorum.addresses(external), Optional.empty()));
         registry = new ZooRegistry(quorum);
-        ledgers = own(new BookieLedgers(topology, ids, certificates));
-        bookie.awaitWritable();
+        voter = voterFolder.map(folder ->
+                own(new Voter(voters, self, folder, credentials, identity, network, registry, failure::complete)));
+        LedgerIds ids = new LedgerIds(quorum);
+        ledgers = own(new BookieLedgers(topology, ids, credentials));
+        identity.confirm(registry);
+        LocalBookie bookie =
+                own(new LocalBookie(self, bookieFolders, identity.label(), credentials, ids, failure::complete));
+        try {
+            if (CompletableFuture.anyOf(bookie.writable(), failure).get() instanceof String reason) {
+                throw new IOException(reason);
+            }
+        } catch (ExecutionException impossible) {
+            throw new IllegalStateException(impossible);
+        }
     }
 
     private <T extends AutoCloseable> T own(T part) {
         parts.push(part);
         return part;
+    }
+
+    /** Done, with the reason, if the voter or the bookie cannot go on in this process. The node must then stop. */
+    public CompletableFuture<String> failure() {
+        return failure;
     }
 
     public Registry registry() {
@@ -94,6 +120,19 @@ public final class Storage implements AutoCloseable {
 
     public Ledgers ledgers() {
         return ledgers;
+    }
+
+    /**
+     * Checks the labels and the voter's files, and returns the number of bytes read. It blocks. If it finds damage, it
+     * begins the repair and fails with CORRUPT. The bookie's entries are checked by the logs that they belong to.
+     */
+    public long scrub() {
+        try {
+            identity.writeLabels();
+            return voter.isPresent() ? voter.get().scrub() : 0;
+        } catch (IOException e) {
+            throw new TercetException(ErrorCode.NOT_READY, e.toString());
+        }
     }
 
     /** Makes the bookies of new nodes reachable. The voters never change. */

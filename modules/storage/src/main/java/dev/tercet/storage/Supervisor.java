@@ -4,14 +4,24 @@ import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs a server on a thread of its own, and again whenever it ends. */
+/** Runs a server on a thread of its own, and again whenever it ends, unless that cannot help. */
 final class Supervisor implements AutoCloseable {
     interface Life {
         /** Returns or throws once the server has failed and been cleaned up. An interrupt asks it to stop. */
         void run() throws Exception;
+    }
+
+    /** Thrown by a server that only a new process can bring back. */
+    static final class Fatal extends Exception {
+        private static final long serialVersionUID = 1;
+
+        Fatal(String message, Throwable cause) {
+            super(message, cause);
+        }
     }
 
     private static final Logger LOG = LoggerFactory.getLogger(Supervisor.class);
@@ -22,12 +32,17 @@ final class Supervisor implements AutoCloseable {
     private volatile boolean closed;
     private String lastReason;
 
-    Supervisor(String name, Life life) {
+    /** @param giveUp is told why the node must stop */
+    Supervisor(String name, Life life, Consumer<String> giveUp) {
         thread = Thread.ofPlatform().name(name).daemon().start(() -> {
             while (!closed) {
                 try {
                     life.run();
                     LOG.error("The {} has failed, and will start again", name);
+                } catch (Fatal | Error e) {
+                    LOG.error("The {} has failed for good", name, e);
+                    giveUp.accept("the " + name + " cannot go on: " + Throwables.getRootCause(e));
+                    return;
                 } catch (Exception e) {
                     if (closed) {
                         return;

@@ -1,34 +1,29 @@
 package dev.tercet.storage;
 
-import com.google.common.util.concurrent.Uninterruptibles;
+import com.google.common.base.Throwables;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.storage.ColdStart.Report;
 import dev.tercet.storage.ColdStart.State;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
-import org.apache.zookeeper.server.quorum.Follower;
+import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One life of an embedded ZooKeeper server: loaded, then started, then closed. */
+/** One run of an embedded ZooKeeper server: loaded, then started, then closed. */
 final class VoterServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(VoterServer.class);
     private static final int TICK_MILLIS = 250;
@@ -50,49 +45,47 @@ final class VoterServer implements AutoCloseable {
     private final Voters voters;
     private final Topology.Node self;
     private final Path folder;
-    private final boolean tls;
+    private final Credentials credentials;
     private final long fatalErrorsBefore = FATAL_ERRORS.get();
-    private ZKDatabase database;
-    private QuorumPeer peer;
+    private final VoterFiles files;
+    private final ZKDatabase database;
+    private final QuorumPeer peer;
     private volatile boolean started;
 
-    VoterServer(Voters voters, Topology.Node self, Path folder, boolean tls) {
+    /** Loads the voter's newest state. Fails with CORRUPT if the files do not hold it, and otherwise with IOException. */
+    VoterServer(Voters voters, Topology.Node self, Path folder, Credentials credentials) throws IOException {
         this.voters = voters;
         this.self = self;
         this.folder = folder;
-        this.tls = tls;
-    }
-
-    void load() throws IOException {
+        this.credentials = credentials;
+        files = VoterFiles.open(folder);
+        database = new ZKDatabase(files);
+        peer = new VoterPeer(files);
+        configure();
         try {
-            open();
-        } catch (IOException | RuntimeException e) {
-            Folders.requireRoom(folder, e);
-            LOG.error("The voter's files in {} are damaged, and are set aside: {}", folder, e.toString());
-            close();
-            Folders.setAside(folder);
-            open();
+            peer.getLastLoggedZxid(); // This loads the files.
+        } catch (RuntimeException e) {
+            database.close();
+            if (Folders.isIoError(e) || Throwables.getRootCause(e) instanceof VoterFiles.IncompleteLoad) {
+                throw new IOException("cannot read " + folder, e);
+            }
+            throw new TercetException(
+                    ErrorCode.CORRUPT, Throwables.getRootCause(e).toString());
         }
     }
 
-    /** Starts from nothing, so that damage which loading did not notice cannot spread. */
-    void forget() throws IOException {
-        close();
-        Folders.delete(folder);
-        open();
+    /** The id of the cluster whose registry this is. */
+    long cluster() {
+        return ClusterId.in(database.getDataTree());
     }
 
     void promise(long epoch) throws IOException {
         peer.setAcceptedEpoch(Math.max(epoch, peer.getAcceptedEpoch()));
     }
 
-    private void open() throws IOException {
-        Files.createDirectories(folder);
-        FileTxnSnapLog files = new SyncedSnapshots(folder.toFile());
-        database = new ZKDatabase(files);
-        peer = new PatientPeer();
-        peer.setTxnFactory(files);
+    private void configure() {
         peer.setZKDatabase(database);
+        new PeerGate(credentials.password()).guard(peer);
         peer.setMyid(voters.id(self));
         peer.setElectionType(3);
         peer.setTickTime(TICK_MILLIS);
@@ -101,12 +94,11 @@ final class VoterServer implements AutoCloseable {
         peer.setMaxSessionTimeout(Session.TIMEOUT_MILLIS);
         // Nothing here is ephemeral, so opening a session need not cost a round of the quorum.
         peer.enableLocalSessions(true);
-        peer.setSslQuorum(tls);
+        peer.setSslQuorum(credentials.usesTls());
         peer.setMultiAddressEnabled(false);
         peer.setMultiAddressReachabilityCheckEnabled(false);
         peer.setQuorumVerifier(new QuorumMaj(members()), false);
         peer.initConfigInZKDatabase();
-        peer.getLastLoggedZxid(); // loads the files
     }
 
     private Map<Long, QuorumPeer.QuorumServer> members() {
@@ -124,8 +116,13 @@ final class VoterServer implements AutoCloseable {
 
     void start() throws IOException {
         ServerCnxnFactory clients = ServerCnxnFactory.createFactory();
-        clients.configure(new InetSocketAddress(self.host(), self.registryPort()), 0, -1, tls);
-        if (tls) {
+        // No one address may take all of the connections.
+        int perAddress = ConnectionCap.PER_PORT / 2;
+        clients.configure(
+                new InetSocketAddress(self.host(), self.registryPort()), perAddress, -1, credentials.usesTls());
+        if (clients instanceof NettyServerCnxnFactory secure) {
+            // It counts a connection towards the other caps only after the TLS handshake.
+            secure.setOutstandingHandshakeLimit(perAddress);
             peer.setSecureCnxnFactory(clients);
         } else {
             peer.setCnxnFactory(clients);
@@ -134,14 +131,17 @@ final class VoterServer implements AutoCloseable {
         peer.start();
     }
 
-    Report report() {
+    /** @param labelled the cluster that the node's labels name. A state from before they named it is of no use. */
+    Report report(long labelled) {
         try {
             // While a voter follows or leads, its tree may lag its log.
             boolean led = isLed();
             long epoch = peer.getCurrentEpoch();
             long zxid = database.getDataTreeLastProcessedZxid();
             State state = !started ? State.WAITING : led || isLed() ? State.LED : State.LEADERLESS;
-            return new Report(voters.id(self), state, epoch, zxid, peer.getAcceptedEpoch());
+            long cluster = labelled == ClusterId.NONE ? cluster() : labelled;
+            return new Report(
+                    voters.id(self), state, epoch, cluster == cluster() ? zxid : 0, peer.getAcceptedEpoch(), cluster);
         } catch (IOException e) {
             throw new TercetException(ErrorCode.CORRUPT, "cannot read the voter's epoch: " + e.getMessage());
         }
@@ -153,7 +153,7 @@ final class VoterServer implements AutoCloseable {
 
     void tendUntilBroken() throws IOException, InterruptedException {
         int leaderlessTicks = 0;
-        for (long tick = 0; peer.isAlive() && FATAL_ERRORS.get() == fatalErrorsBefore; tick++) {
+        for (long tick = 0; !isBroken(); tick++) {
             Thread.sleep(TICK_MILLIS);
             leaderlessTicks = isLed() ? 0 : leaderlessTicks + 1;
             if (leaderlessTicks == REDIAL_TICKS) {
@@ -167,44 +167,36 @@ final class VoterServer implements AutoCloseable {
         }
     }
 
+    private boolean isBroken() {
+        return !peer.isAlive() || files.hasFailedToLoad() || FATAL_ERRORS.get() != fatalErrorsBefore;
+    }
+
+    /**
+     * Checks that a restart would load the newest state, and returns the number of bytes read. If it would not, this
+     * fails with CORRUPT, having written a new snapshot from memory. Once the log has moved on as well, no damaged file
+     * is needed any more.
+     */
+    long scrub() throws IOException {
+        try {
+            return files.verify();
+        } catch (TercetException damage) {
+            ZooKeeperServer server = peer.getActiveServer();
+            if (server != null && server.isRunning()) {
+                LOG.warn("The voter's files are damaged, and are written again from memory: {}", damage.getMessage());
+                files.rollLog();
+                files.save(database.getDataTree(), database.getSessionWithTimeOuts(), true);
+            }
+            throw damage;
+        }
+    }
+
     @Override
     public void close() throws IOException {
         if (started) {
             peer.shutdown();
             Supervisor.join(peer);
-        } else if (database != null) {
+        } else {
             database.close();
-        }
-    }
-
-    /**
-     * A new leader opens its port about when its followers dial. They retry a refusal, but a proxy accepts and then
-     * hangs up, upon which they call another election, and so on for many seconds. So they give the leader a head
-     * start.
-     */
-    private static final class PatientPeer extends QuorumPeer {
-        private static final long HEAD_START_MILLIS = 300;
-
-        PatientPeer() throws IOException {}
-
-        @Override
-        protected Follower makeFollower(FileTxnSnapLog files) throws IOException {
-            Uninterruptibles.sleepUninterruptibly(HEAD_START_MILLIS, TimeUnit.MILLISECONDS);
-            return super.makeFollower(files);
-        }
-    }
-
-    /**
-     * ZooKeeper does not sync most snapshots, yet cannot start without one: a power cut could ruin every voter at once.
-     */
-    private static final class SyncedSnapshots extends FileTxnSnapLog {
-        SyncedSnapshots(File folder) throws IOException {
-            super(folder, folder);
-        }
-
-        @Override
-        public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) throws IOException {
-            return super.save(tree, sessions, true);
         }
     }
 }

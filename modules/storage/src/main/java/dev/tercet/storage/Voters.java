@@ -40,6 +40,10 @@ final class Voters {
         return nodes.indexOf(voter) + 1;
     }
 
+    String name(long id) {
+        return nodes.get((int) id - 1).name();
+    }
+
     /** The voters' client addresses, to be resolved at each connection. */
     List<InetSocketAddress> nearestFirst(String from) {
         return nodes.stream()

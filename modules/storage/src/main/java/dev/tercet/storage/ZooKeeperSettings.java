@@ -1,10 +1,7 @@
 package dev.tercet.storage;
 
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
 import org.apache.zookeeper.server.auth.ProviderRegistry;
@@ -12,9 +9,12 @@ import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 
 /** The settings that ZooKeeper takes only as system properties, and so for the whole process. */
 final class ZooKeeperSettings {
+    /** The list of all ledgers must fit in one reply. */
+    static final int MAX_MESSAGE_BYTES = 16 << 20;
+
     private ZooKeeperSettings() {}
 
-    static void apply(Optional<Certificates> certificates, Path data) throws IOException {
+    static void apply(Credentials credentials) throws IOException {
         set("admin.enableServer", false);
         set("4lw.commands.whitelist", "");
         set("sasl.client", false);
@@ -23,6 +23,13 @@ final class ZooKeeperSettings {
         set("commitProcessor.numWorkerThreads", 1);
         set("preAllocSize", 1024); // KiB
         set("snapCount", 20_000);
+        // A check reads each log file into memory.
+        set("snapSizeLimitInKb", 8 << 10);
+        // Otherwise ZooKeeper takes a folder that it cannot list for a new one, and starts empty.
+        set("db.autocreate", false);
+        // A follower that is far behind gets the tree in memory, and not a log from the disk that may be damaged.
+        set("snapshotSizeFactor", -1);
+        set("maxCnxns", ConnectionCap.PER_PORT);
         // With the defaults, a voter takes 20 to 40 s to rejoin after its links heal.
         set("fastleader.maxNotificationInterval", 800);
         set("cnxTimeout", 2000);
@@ -31,15 +38,20 @@ final class ZooKeeperSettings {
         // Closing a TLS socket to a silent peer blocks, and would hold up the election.
         set("learner.closeSocketAsync", true);
         set("leader.closeSocketAsync", true);
-        // The list of all ledgers must fit in one reply.
-        System.setProperty("jute.maxbuffer", String.valueOf(16 << 20));
+        System.setProperty("jute.maxbuffer", String.valueOf(MAX_MESSAGE_BYTES));
 
+        RegistryAuthentication.expect(credentials.password());
+        set("authProvider.password", RegistryAuthentication.class.getName());
+        set("enforce.auth.enabled", credentials.password().isPresent());
+        set("enforce.auth.schemes", RegistryAuthentication.SCHEME);
+
+        Optional<Certificates> certificates = credentials.certificates();
         String sockets = certificates.isPresent() ? "Netty" : "NIO";
         set("client.secure", certificates.isPresent());
         set("serverCnxnFactory", "org.apache.zookeeper.server." + sockets + "ServerCnxnFactory");
         set("clientCnxnSocket", "org.apache.zookeeper.ClientCnxnSocket" + sockets);
         if (certificates.isPresent()) {
-            Path keyStore = writeKeyStore(certificates.get(), data.resolve("identity.pem"));
+            Path keyStore = KeyStoreFile.of(certificates.get());
             for (String prefix : List.of("ssl.", "ssl.quorum.")) {
                 set(prefix + "keyStore.location", keyStore);
                 set(prefix + "keyStore.type", "PEM");
@@ -49,19 +61,8 @@ final class ZooKeeperSettings {
                 set(prefix + "hostnameVerification", false);
             }
             set("authProvider.x509", X509AuthenticationProvider.class.getName());
-            ProviderRegistry.initialize();
         }
-    }
-
-    /** ZooKeeper wants the key and the certificate in one file. */
-    private static Path writeKeyStore(Certificates certificates, Path file) throws IOException {
-        String pem = Files.readString(certificates.key()) + "\n" + Files.readString(certificates.certificate());
-        if (!Files.exists(file) || !pem.equals(Files.readString(file, StandardCharsets.ISO_8859_1))) {
-            Files.deleteIfExists(file);
-            Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-            Files.writeString(file, pem);
-        }
-        return file;
+        ProviderRegistry.initialize();
     }
 
     private static void set(String name, Object value) {

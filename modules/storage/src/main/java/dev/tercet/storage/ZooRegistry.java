@@ -50,7 +50,7 @@ final class ZooRegistry implements Registry {
         return event.getResultCode() == Code.OK.intValue();
     }
 
-    private static String path(String key) {
+    static String path(String key) {
         return Session.DOCUMENTS + "/" + URLEncoder.encode(key, StandardCharsets.UTF_8);
     }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Tries every arrangement of disks, of voters that are running already, and of who hears whom. */
 class ColdStartTest {
     private static final int POSITIONS = 4;
+    private static final long CLUSTER = 7;
 
     @ParameterizedTest
     @ValueSource(ints = {2, 3, 4, 5})
@@ -53,12 +55,56 @@ class ColdStartTest {
 
     @Test
     void nobodyStartsColdBesideALeader() {
-        Report self = new Report(1, State.WAITING, 9, 9, 9);
-        Report behind = new Report(2, State.WAITING, 1, 1, 1);
-        assertThat(ColdStart.mayStart(3, self, List.of(behind, new Report(3, State.LEADERLESS, 1, 1, 1))))
+        Report self = new Report(1, State.WAITING, 9, 9, 9, CLUSTER);
+        Report behind = new Report(2, State.WAITING, 1, 1, 1, CLUSTER);
+        assertThat(ColdStart.mayStart(3, self, List.of(behind, new Report(3, State.LEADERLESS, 1, 1, 1, CLUSTER))))
                 .isTrue();
-        assertThat(ColdStart.mayStart(3, self, List.of(behind, new Report(3, State.LED, 1, 1, 1))))
+        assertThat(ColdStart.mayStart(3, self, List.of(behind, new Report(3, State.LED, 1, 1, 1, CLUSTER))))
                 .isFalse();
+    }
+
+    /** Each voter is intact, empty, damaged or another cluster's. The foreign ones are far ahead. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void onlyAQuorumOfIntactVotersOfOneClusterStarts(int voters) {
+        for (int code = 0; code < 1 << (2 * voters); code++) {
+            List<Report> reports = new ArrayList<>();
+            for (int voter = 0; voter < voters; voter++) {
+                reports.add(
+                        switch ((code >> (2 * voter)) & 3) {
+                            case 0 -> report(voter, false, 1 + voter % 2);
+                            case 1 -> new Report(voter, State.WAITING, 0, 0, 0, ClusterId.NONE);
+                            case 2 -> new Report(voter, State.WAITING, 0, 0, 0, CLUSTER);
+                            default -> new Report(voter, State.WAITING, 99, 99, 99, CLUSTER + 1);
+                        });
+            }
+            boolean isNew = reports.stream().allMatch(voter -> voter.cluster() == ClusterId.NONE);
+            List<Report> started = reports.stream()
+                    .filter(self -> ColdStart.mayStart(voters, self, others(reports, self, -1)))
+                    .toList();
+            List<Report> majority = LongStream.of(CLUSTER, CLUSTER + 1)
+                    .mapToObj(id -> reports.stream()
+                            .filter(voter -> voter.cluster() == id && voter.zxid() > 0)
+                            .toList())
+                    .filter(intact -> intact.size() > voters / 2)
+                    .findAny()
+                    .orElse(isNew ? reports : List.of());
+            assertThat(majority.containsAll(started)).as("%s", reports).isTrue();
+            assertThat(started.size() > voters / 2).as("%s", reports).isEqualTo(!majority.isEmpty());
+        }
+    }
+
+    @Test
+    void ofTwoVotersAnEmptyOneStartsButAForeignOneStopsBoth() {
+        Report intact = report(1, false, 5);
+        Report empty = new Report(2, State.WAITING, 0, 0, 0, ClusterId.NONE);
+        Report foreign = new Report(2, State.WAITING, 9, 9, 9, CLUSTER + 1);
+        Report damaged = new Report(1, State.WAITING, 0, 0, 0, CLUSTER);
+        assertThat(ColdStart.mayStart(2, intact, List.of(empty))).isTrue();
+        assertThat(ColdStart.mayStart(2, empty, List.of(intact))).isTrue();
+        assertThat(ColdStart.mayStart(2, intact, List.of(foreign))).isFalse();
+        assertThat(ColdStart.mayStart(2, foreign, List.of(intact))).isFalse();
+        assertThat(ColdStart.mayStart(2, empty, List.of(damaged))).isFalse();
     }
 
     /** All decide on the same reports, which is the most that can start, since waiting peers only encourage. */
@@ -77,13 +123,13 @@ class ColdStartTest {
         for (int code = 0; code < Math.pow(2 * POSITIONS, voters); code++) {
             List<Report> reports = new ArrayList<>();
             for (int voter = 0, rest = code; voter < voters; voter++, rest /= 2 * POSITIONS) {
-                reports.add(report(voter, rest % 2 == 1, rest / 2 % POSITIONS));
+                reports.add(report(voter, rest % 2 == 1, 2 + rest / 2 % POSITIONS));
             }
             check.accept(reports);
         }
     }
 
     private static Report report(long voter, boolean running, long zxid) {
-        return new Report(voter, running ? State.LEADERLESS : State.WAITING, zxid / 2, zxid, zxid / 2);
+        return new Report(voter, running ? State.LEADERLESS : State.WAITING, zxid / 2, zxid, zxid / 2, CLUSTER);
     }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -175,6 +176,51 @@ class LedgersTest {
         assertThat(presence(written(1), 0)).isEqualTo(Presence.FOUND);
     }
 
+    /** A folder in a file's place makes the operating system refuse to open it, as a lack of descriptors would. */
+    @Test
+    void anIoErrorIsNotTakenForDamage() throws Exception {
+        Writer writer = written(1);
+        cluster.stop(1);
+        Path folder = bookie();
+        Path index = folder.resolve("ledgers/current/locations/CURRENT");
+        Disks.obstruct(index);
+        cluster.launch(1);
+        Thread.sleep(3000);
+        assertThat(cluster.hasStarted(1)).isFalse();
+        assertThat(bookie()).isEqualTo(folder);
+
+        Disks.clear(index);
+        cluster.node(1);
+        cluster.stop(1);
+        Path entryLog = entryLogWith("payload 0");
+        Disks.obstruct(entryLog);
+        cluster.start(1);
+        answer(() -> ledgers.read("host-1", Integer.MAX_VALUE, 0));
+        assertThat(failure(ledgers.read("host-1", writer.id(), 0))).isEqualTo(ErrorCode.NO_REPLY);
+        assertThat(failure(ledgers.countIntact("host-1", writer.id(), 0))).isEqualTo(ErrorCode.NO_REPLY);
+
+        Disks.clear(entryLog);
+        assertThat(presence(writer, 0)).isEqualTo(Presence.FOUND);
+    }
+
+    @Test
+    void aScrubFindsDamageThatTheReadCacheHides() throws Exception {
+        Writer writer = written(3);
+        // This pushes the entries out of the small buffer that the bookie keeps for each file.
+        writer.append(new byte[100_000]).join();
+        cluster.stop(1);
+        cluster.start(1);
+        assertThat(presence(writer, 1)).isEqualTo(Presence.FOUND);
+        assertThat(ledgers.countIntact("host-1", writer.id(), 0).join()).isEqualTo(4);
+        Path entryLog = entryLogWith("payload 1");
+        Disks.flipBit(entryLog, Disks.text(entryLog).lastIndexOf("payload 1"));
+
+        assertThat(ledgers.countIntact("host-1", writer.id(), 0).join()).isEqualTo(1);
+        assertThat(ledgers.countIntact("host-1", writer.id(), 1).join()).isZero();
+        assertThat(ledgers.countIntact("host-1", writer.id(), 2).join()).isEqualTo(2);
+        assertThat(ledgers.countIntact("host-0", writer.id(), 0).join()).isEqualTo(4);
+    }
+
     @Test
     void ledgersAreFoundByTheirAuthor() throws Exception {
         List<Long> ids = new ArrayList<>();
@@ -206,7 +252,9 @@ class LedgersTest {
         }
         cluster.start(1);
 
-        assertThat(cluster.data(1).resolve("voter.damaged")).exists();
+        Outcomes.await(
+                "the voter's files are set aside",
+                () -> Files.exists(cluster.data(1).resolve("voter.damaged")));
         assertThat(presence(writer, 0)).isEqualTo(Presence.UNSURE);
         assertThat(presence(written(1), 0)).isEqualTo(Presence.FOUND);
     }
@@ -225,6 +273,17 @@ class LedgersTest {
 
     private static Presence presence(Writer writer, long entry) throws InterruptedException {
         return answer(() -> ledgers.read("host-1", writer.id(), entry)).presence();
+    }
+
+    /** The newest of node 1's entry logs that holds the text. */
+    private static Path entryLogWith(String text) throws IOException {
+        return cluster.files(1, bookie() + "/ledgers").stream()
+                .filter(file -> file.getFileName().toString().matches("\\p{XDigit}+\\.log"))
+                .filter(file ->
+                        file.getParent().endsWith("current") && Disks.text(file).contains(text))
+                .max(Comparator.comparing(
+                        file -> Long.parseLong(file.getFileName().toString().replace(".log", ""), 16)))
+                .orElseThrow();
     }
 
     private static Path bookie() throws IOException {

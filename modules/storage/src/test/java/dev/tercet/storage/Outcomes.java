@@ -1,7 +1,11 @@
 package dev.tercet.storage;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -25,6 +29,22 @@ final class Outcomes {
                 }
                 Thread.sleep(50);
             }
+        }
+    }
+
+    interface Condition {
+        boolean holds() throws IOException;
+    }
+
+    static void await(String what, Condition condition) throws InterruptedException {
+        Instant deadline = Instant.now().plusSeconds(60);
+        try {
+            while (!condition.holds()) {
+                assertThat(Instant.now()).as("waiting until %s", what).isBefore(deadline);
+                Thread.sleep(50);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

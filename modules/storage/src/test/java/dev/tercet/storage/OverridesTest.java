@@ -29,7 +29,7 @@ class OverridesTest {
                     .isTrue();
             cluster.stop(1, 2);
             cluster.launch(1);
-            cluster.awaitBookie(1);
+            cluster.awaitVoter(1);
             Thread.sleep(2000);
             assertThat(cluster.hasStarted(1)).isFalse();
             cluster.stop(1);

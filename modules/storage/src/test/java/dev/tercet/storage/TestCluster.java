@@ -7,9 +7,7 @@ import dev.tercet.runtime.Network;
 import dev.tercet.runtime.Rpc;
 import dev.tercet.runtime.Wire;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +17,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -43,8 +42,16 @@ final class TestCluster implements AutoCloseable {
     private final ExecutorService threads = Executors.newCachedThreadPool();
 
     TestCluster(int size, Path root, Path secrets) {
+        this(topology(size), root, secrets);
+    }
+
+    TestCluster(Topology topology, Path root, Path secrets) {
+        this.topology = topology;
         this.root = root;
         this.secrets = secrets;
+    }
+
+    private static Topology topology(int size) {
         List<Topology.Site> sites = new ArrayList<>();
         List<Topology.Link> links = new ArrayList<>();
         for (int site = 0; site < size; site++) {
@@ -54,7 +61,7 @@ final class TestCluster implements AutoCloseable {
                 links.add(new Topology.Link(List.of("site" + other, "site" + site), 10, 1000));
             }
         }
-        topology = new Topology(sites, links, null);
+        return new Topology(sites, links, null);
     }
 
     private static int freePorts() {
@@ -102,19 +109,27 @@ final class TestCluster implements AutoCloseable {
         return nodes.get(node).get(60, TimeUnit.SECONDS);
     }
 
-    /** A bookie that is stopped just as it opens its port keeps it for as long as the process lives. */
-    void awaitBookie(int node) throws IOException, InterruptedException {
-        int port = topology.node(name(node)).orElseThrow().bookiePort();
-        for (int tries = 1; ; tries++) {
-            try (Socket _ = new Socket("localhost", port)) {
-                return;
-            } catch (ConnectException notYet) {
-                if (tries == 600) {
-                    throw notYet;
-                }
-                Thread.sleep(100);
-            }
+    /** Waits until the node's start has failed, and returns why. */
+    Throwable refusal(int node) throws Exception {
+        try {
+            node(node);
+            throw new AssertionError(name(node) + " has started");
+        } catch (ExecutionException refused) {
+            nodes.remove(node);
+            handlers.remove(name(node));
+            return refused.getCause();
         }
+    }
+
+    /** Waits until the node's voter has read its disk, and answers the others. */
+    void awaitVoter(int node) throws InterruptedException {
+        Voter.Question question = new Voter.Question(0, 0);
+        Outcomes.await(
+                name(node) + " reports",
+                () -> !new Calls("test")
+                        .call(name(node), Voter.REPORT, question, 0)
+                        .handle((_, failure) -> failure != null)
+                        .join());
     }
 
     boolean hasStarted(int node) {

@@ -41,16 +41,25 @@ class TlsTest {
             assertThat(first.ledgers().read("host-1", writer.id(), 0).join().bytes())
                     .containsExactly(2);
 
-            Certificates forged = new Certificates(members.authority(), stranger.certificate(), stranger.key());
-            for (Optional<Certificates> credentials : List.of(Optional.<Certificates>empty(), Optional.of(forged))) {
+            String key = Files.readString(members.key());
+            for (Path file : cluster.files(0, ".")) {
+                assertThat(Disks.text(file).contains(key))
+                        .as("%s holds the key", file)
+                        .isFalse();
+            }
+
+            Credentials forged = new Credentials(
+                    Optional.of(new Certificates(members.authority(), stranger.certificate(), stranger.key())),
+                    Optional.empty());
+            for (Credentials credentials : List.of(Credentials.NONE, forged)) {
                 try (BookieLedgers intruder = new BookieLedgers(cluster.topology, null, credentials)) {
                     assertThat(failure(intruder.read("host-1", writer.id(), 0))).isEqualTo(ErrorCode.NO_REPLY);
                 }
             }
 
             // The voters have read their certificates already, so this changes only new clients.
-            ZooKeeperSettings.apply(Optional.of(forged), root);
-            try (Quorum intruder = new Quorum(new Voters(cluster.topology).nearestFirst("host-0"))) {
+            ZooKeeperSettings.apply(forged);
+            try (Quorum intruder = new Quorum(new Voters(cluster.topology).nearestFirst("host-0"), Optional.empty())) {
                 assertThat(failure(new ZooRegistry(intruder).read("key"))).isEqualTo(ErrorCode.NO_QUORUM);
             }
         }

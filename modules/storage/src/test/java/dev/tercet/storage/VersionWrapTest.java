@@ -19,11 +19,12 @@ class VersionWrapTest {
     @ValueSource(longs = {1L << 31, 1L << 32})
     void writesStayConditionalWhenTheVersionWraps(long wrap, @TempDir File folder) throws Exception {
         // The settings are the whole process's, and an earlier test may have turned TLS on.
-        ZooKeeperSettings.apply(Optional.empty(), folder.toPath());
+        ZooKeeperSettings.apply(Credentials.NONE);
+        VoterFiles.createEmpty(folder.toPath());
         ZooKeeperServer server = new ZooKeeperServer(folder, folder, 250);
         ServerCnxnFactory clients = ServerCnxnFactory.createFactory(new InetSocketAddress("localhost", 0), 0);
         clients.startup(server);
-        try (Quorum quorum = new Quorum(List.of(clients.getLocalAddress()))) {
+        try (Quorum quorum = new Quorum(List.of(clients.getLocalAddress()), Optional.empty())) {
             Registry registry = new ZooRegistry(quorum);
             Outcomes.answer(() -> registry.read("key"));
             assertThat(registry.write("key", new byte[0], Registry.ABSENT).join())
