@@ -9,34 +9,34 @@
 
   <!-- A module may depend only on those above it. -->
   <modules>
-    <module>modules/model</module>
-    <module>modules/api</module>
-    <module>modules/planner</module>
-    <module>modules/kernel</module>
-    <module>modules/runtime</module>
-    <module>modules/fakes</module>
-    <module>modules/host</module>
-    <module>modules/membership</module>
-    <module>modules/log</module>
-    <module>modules/route</module>
-    <module>modules/lane</module>
-    <module>modules/slice</module>
-    <module>modules/tally</module>
-    <module>modules/answer</module>
-    <module>modules/engine</module>
-    <module>modules/storage</module>
-    <module>modules/console</module>
-    <module>modules/http</module>
-    <module>modules/node</module>
-    <module>modules/client</module>
-    <module>modules/workload</module>
-    <module>modules/kafka</module>
-    <module>modules/local</module>
-    <module>modules/cli</module>
-    <module>modules/release</module>
-    <module>modules/simulation</module>
-    <module>modules/checker</module>
-    <module>modules/e2e</module>
+    <module>modules/core/model</module>
+    <module>modules/core/api</module>
+    <module>modules/core/planner</module>
+    <module>modules/core/kernel</module>
+    <module>modules/platform/interfaces</module>
+    <module>modules/platform/fakes</module>
+    <module>modules/platform/jvm</module>
+    <module>modules/platform/bookkeeper</module>
+    <module>modules/protocol/cluster</module>
+    <module>modules/protocol/replicated-log</module>
+    <module>modules/protocol/feed</module>
+    <module>modules/protocol/ingest</module>
+    <module>modules/protocol/slice</module>
+    <module>modules/protocol/tally</module>
+    <module>modules/protocol/query</module>
+    <module>modules/protocol/engine</module>
+    <module>modules/server/console</module>
+    <module>modules/server/http</module>
+    <module>modules/server/node</module>
+    <module>modules/tools/client</module>
+    <module>modules/tools/workload</module>
+    <module>modules/tools/kafka-source</module>
+    <module>modules/tools/local-cluster</module>
+    <module>modules/tools/cli</module>
+    <module>modules/tools/release</module>
+    <module>modules/verify/simulation</module>
+    <module>modules/verify/checker</module>
+    <module>modules/verify/e2e</module>
   </modules>
 
   <properties>
@@ -130,7 +130,7 @@
       </dependency>
       <dependency>
         <groupId>dev.tercet</groupId>
-        <artifactId>tercet-runtime</artifactId>
+        <artifactId>tercet-interfaces</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -140,22 +140,22 @@
       </dependency>
       <dependency>
         <groupId>dev.tercet</groupId>
-        <artifactId>tercet-membership</artifactId>
+        <artifactId>tercet-cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.tercet</groupId>
-        <artifactId>tercet-log</artifactId>
+        <artifactId>tercet-replicated-log</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.tercet</groupId>
-        <artifactId>tercet-route</artifactId>
+        <artifactId>tercet-feed</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.tercet</groupId>
-        <artifactId>tercet-lane</artifactId>
+        <artifactId>tercet-ingest</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -170,7 +170,7 @@
       </dependency>
       <dependency>
         <groupId>dev.tercet</groupId>
-        <artifactId>tercet-answer</artifactId>
+        <artifactId>tercet-query</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -180,12 +180,12 @@
       </dependency>
       <dependency>
         <groupId>dev.tercet</groupId>
-        <artifactId>tercet-host</artifactId>
+        <artifactId>tercet-jvm</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.tercet</groupId>
-        <artifactId>tercet-storage</artifactId>
+        <artifactId>tercet-bookkeeper</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -215,12 +215,12 @@
       </dependency>
       <dependency>
         <groupId>dev.tercet</groupId>
-        <artifactId>tercet-kafka</artifactId>
+        <artifactId>tercet-kafka-source</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
         <groupId>dev.tercet</groupId>
-        <artifactId>tercet-local</artifactId>
+        <artifactId>tercet-local-cluster</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

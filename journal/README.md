@@ -53,9 +53,9 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A node that loses only some of its peers](bugs/partial-partitions.md)
 - [A killed node could not start again: its port was taken](bugs/port-taken-while-down.md)
 - [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md)
-- [Readers stayed with a stalled twin that was less than a second behind](bugs/stalled-twin-just-behind.md)
+- [Readers stayed with a stalled replica that was less than a second behind](bugs/stalled-twin-just-behind.md)
 - [T fell 35 s behind when no link was wide enough](bugs/starved-links.md)
-- [T stood still when one twin was down and the other had lost its totals](bugs/stuck-beside-a-dead-twin.md)
+- [T stood still when one replica was down and the other had lost its totals](bugs/stuck-beside-a-dead-twin.md)
 - [After a cold start, two sites believed the wrong one of their two clocks](bugs/two-clocks-after-a-cold-start.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
 - [A node died under overload, and its heir took everything](bugs/overload-and-a-death.md)

@@ -21,7 +21,7 @@ Every answer was verified in all six runs, and all ended on 13,190,153 triangles
 | Bytes of graph and tallies a distinct edge | 64.6 | 64.4 | 1.0 |
 
 **This is mostly the [cold start](cold-start.md), not the steady state.** The runs are short and begin as soon as the cluster
-is up. The later commit starts half as many JVMs, and does much of its compiling in a rehearsal, whose CPU is not counted here:
+is up. The later commit starts half as many JVMs, and does much of its compiling in a warm-up, whose CPU is not counted here:
 whole runs, start and verification included, took a median of 1,131 CPU-seconds for the baseline and 1,199 for the later commit.
 The two were not compared warm, or with the same number of nodes.
 

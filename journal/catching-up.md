@@ -42,7 +42,7 @@ spell down to the gateways, without proof.
 
 ## What we changed
 
-*The others count on.* They were idle for ten minutes only because a sieve needs every lane's seal. Now the absent site's
+*The others count on.* They were idle for ten minutes only because a deduplicator needs every lane's seal. Now the absent site's
 partner takes its lanes over after 12 s without news, and seals empty epochs. That is what a retirement already did, and it
 is safe for the same reason: fencing one copy ends a log. The stand-in takes no batches and answers no look-ups. T stays
 frozen, as promised, because the absent site's parts do. No tally can move without that site's credits, so the others' go to
@@ -51,12 +51,12 @@ disk (`CreditLog`). They are never synced for their own sake, nor read after a r
 *The returning site reads first sights.* In run 2 it was itself the limit, though it had no records of its own in those
 epochs: every node fetched and sifted the whole of its partners' lanes, for classes that it only keeps. The others have now
 sifted those already. Their first-seen logs have half the records, and a slice needs only the log of its own index, so a
-quarter of the bytes. A sieve takes that way whenever logs with all its classes are 25 s ahead of it.
+quarter of the bytes. A deduplicator takes that way whenever logs with all its classes are 25 s ahead of it.
 
 The price: the others' graphs run ahead of T, so a listing at the frozen T has more log to look through (not measured); and
 each slice needs disk for its credits, up to `backlog_mb`.
 
-Not tried: letting twins share the work while T is far behind, one sifting and tallying and the other closing. The profile
+Not tried: letting replicas share the work while T is far behind, one sifting and tallying and the other closing. The profile
 promises 1.25 to 1.7 times, for a second way of working that only an outage would exercise.
 
 ## The cap

@@ -10,7 +10,7 @@ and the auditor is the contract's `audit.py`.
 
 CPU by thread name, from `/proc`, over 16 s of load. One run each, with surges, and the recount left out:
 
-| Nodes a site | Rehearsal | `up` | Compiler / all CPU-seconds | Refusals | Record-to-answer p99 | Ack p99 | Answer p99 |
+| Nodes a site | WarmUp | `up` | Compiler / all CPU-seconds | Refusals | Record-to-answer p99 | Ack p99 | Answer p99 |
 |--:|--:|--:|--:|--:|--:|--:|--:|
 | 4 | none | 21 s | 183 / 516 | 1,855 | 6,409 ms | 2,416 ms | 536 ms |
 | 4 | 15 s | 29 s | 100 / 437 | 0 | 3,820 ms | 688 ms | 631 ms |
@@ -19,15 +19,15 @@ CPU by thread name, from `/proc`, over 16 s of load. One run each, with surges, 
 | 2 | 15 s | 26 s | 47 / 273 | 0 | 2,379 ms | 205 ms | 309 ms |
 
 Every JVM compiles the same code on the same cores. So a local cluster now has **two nodes a site**, which is one slice and
-its twin, and its nodes **rehearse** for 20 s: each runs a miniature cluster in its own process, on made-up records and
-scratch files, while its storage starts (`Rehearsal`, `tercet node --rehearse`). Only a new cluster on 16 cores or more
+its peer replica, and its nodes **warm up** for 20 s: each runs a miniature cluster in its own process, on made-up records and
+scratch files, while its storage starts (`WarmUp`, `tercet node --jvm-warm-up`). Only a new cluster on 16 cores or more
 does. A restarted node has real work to warm up on, and the demo has no use for it.
 
-Four nodes a site still miss from cold: 2,311 ms after a rehearsal of 28 s, with uncommon traps off.
+Four nodes a site still miss from cold: 2,311 ms after a warm-up of 28 s, with uncommon traps off.
 
 ## What was left after that
 
-- **Some runs were still slow for 2 s.** In most, a node's rehearsal had died of a port that a neighbour took. Holding each
+- **Some runs were still slow for 2 s.** In most, a node's warm-up had died of a port that a neighbour took. Holding each
   port until just before its use did not cure that (4 nodes in 50). Trying again did (0 in 40).
 - **Acknowledgements stalled for up to 2 s, about 25 s into the load.** We suspected the disk, then the rolling of ledgers.
   The logs point to lanes: a node that joined early took both of its site's, and gave one back 30 s later. A new cluster now

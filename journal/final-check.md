@@ -61,7 +61,7 @@ At `7cb9021` only:
 - **A node at every site** broke `WATERMARK_IS_FRESH` (319 and 354 answers) and `INGEST_GOES_ON` (24 to 25 s at four sites). In the
   first run's logs, six takeovers waited 22.5 s, until the dead nodes were back. A takeover must learn where the log ends, and only the two
   nodes with its open ledger know, so *two* dead nodes at different sites should be enough. That is the safe choice, but the
-  documents named only the loss of both twins. They now name this too; the system is unchanged.
+  documents named only the loss of both replicas. They now name this too; the system is unchanged.
 - **The cold TLS cluster** broke `ANSWERS_GO_ON`: four sites gave no default answer for 19 to 29 s, within the first 40 s of
   load, while a node was being added. Most requests timed out at the recorder, and the machine's load average later read 84. Handshakes on
   cold code, repeated after each timeout, are the guess. Nothing was done about it, so **the second run's pass is not a fix**.

@@ -28,7 +28,7 @@ The properties draw new seeds in every run, so a rare failure would come as a su
 |---|---|---|---|---|---|---|---|---|
 | 384 | 63 | 71 | 90 | 125 | 241 | 615 | 140 | 147 |
 
-**Still tied to the machine's speed:** the checker's `PlantedBugTest`, whose cut lasts 5 s of real time; `RehearsalTest`, which has 15 s; and
+**Still tied to the machine's speed:** the checker's `PlantedBugTest`, whose cut lasts 5 s of real time; `WarmUpTest`, which has 15 s; and
 the first call of `HostRuntimeTest`. The first passed 21 runs of 21 at a load average of 40 to 70 on 32 cores, and failed most runs
 at 200. The second has its lanes up in 2 to 5 s, and failed at load averages of 100 to 200. Their limits were left alone, and the checker's tests now run with nothing beside them.
 

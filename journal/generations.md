@@ -1,6 +1,6 @@
 # Changing the plan
 
-**Problem.** New machines, drifting traffic, a retired site and a tally lost on both twins all move work while ingest runs.
+**Problem.** New machines, drifting traffic, a retired site and a tally lost on both replicas all move work while ingest runs.
 Handing a triple from one site to another at an epoch is where a count goes wrong: the new owner must credit from exactly
 where each tally had got to, and after a site is lost those places differ.
 
@@ -31,7 +31,7 @@ for that long.
   `memory_full`. A replan is now refused up front unless it fits, [growth included](bugs/replan-waits-for-a-dead-generation.md). The consequence is awkward: **add machines before the
   present ones are half full**, or add many at once. A retirement is never refused, and [overran the budget](bugs/recount-past-the-budget.md)
   until old graphs were made to give way.
-- A site that holds no edges never caught up, and a twin with a full disk held up the switch. Both are in `bugs/`.
+- A site that holds no edges never caught up, and a replica with a full disk held up the switch. Both are in `bugs/`.
 
-**Next.** Replace one twin at a time, which needs no spare memory but gives up the standby meanwhile; and let sites whose
+**Next.** Replace one replica at a time, which needs no spare memory but gives up the standby meanwhile; and let sites whose
 triples did not change keep their slices.

@@ -2,7 +2,7 @@
 
 The system's own verifier and simulation were written beside it, and could share its misreadings. So someone who wrote
 none of it listed the promises from the contract and the fault table (18 of them, in
-[guarantees.md](../docs/guarantees.md)), and wrote `modules/checker` with nothing but the JDK and Jackson.
+[guarantees.md](../docs/guarantees.md)), and wrote `modules/verify/checker` with nothing but the JDK and Jackson.
 
 ## Choices
 
@@ -12,7 +12,7 @@ none of it listed the promises from the contract and the fault table (18 of them
   promised 15 s and 5 minutes. Two are the checker's own, where the promise has no number: "goes on" is a gap of at most
   15 s, and "no lasting stall" is a minute. Faults on nodes and links last 20 s or more, so waiting one out fails.
 - **Analysts carry no watermark.** A client that did would hide a T that goes back.
-- **Overload is a flood of records that are already counted.** It tries admission and the sieve without making the
+- **Overload is a flood of records that are already counted.** It tries admission and the deduplicator without making the
   recount the slowest part. It does not try overload by triangle work.
 - **The judge is tested too.** `PlantedBugTest` runs the real recorder against a small server with one of 15 bugs, among
   them a double count on replay, an acknowledgement after one copy, and T advanced by timeout. Each breaks the promise

@@ -6,7 +6,7 @@ averages of 50 to 180. Later work on speed is in [kernel-speed.md](kernel-speed.
 
 ## The problem
 
-Ten billion edges must fit in 96 bytes each over the whole cluster. Tallies and JVMs take about 20, and twins halve the
+Ten billion edges must fit in 96 bytes each over the whole cluster. Tallies and JVMs take about 20, and replicas halve the
 rest: 38 bytes. An edge is counted at about 1.3 sites, in both directions, and only kept at 0.8 more. Each slice also
 has a row for nearly every local subscriber and for many foreign ones, which we put at 0.9 rows an edge. So a row's
 overhead matters as much as an entry's.
@@ -42,7 +42,7 @@ It was not built. What was built:
   is 7 bytes, and there is one 8-byte index entry for about 128 bytes of rows. No pointers, empty slots or free lists.
 - **Entries are the numbers themselves**, as wide as the row's widest: 5 bytes for 11 digits, 7 at most. There is no
   id table to keep or to miss the cache in.
-- **Two spare bits an entry replace the sieve's set.** Sifting writes the edge into the graph marked as not yet
+- **Two spare bits an entry replace the deduplicator's set.** Sifting writes the edge into the graph marked as not yet
   applied. A class that is only kept goes in the larger number's row alone, so only one slice has a row for it.
 - **A shard grows by 18%**, each on its own ladder of sizes. Hashing fills shards at the same pace, so on one ladder the
   whole slice would be copied within a few epochs.
@@ -52,7 +52,7 @@ It was not built. What was built:
 
 | | |
 |---|---|
-| Graph memory, all sites, twins included | **59.8 bytes a distinct edge** (counted at 1.23 sites, kept at 0.86) |
+| Graph memory, all sites, replicas included | **59.8 bytes a distinct edge** (counted at 1.23 sites, kept at 0.86) |
 | Busiest slice | 1.00 times its site's mean work |
 | One slice on 6 threads, unpinned, each step alone | sifts 83.5M of its site's records/s, applies 14.6M edges/s, loads 58.0M edges/s |
 

@@ -3,11 +3,11 @@
 A lane needs a log with one writer, two sites under every acknowledgement, and a new writer within seconds. BookKeeper
 gives fenced ledgers. It does not give a safe way to find a ledger's end: with two copies, its own recovery believes
 one "no such entry", and in our spike a bookie with a disk 8 s old cut 319 of 548 acknowledged entries without an error.
-Its takeover also took up to 11.6 s, much of it waiting for a session to expire. So `modules/log` uses ledgers as plain
+Its takeover also took up to 11.6 s, much of it waiting for a session to expire. So `modules/protocol/replicated-log` uses ledgers as plain
 storage and decides the rest itself.
 
 All times here are virtual milliseconds on the fake network, which has delay and bandwidth but no CPU cost. They are the
-quantities that the named tests assert on, so `mvn test -pl modules/log,modules/lane -am` reproduces them.
+quantities that the named tests assert on, so `mvn test -pl modules/protocol/replicated-log,modules/protocol/ingest -am` reproduces them.
 
 ## Where a ledger ends
 

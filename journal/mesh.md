@@ -12,8 +12,8 @@ the 42 that we looked at had all broken freshness.
 
 | Option | |
 |---|---|
-| Teach each part | Gossip, feeds, forwarded batches, questions and twins' copies would each need a way round. Not built: we had patched one case like that, and the next two looked nothing like it. |
-| A node with any broken path steps down | Turns the fault into one that is already handled. Not built: both ends see the same break, so both twins of a part might step down, and a small fault would become an outage. |
+| Teach each part | Gossip, feeds, forwarded batches, questions and replicas' copies would each need a way round. Not built: we had patched one case like that, and the next two looked nothing like it. |
+| A node with any broken path steps down | Turns the fault into one that is already handled. Not built: both ends see the same break, so both replicas of a part might step down, and a small fault would become an outage. |
 | **Mend the network underneath** | One class, and everything above it stays as it is. Chosen. It cannot carry BookKeeper's or ZooKeeper's traffic, so a little of the second option is needed too. |
 
 ## How

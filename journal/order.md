@@ -26,5 +26,5 @@ Clocks choose only *when* a lane seals. They follow the median of the sites, so 
 
 **Sifting without a second set.** The slice that an edge's larger number hashes to already knows whether that number is a
 neighbour of the smaller, so it decides first sights, and the other slices read its log. One trap: a slice must read *its
-own* first sights from its own log, never from its twin's. Otherwise it could apply an edge before sifting it, call it a
+own* first sights from its own log, never from its peer replica's. Otherwise it could apply an edge before sifting it, call it a
 repeat, and leave it out of the permanent record.

@@ -4,7 +4,7 @@ A first sweep of every kind of fault, looking for wrong answers and for stalls. 
 with 40 analysts on `carrier`, against `bin/tercet cluster up` on one 8-core virtual machine with 32 GB. Unless said
 otherwise: two nodes a site, 100,000 records/s, Halvard's links. Ten JVMs overfill eight cores (load averages of 10 to 50), so
 the times are on the slow side. Faults were `cluster` commands, signals and file operations; the scripts were not kept, and
-`modules/e2e` holds the lasting tests. Commits ran from af9570c to 8347cb3.
+`modules/verify/e2e` holds the lasting tests. Commits ran from af9570c to 8347cb3.
 
 **No run had a wrong answer, a lost edge or a T that went back.**
 

@@ -14,7 +14,7 @@ run against the production classes rather than a model of them.
 | Blocking code on virtual threads | 2.3 to 2.5 µs | What production runs (`host`), under one lock a node. The JDK chooses who runs next, so nothing replays. |
 | The same code on bare continuations | 0.31 to 0.35 µs | Chosen for `fakes`. One thread, one event queue, one seed. |
 
-The figures are CPU time in the two warm rounds of `dev.tercet.host.TurnCost` (a main class among the tests of `host`), on a
+The figures are CPU time in the two warm rounds of `dev.tercet.jvm.TurnCost` (a main class among the tests of `host`), on a
 busy machine. The price is an internal API, `jdk.internal.vm.Continuation`; only `fakes.Task` touches it, and no node ships it.
 
 Three tests keep the arrangement honest. `RuntimeContract` runs against both runtimes. `ArchitectureTest` forbids clocks,
@@ -40,7 +40,7 @@ Then the fourteen checkers of `Checker` judge what the clients recorded. Every b
 else, so whether it counts can be asked directly. `Recount` finds triangles with three nested loops over maps.
 
 ```
-mvn -pl modules/simulation -am test -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false    # 64 seeds a core
+mvn -pl modules/verify/simulation -am test -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false    # 64 seeds a core
     ... -Dseeds=5000 -DfirstSeed=10000    # other seeds
     ... -Dseed=144                        # one seed, with every node's log in virtual time
 ```
@@ -67,7 +67,7 @@ buffer or a file fills, since a simulated site takes under two batches a second.
 megabytes to a few hundred or thousand bytes. In a spare checkout:
 
 ```
-sed -i -E -f modules/simulation/cramped.sed modules/{log,route,lane,slice,tally,engine,simulation}/src/main/java/dev/tercet/*/*.java
+sed -i -E -f modules/verify/simulation/cramped.sed modules/{log,route,lane,slice,tally,engine,simulation}/src/main/java/dev/tercet/*/*.java
 ```
 
 ## What it found
@@ -100,7 +100,7 @@ let nodes share objects.
 
 A seed is too short and too light for most of what was added last. A site is retired at most 10 s after its loss, before anybody
 stands in for it, and no node is ever short of memory. So `cramped.sed` now also shortens the waits before a stand-in, a spill of
-credits, a sieve's shortcut and a snapshot. Counters, put into the spare copy, showed that each is then reached.
+credits, a deduplicator's shortcut and a snapshot. Counters, put into the spare copy, showed that each is then reached.
 
 | Seeds | Build | Failed | Reached |
 |---|---|---|---|

@@ -4,7 +4,7 @@
 
 One tally may hold 45M subscribers and take 3M credit rows a second. It runs ahead of T, so even an ordinary question is
 about the past, and `at=` reaches 15 minutes back: 2.7 billion rows at that rate. That cannot live in memory, and a
-question must not read it all. The tally must also restart without a recount, and rebuild its twin while it works.
+question must not read it all. The tally must also restart without a recount, and rebuild its peer replica while it works.
 
 ## What we chose
 
@@ -12,14 +12,14 @@ question must not read it all. The tally must also restart without a recount, an
 history of every subscriber, and the input of surges (see [surges.md](surges.md)).
 
 - **Dense ids.** A subscriber gets the next id of its shard when first seen; those first seen together go in the order
-  of their numbers. So the ids follow from the credits alone, and one twin can apply the other's entries.
+  of their numbers. So the ids follow from the credits alone, and one replica can apply the other's entries.
 - **Back pointers.** A record says when it last changed, and each change says when the one before it was. A past count
   is the present count less the changes on that chain: the cost follows how often the subscriber changed, not the
   distance. A hub costs one small read an epoch.
 - **Fuzzy snapshots.** The same "last changed" field makes replay idempotent, so a snapshot is copied 4,096 records at a
-  time between epochs, and never stops the applying. A full copy for a twin is the same snapshot, sent and not saved.
+  time between epochs, and never stops the applying. A full copy for a replica is the same snapshot, sent and not saved.
 - **Prepare, write, commit.** The table changes only after the entry is written, so a full disk leaves nothing half done.
-  Live epochs, replay and a twin's entries share the one commit.
+  Live epochs, replay and a replica's entries share the one commit.
 - **No cache of our own.** The newest entries are in the operating system's cache; the heap holds only their headers.
 
 We reasoned about two alternatives and built neither. Merging epochs into longer sorted runs bounds a hub's cost, but
@@ -28,7 +28,7 @@ writes every row once per level. Keeping versions in the table needs memory for 
 ## Measured
 
 ```
-mvn -pl modules/tally -am test-compile
+mvn -pl modules/protocol/tally -am test-compile
 java -Xmx400m --enable-native-access=ALL-UNNAMED -cp CLASSPATH dev.tercet.tally.TallyBenchmark DIR 45000000 3000000 20 4
 ```
 
@@ -53,7 +53,7 @@ reached only 2.9M and 3.1M rows/s, at three times the CPU a row.
 | Snapshot, and restart from it | 0.9 s, 0.5 s | 1.8 s, 1.1 s |
 
 Both fit a 400 MB heap. A 70 s run at 3M rows/s, of an earlier version with the same format, wrote 5.56 bytes a row.
-From that, 990 s of history at the top rate would take 16.5 GB of disk for each twin; no run was that long.
+From that, 990 s of history at the top rate would take 16.5 GB of disk for each replica; no run was that long.
 
 ## Wrong guesses
 
@@ -68,8 +68,8 @@ From that, 990 s of history at the top rate would take 16.5 GB of disk for each 
 ## Recovery
 
 An old disk is harmless here, since a tally is a pure function of the credits: it is merely behind. Damage is treated as
-an empty disk. A replica tries the slices, then its twin's log, then a full copy. The sender verifies all that it sends;
-otherwise damage that it had not yet noticed would be copied again and again. If neither twin can go on, the replica
+an empty disk. A replica tries the slices, then its peer replica's log, then a full copy. The sender verifies all that it sends;
+otherwise damage that it had not yet noticed would be copied again and again. If neither replica can go on, the replica
 reports itself stuck and the counts are recomputed. `StoreTest` and `TallyFaultsTest` hold all this to a naive model.
 
 Nothing scrubs old entries: damage to one is found when a question or a copy reads it.

@@ -144,5 +144,5 @@ of them. They were read, not run.
 |---|---|---|
 | `WanTest` isolates a node again (`c2d6523`) | Yes: an isolation that cut nothing would have passed. | Stricter. It pins the peers, for all and for named ones, and parts them by the code that `cluster isolate` uses. |
 | `IngestTest` asks before it waits (`cd075c2`) | Yes: it raced the timeout for silent connections. | As strict. One request is added, and no assertion changes. |
-| `cramped.sed` (`9069966`) | Yes: one rule matched nothing. | Stricter. Applied to the sources, each new rule changes a constant. It also shrinks `Rehearsal`'s budget, which the simulation does not use. |
+| `cramped.sed` (`9069966`) | Yes: one rule matched nothing. | Stricter. Applied to the sources, each new rule changes a constant. It also shrinks `WarmUp`'s budget, which the simulation does not use. |
 | Full memory at full length (`fc0e92c`) | Yes: it demanded acknowledgements where the promise allows refusals. | As strict. `memory_full` must still come, and answers must stay fresh through two minutes of it. Only 25 s more of the same go unobserved. Neither version tests a recovery from it. |

@@ -55,7 +55,7 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is down. Until it is back, its twins have no standby."
+          summary: "{{ $labels.instance }} is down. Until it is back, its replicas have no standby."
 
       - alert: TercetNodeNotReady
         expr: tercet_ready == 0

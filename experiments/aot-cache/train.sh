@@ -7,7 +7,7 @@ require_jdk
 scratch=$(mktemp -d)
 trap 'bin/tercet cluster down "$scratch/cluster"; rm -rf "$scratch"' EXIT
 
-bin/tercet cluster up "$scratch/cluster" --rehearse 0
+bin/tercet cluster up "$scratch/cluster" --jvm-warm-up 0
 # Only the first node of the first site is recorded. It is a voter, so it runs all the code that a node can.
 bin/tercet cluster kill "$scratch/cluster" oslo-1
 TERCET_JAVA_OPTS="-XX:AOTMode=record -XX:AOTConfiguration=$scratch/%p.conf" \

@@ -3,7 +3,7 @@
 **Found by** reading, then shown on the simulated runtime. Only admission looked at the budget, and it can refuse only new
 batches. With four sites 60% full, retiring one took the survivors to 114%, 115% and **169%** of their budgets. The default budget is
 three quarters of what the heap leaves, so at about 133% a real node is killed; it would then load both generations again, and
-be killed again, as would its twin. The recount after a lost tally reached 138% from 70%. A backlog had no limit either.
+be killed again, as would its peer replica. The recount after a lost tally reached 138% from 70%. A backlog had no limit either.
 
 The site at 169% would not have fitted even without the old graph: the new plan gave it 1.8 times its old share. The planner
 minimises traffic, and knows nothing of free memory.

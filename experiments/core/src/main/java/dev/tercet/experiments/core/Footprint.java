@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * {@code Footprint FILE SLICES THREADS}: builds every slice of the five Halvard sites under the planner's plan, one
- * site at a time, and prints the memory and the rates of a slice. Twins are equal, so the cluster's memory is twice the
+ * site at a time, and prints the memory and the rates of a slice. Replicas are equal, so the cluster's memory is twice the
  * sum.
  */
 public final class Footprint {
@@ -109,7 +109,7 @@ public final class Footprint {
                 triangles,
                 (double) countedEdges / edges,
                 (double) (heldEdges - countedEdges) / edges);
-        System.out.printf(Locale.ROOT, "%.1f bytes a distinct edge, twins included%n", 2.0 * bytes / edges);
+        System.out.printf(Locale.ROOT, "%.1f bytes a distinct edge, replicas included%n", 2.0 * bytes / edges);
         System.out.printf(
                 Locale.ROOT,
                 "a slice, each of these alone: sifts %.1fM of the site's records/s, applies %.1fM edges/s, loads %.1fM edges/s%n",

@@ -32,9 +32,9 @@ public final class Reload {
     private static List<byte[]> firstSights(Recording recording, int threads) {
         EdgeCodec codec = new EdgeCodec(new Homes(Topology.halvard(), CoreRate.SEED));
         List<byte[]> log = new ArrayList<>();
-        try (SliceGraph sieve = CoreRate.wholeSite(0, 1, threads)) {
+        try (SliceGraph deduplicator = CoreRate.wholeSite(0, 1, threads)) {
             for (int epoch = 0; epoch < recording.epochs(); epoch++) {
-                log.add(codec.encode(sieve.sift(recording.epoch(epoch))));
+                log.add(codec.encode(deduplicator.sift(recording.epoch(epoch))));
             }
         }
         return log;

@@ -1,5 +1,0 @@
-/**
- * The last step of the path: fixes a question's watermark, and gathers the counts at it from tallies and slices. Read
- * {@code Answerer} first.
- */
-package dev.tercet.answer;

@@ -1,0 +1,184 @@
+package dev.tercet.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.model.Generation;
+import dev.tercet.model.Plan;
+import dev.tercet.model.Regions;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
+import dev.tercet.model.TopologyFile;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+
+class PlannerTest {
+    private static final Topology HALVARD = Topology.halvard();
+    private static final int OSLO = 0;
+    private static final int MADRID = 1;
+    private static final int OREGON = 3;
+    private static final int SINGAPORE = 4;
+
+    @Property(tries = 60)
+    void everyTripleIsCountedWhereItsClassesAreAndEveryClassHasTwoHolders(
+            @ForAll @IntRange(min = 2, max = 8) int sites, @ForAll Settings.Routing routing, @ForAll long seed) {
+        Random random = new Random(seed);
+        Topology topology = randomTopology(sites, routing, random);
+        Set<Integer> retired =
+                random.ints(random.nextInt(sites - 1), 0, sites).boxed().collect(Collectors.toSet());
+        long[][] records = new long[sites][Regions.classes(sites)];
+        Arrays.stream(records).forEach(row -> Arrays.setAll(row, _ -> random.nextInt(3) * random.nextLong(1000)));
+        Traffic traffic = random.nextBoolean() ? Traffic.expected(topology) : Traffic.measured(records);
+
+        Generation generation = Planner.generation(1, topology, retired, traffic);
+
+        Plan plan = generation.plan();
+        assertThat(plan.owners()).hasSize(Regions.triples(sites)).noneMatch(retired::contains);
+        for (int edgeClass = 0; edgeClass < Regions.classes(sites); edgeClass++) {
+            long bit = 1L << edgeClass;
+            assertThat(plan.held()).filteredOn(held -> (held & bit) != 0).hasSizeGreaterThanOrEqualTo(2);
+        }
+        for (int site = 0; site < sites; site++) {
+            assertThat(plan.counted(site) & ~plan.held().get(site)).isZero();
+            assertThat(plan.partners().get(site))
+                    .doesNotContain(site)
+                    .doesNotHaveDuplicates()
+                    .noneMatch(retired::contains);
+            if (retired.contains(site)) {
+                assertThat(plan.held().get(site)).isZero();
+                assertThat(plan.tallySites().get(site)).isNotIn(retired);
+                assertThat(generation.parts(site)).isZero();
+            } else {
+                assertThat(plan.tallySites().get(site)).isEqualTo(site);
+                assertThat(plan.partners().get(site)).hasSize(sites - retired.size() - 1);
+                assertEvenlyHosted(topology.nodeNames(site), generation.hosts().get(site));
+            }
+        }
+    }
+
+    @Test
+    void theSameInputGivesTheSamePlan() {
+        assertThat(plan(HALVARD)).isEqualTo(plan(Topology.halvard()));
+    }
+
+    @Test
+    void carrierTrafficCrossesLittleMoreThanOnceAndSitesShareTheWork() {
+        Forecast forecast = forecast(HALVARD, 1);
+        assertThat(forecast.copies()).isBetween(1.0, 1.5);
+        assertThat(Collections.max(forecast.shares())).isLessThan(0.38);
+        assertThat(forecast.excesses()).isEmpty();
+    }
+
+    @Test
+    void trafficWithoutLocalityStaysWellBelowBroadcast() {
+        assertThat(forecast(HALVARD, 0).copies()).isLessThan(2.5);
+    }
+
+    @Test
+    void thePlanForCarrierTrafficCopesWithoutLocalityToo() {
+        Forecast surprised = Forecast.of(HALVARD, Set.of(), Traffic.expected(HALVARD, 0), plan(HALVARD));
+        assertThat(surprised.copies()).isLessThan(2.5);
+    }
+
+    @Test
+    void broadcastSendsFourCopiesAndCentralOverloadsOneSite() {
+        assertThat(forecast(routed(Settings.Routing.BROADCAST), 1).copies()).isBetween(3.999, 4.001);
+        assertThat(Collections.max(forecast(routed(Settings.Routing.CENTRAL), 1).shares()))
+                .isBetween(0.999, 1.001);
+    }
+
+    @Test
+    void aLongerOrNarrowerLinkIsAvoided() {
+        assertThat(plan(HALVARD).partners().get(OSLO).getFirst()).isEqualTo(MADRID);
+        assertThat(plan(withLink(OSLO, MADRID, 400, 10_000))
+                        .partners()
+                        .get(OSLO)
+                        .getFirst())
+                .isNotEqualTo(MADRID);
+        Forecast narrow = forecast(withLink(OSLO, MADRID, 40, 10), 1);
+        assertThat(narrow.mbitS().get(OSLO).get(MADRID)).isLessThanOrEqualTo(5);
+        assertThat(narrow.excesses()).isEmpty();
+    }
+
+    @Test
+    void aSiteStaysWithinItsShareOrTheForecastSaysSo() {
+        assertThat(forecast(withMaxShare(OREGON, 0.1), 1).shares().get(OREGON)).isLessThanOrEqualTo(0.1);
+        Topology small = withMaxShare(SINGAPORE, 0.1);
+        assertThat(Forecast.of(small, Set.of(), Traffic.expected(small), plan(HALVARD))
+                        .excesses())
+                .containsExactly("site singapore holds more than its max_share");
+    }
+
+    @Test
+    void theLastSiteTakesEverything() {
+        Plan plan = Planner.plan(HALVARD, Set.of(0, 1, 2, 3), Traffic.expected(HALVARD));
+        assertThat(plan.owners()).containsOnly(SINGAPORE);
+        assertThat(plan.tallySites()).containsOnly(SINGAPORE);
+    }
+
+    private static void assertEvenlyHosted(List<String> nodes, List<List<String>> parts) {
+        assertThat(parts)
+                .isNotEmpty()
+                .allSatisfy(replicas -> assertThat(replicas).doesNotHaveDuplicates().hasSize(Math.min(2, nodes.size())));
+        assertThat(nodes.stream()
+                        .map(node -> parts.stream()
+                                .filter(replicas -> replicas.contains(node))
+                                .count())
+                        .distinct())
+                .hasSize(1);
+    }
+
+    private static Plan plan(Topology topology) {
+        return Planner.plan(topology, Set.of(), Traffic.expected(topology));
+    }
+
+    private static Forecast forecast(Topology topology, double locality) {
+        Traffic traffic = Traffic.expected(topology, locality);
+        return Forecast.of(topology, Set.of(), traffic, Planner.plan(topology, Set.of(), traffic));
+    }
+
+    private static Topology routed(Settings.Routing routing) {
+        return new Topology(HALVARD.sites(), HALVARD.links(), HALVARD.settings().withRouting(routing));
+    }
+
+    private static Topology withLink(int a, int b, double roundTripMs, double mbitS) {
+        List<Topology.Link> links = new ArrayList<>(HALVARD.links());
+        links.set(
+                links.indexOf(HALVARD.link(a, b)),
+                new Topology.Link(HALVARD.link(a, b).between(), roundTripMs, mbitS));
+        return new Topology(HALVARD.sites(), links, null);
+    }
+
+    private static Topology withMaxShare(int site, double share) {
+        List<Topology.Site> sites = new ArrayList<>(HALVARD.sites());
+        Topology.Site old = sites.get(site);
+        sites.set(
+                site,
+                new Topology.Site(old.name(), old.prefix(), old.subscribers(), old.recordsPerS(), 0, null, share));
+        return new Topology(sites, HALVARD.links(), null);
+    }
+
+    private static Topology randomTopology(int count, Settings.Routing routing, Random random) {
+        List<Topology.Site> sites = new ArrayList<>();
+        List<Topology.Link> links = new ArrayList<>();
+        for (int site = 0; site < count; site++) {
+            String name = "s" + site;
+            List<Topology.Node> nodes = IntStream.range(0, 1 + random.nextInt(6))
+                    .mapToObj(node -> new Topology.Node(name + "-" + node, name + "-" + node, 7000, 8000))
+                    .toList();
+            sites.forEach(other -> links.add(
+                    new Topology.Link(List.of(other.name(), name), random.nextInt(300), 1 + random.nextInt(1000))));
+            sites.add(new Topology.Site(name, "1" + site, 0, random.nextInt(3) * 200_000L, 0, nodes));
+        }
+        return TopologyFile.validate(new Topology(sites, links, Settings.DEFAULT.withRouting(routing)));
+    }
+}

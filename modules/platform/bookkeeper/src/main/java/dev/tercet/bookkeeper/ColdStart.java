@@ -1,0 +1,113 @@
+package dev.tercet.bookkeeper;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Decides whether a voter may start while there is no leader, although any one voter's disk may be old or empty.
+ *
+ * <p>A committed write was on a quorum of disks, so it is still on all but one of those: with five voters, on the two
+ * most advanced. ZooKeeper elects the most advanced member of a quorum, so the one quorum that could lose the write is
+ * that of all the other three. A voter therefore starts only if it is surely not one of those three, or if a voter
+ * behind it is waiting. The last of the three to be waiting then has no reason to start, and stays out until there is a
+ * leader. This holds even when the voters have heard from different peers.
+ *
+ * <p>That covers a disk that is old without anybody knowing. A voter that is known to lack the cluster's state, because
+ * its disk is empty, damaged or another cluster's, does not start at all. The others start only if a quorum of them
+ * holds the state of one cluster, so any number of such disks can cost time but no write.
+ */
+public final class ColdStart {
+    public enum State {
+        WAITING,
+        LEADERLESS,
+        LED
+    }
+
+    /**
+     * The epoch and the zxid mean nothing in state LED.
+     *
+     * @param zxid 0 if the voter has no state that it can use
+     * @param cluster the id of the cluster whose folder the voter has, 0 if the folder has never been in one, and
+     *     negative if that is not known
+     */
+    public record Report(long voter, State state, long epoch, long zxid, long acceptedEpoch, long cluster) {
+        boolean holdsStateOf(long id) {
+            return cluster == id && zxid > 0;
+        }
+
+        /** As the voters of the given cluster must see it. */
+        Report seenFrom(long id) {
+            return holdsStateOf(id) ? this : new Report(voter, state, 0, 0, 0, cluster);
+        }
+
+        Report in(State other) {
+            return new Report(voter, other, epoch, zxid, acceptedEpoch, cluster);
+        }
+    }
+
+    private static final Comparator<Report> PROGRESS =
+            Comparator.comparingLong(Report::epoch).thenComparingLong(Report::zxid);
+    private static final Comparator<Report> RANK = PROGRESS.thenComparingLong(Report::voter);
+
+    private ColdStart() {}
+
+    /** @param others fresh reports from those of the other voters that answered */
+    public static boolean mayStart(int voters, Report self, List<Report> others) {
+        List<Report> all = Stream.concat(Stream.of(self), others.stream()).toList();
+        if (all.stream().allMatch(report -> report.cluster() == ClusterId.NONE)) {
+            return mayStartWithOneOldDisk(voters, self, others); // The cluster is being founded.
+        }
+        if (voters == 2) {
+            // Both are needed for a quorum, but then every write is on both, and the more advanced is elected.
+            return all.stream()
+                                    .map(Report::cluster)
+                                    .filter(id -> id > 0)
+                                    .distinct()
+                                    .count()
+                            == 1
+                    && all.stream().anyMatch(report -> report.cluster() > 0 && report.zxid() > 0)
+                    && mayStartWithOneOldDisk(voters, self, others);
+        }
+        long id = self.cluster();
+        return self.holdsStateOf(id)
+                && all.stream().filter(report -> report.holdsStateOf(id)).count() > voters / 2
+                && mayStartWithOneOldDisk(
+                        voters,
+                        self,
+                        others.stream().map(other -> other.seenFrom(id)).toList());
+    }
+
+    /** The highest epoch that a voter of this one's cluster has promised to follow. An old disk may have forgotten it. */
+    static long highestPromise(Report self, List<Report> others) {
+        return others.stream()
+                .filter(other -> other.cluster() == self.cluster() || self.cluster() <= 0)
+                .mapToLong(Report::acceptedEpoch)
+                .max()
+                .orElse(0);
+    }
+
+    private static boolean mayStartWithOneOldDisk(int voters, Report self, List<Report> others) {
+        int quorum = voters / 2 + 1;
+        int silent = voters - 1 - others.size();
+        if (others.size() + 1 < Math.min(voters, voters - quorum + 2)
+                || others.stream().anyMatch(other -> other.state() == State.LED)) {
+            return false;
+        }
+        // With an even number, any two quorums share two voters, and one of those has a good disk.
+        if (voters == 1 || voters % 2 == 0) {
+            return true;
+        }
+        if (countAhead(self, others, PROGRESS) + silent < quorum - 1) {
+            return true;
+        }
+        boolean anotherStaysOut =
+                others.stream().anyMatch(other -> other.state() == State.WAITING && RANK.compare(other, self) < 0);
+        // Only the leading quorum starts, so that a second bad disk usually does no harm either.
+        return anotherStaysOut && countAhead(self, others, RANK) < quorum;
+    }
+
+    private static long countAhead(Report self, List<Report> others, Comparator<Report> order) {
+        return others.stream().filter(other -> order.compare(other, self) > 0).count();
+    }
+}

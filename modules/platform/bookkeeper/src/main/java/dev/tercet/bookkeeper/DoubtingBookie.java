@@ -1,0 +1,129 @@
+package dev.tercet.bookkeeper;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.discover.BookieServiceInfo;
+import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.util.DiskChecker;
+
+/**
+ * A bookie that does not trust its own disk. To a ledger that is in {@link Doubt} it takes no appends, since it may
+ * have forgotten a fence, and it never says that an entry is absent, since it may have forgotten the entry. That makes
+ * BookKeeper's cookies unnecessary, and it does not register in ZooKeeper either.
+ */
+final class DoubtingBookie extends BookieImpl {
+    /**
+     * BookKeeper's protocol has no request to check entries where they lie. So a read whose entry number has this flag
+     * checks the entries from that number on, and the reply's last confirmed entry is the last one found intact.
+     */
+    static final long SCRUB_FLAG = 1L << 62;
+
+    /** Other reads wait behind a scrub, so one request does only this much. */
+    private static final long SCRUB_BYTES = 4 << 20;
+
+    private static final int SCRUB_ENTRIES = 1024;
+
+    private final FailStopStorage storage;
+    private final Doubt doubt;
+
+    DoubtingBookie(
+            ServerConfiguration settings,
+            FailStopStorage storage,
+            DiskChecker disk,
+            LedgerDirsManager folders,
+            ByteBufAllocator allocator,
+            Doubt doubt)
+            throws IOException, InterruptedException, BookieException {
+        super(
+                settings,
+                null,
+                storage,
+                disk,
+                folders,
+                folders,
+                NullStatsLogger.INSTANCE,
+                allocator,
+                BookieServiceInfo.NO_INFO);
+        this.storage = storage;
+        this.doubt = doubt;
+        storage.registerLedgerDeletionListener(doubt::deleted);
+    }
+
+    @Override
+    public void addEntry(ByteBuf entry, boolean ackBeforeSync, WriteCallback callback, Object context, byte[] key)
+            throws IOException, BookieException, InterruptedException {
+        if (doubt.covers(entry.getLong(entry.readerIndex()))) {
+            entry.release();
+            throw BookieException.create(BookieException.Code.LedgerFencedException);
+        }
+        super.addEntry(entry, ackBeforeSync, callback, context, key);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> fenceLedger(long ledger, byte[] key) throws IOException, BookieException {
+        return doubt.coversForGood(ledger) ? CompletableFuture.completedFuture(true) : super.fenceLedger(ledger, key);
+    }
+
+    @Override
+    public ByteBuf readEntry(long ledger, long entry) throws IOException, BookieException {
+        if (entry >= SCRUB_FLAG) {
+            long lastIntact = scrub(ledger, entry - SCRUB_FLAG);
+            return Unpooled.wrappedBuffer(new StoredEntry(ledger, entry, lastIntact, 0, new byte[0]).encode());
+        }
+        try {
+            return super.readEntry(ledger, entry);
+        } catch (NoLedgerException | NoEntryException absent) {
+            if (doubt.covers(ledger)) {
+                throw new BookieException.DataUnknownException(absent);
+            }
+            throw absent;
+        } catch (IOException | RuntimeException failure) {
+            rethrowIoError(failure, ledger, entry);
+            throw new BookieException.DataUnknownException(failure);
+        }
+    }
+
+    private long scrub(long ledger, long first) throws IOException, BookieException {
+        long next = first;
+        for (long bytes = 0; bytes < SCRUB_BYTES && next < first + SCRUB_ENTRIES; next++) {
+            ByteBuf stored;
+            try {
+                stored = storage.readStored(ledger, next);
+            } catch (IOException | RuntimeException failure) {
+                rethrowIoError(failure, ledger, next);
+                break;
+            }
+            byte[] encoded = ByteBufUtil.getBytes(stored);
+            stored.release();
+            if (StoredEntry.decode(encoded).isEmpty()) {
+                break;
+            }
+            bytes += encoded.length;
+        }
+        return next - 1;
+    }
+
+    /** The request fails and is made again. To say "unsure" instead could end a ledger before an entry that is there. */
+    private void rethrowIoError(Exception failure, long ledger, long entry) throws IOException {
+        if (storage.isIoError(failure, ledger, entry)) {
+            throw new IOException("cannot read an entry now", failure);
+        }
+    }
+
+    /**
+     * BookKeeper adds this to every reply. Nobody uses it, and a damaged last entry would fail the reads of all others.
+     */
+    @Override
+    public long readLastAddConfirmed(long ledger) {
+        return -1;
+    }
+}

@@ -1,0 +1,215 @@
+package dev.tercet.bookkeeper;
+
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Ledgers;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.BookieResources;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.proto.BookieServer;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+import org.apache.bookkeeper.util.DiskChecker;
+import org.rocksdb.NativeLibraryLoader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps this node's bookie running. It serves reads and fences as soon as its files are open, and appends once
+ * ZooKeeper has told it which ledgers are newer than itself.
+ *
+ * <p>After an I/O error it tries again. Files that are too damaged to open are set aside, and deleted only when every
+ * ledger that they may hold has been trimmed or copied elsewhere.
+ */
+final class LocalBookie implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(LocalBookie.class);
+    private static final long POLL_MILLIS = 250;
+    private static final int POLLS_PER_COLLECTION = 20;
+    private static final long ROOM_TO_OPEN_BYTES = 8 << 20;
+
+    private static final int ATTEMPTS = 3;
+
+    private final Topology.Node self;
+    private final BookieFolders folders;
+    private final Label label;
+    private final Credentials credentials;
+    private final LedgerIds ids;
+    private final CompletableFuture<Void> writable = new CompletableFuture<>();
+    private final Supervisor supervisor;
+    private int failedOpenings;
+    private int failedReplays;
+
+    /** @param folders must be known to be this cluster's, since another cluster's ledgers have the same numbers */
+    LocalBookie(
+            Topology.Node self,
+            BookieFolders folders,
+            Label label,
+            Credentials credentials,
+            LedgerIds ids,
+            Consumer<String> giveUp) {
+        this.self = self;
+        this.folders = folders;
+        this.label = label;
+        this.credentials = credentials;
+        this.ids = ids;
+        supervisor = new Supervisor("bookie", this::run, giveUp);
+    }
+
+    /** Done once the bookie has begun to take appends. */
+    CompletableFuture<Void> writable() {
+        return writable;
+    }
+
+    private void run() throws Exception {
+        Path folder = folders.current();
+        if (Folders.freeBytes(folder) < ROOM_TO_OPEN_BYTES) {
+            throw new IOException("the disk of " + folder + " is full");
+        }
+        // By default RocksDB unpacks itself under a new temporary name, which every killed process leaves behind.
+        NativeLibraryLoader.getInstance().loadLibrary(folders.root().getParent().toString());
+        Doubt doubt = new Doubt();
+        FailStopStorage storage = new FailStopStorage(folder);
+        BookieServer server = start(folder, storage, doubt);
+        try {
+            long firstLedger = freshLedger();
+            doubt.beganAt(firstLedger);
+            writable.complete(null);
+            for (long poll = 1; server.isRunning(); poll++) {
+                Thread.sleep(POLL_MILLIS);
+                boolean room = Folders.freeBytes(folder) >= Folders.ROOM_BYTES;
+                if (storage.hasFailed() && room) {
+                    return;
+                }
+                if (poll % POLLS_PER_COLLECTION == 0) {
+                    // BookKeeper's own schedule begins one period later for each bookie that the process has had.
+                    storage.forceGC(false, room);
+                    deleteSetAside(firstLedger);
+                }
+            }
+        } finally {
+            server.shutdown();
+        }
+    }
+
+    private void deleteSetAside(long firstLedger) throws InterruptedException {
+        try {
+            List<Path> setAside = folders.setAside();
+            if (!setAside.isEmpty() && ids.live().get().stream().allMatch(ledger -> ledger > firstLedger)) {
+                for (Path folder : setAside) {
+                    LOG.info("Deleting {}, since none of its ledgers is in use any more", folder);
+                    Folders.delete(folder);
+                }
+            }
+        } catch (IOException | ExecutionException notNow) {
+            LOG.debug("The bookie's old folders stay for now", notNow);
+        }
+    }
+
+    private BookieServer start(Path folder, FailStopStorage storage, Doubt doubt) throws Exception {
+        ServerConfiguration settings = BookieSettings.server(self, folder, credentials);
+        ByteBufAllocator allocator = BookieResources.createAllocator(settings);
+        DiskChecker disk = BookieResources.createDiskChecker(settings);
+        BookieImpl.checkDirectoryStructure(BookieImpl.getCurrentDirectory(settings.getLedgerDirs()[0]));
+        LedgerDirsManager dirs = BookieResources.createLedgerDirsManager(settings, disk, NullStatsLogger.INSTANCE);
+        // A failed opening leaks BookKeeper's caches and RocksDB's locks. So wait here for as long as the disk is
+        // unwell, and have the process restarted if an opening fails all the same.
+        for (String index : List.of("ledgers", "locations")) {
+            Folders.requireReadable(Files.createDirectories(folder.resolve("ledgers/current/" + index)));
+        }
+        try {
+            storage.initialize(settings, new LiveLedgers(ids), dirs, dirs, NullStatsLogger.INSTANCE, allocator);
+            failedOpenings = 0;
+        } catch (IOException | RuntimeException e) {
+            if (++failedOpenings == ATTEMPTS) {
+                throw new Supervisor.Fatal("cannot open " + folder, e);
+            }
+            if (!Folders.isIoError(e)) {
+                setAside(folder);
+            }
+            throw e;
+        }
+        BookieServer server = null;
+        try {
+            DoubtingBookie bookie = new DoubtingBookie(settings, storage, disk, dirs, allocator, doubt);
+            server = new BookieServer(
+                    settings, bookie, NullStatsLogger.INSTANCE, allocator, new UncleanShutdownDetectionImpl(dirs));
+            replayAndServe(folder, server, storage);
+            return server;
+        } catch (Exception e) {
+            storage.stopFlushing();
+            if (server != null) {
+                server.shutdown();
+            }
+            storage.shutdown();
+            throw e;
+        }
+    }
+
+    private void replayAndServe(Path folder, BookieServer server, FailStopStorage storage)
+            throws IOException, InterruptedException {
+        RuntimeException cause = null;
+        try {
+            server.start();
+        } catch (RuntimeException e) {
+            cause = e;
+        }
+        if (Thread.interrupted()) {
+            throw new InterruptedException();
+        }
+        if (server.isRunning()) {
+            failedReplays = 0;
+            return;
+        }
+        IOException failure = new IOException("cannot replay the journal in " + folder, cause);
+        if (storage.hasFailed() || Folders.isIoError(failure)) {
+            throw failure;
+        }
+        // BookKeeper does not say why a replay failed. It is damage only if it keeps failing on files that can be read.
+        Folders.requireReadable(folder.resolve("journal/current"));
+        if (Folders.freeBytes(folder) < Folders.ROOM_BYTES) {
+            throw new IOException("the disk of " + folder + " is full", failure);
+        }
+        if (++failedReplays == ATTEMPTS) {
+            setAside(folder);
+        } else {
+            // The mark says where the replay begins. Without it, all of the journal is replayed.
+            Files.deleteIfExists(folder.resolve("ledgers/current/lastMark"));
+        }
+        throw failure;
+    }
+
+    private void setAside(Path folder) throws IOException {
+        failedReplays = 0;
+        LOG.error("The bookie's files in {} are damaged, and are set aside", folder);
+        folders.startAfresh(label);
+    }
+
+    private long freshLedger() throws InterruptedException {
+        for (boolean first = true; ; first = false) {
+            try {
+                long ledger = ids.create(new Ledgers.Author("start of " + self.name(), 0))
+                        .get();
+                ids.delete(ledger);
+                return ledger;
+            } catch (ExecutionException noQuorum) {
+                if (first) {
+                    LOG.info("The bookie of {} takes no appends until the registry has a quorum", self.name());
+                }
+                Thread.sleep(POLL_MILLIS);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        supervisor.close();
+    }
+}

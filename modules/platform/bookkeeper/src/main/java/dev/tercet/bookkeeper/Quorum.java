@@ -1,0 +1,167 @@
+package dev.tercet.bookkeeper;
+
+import com.google.common.net.HostAndPort;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends each request to the nearest voter that answers promptly. There is always a session with the home voter, or an
+ * attempt at one; the other voters are dialled only while that is in trouble. All state belongs to one thread.
+ */
+final class Quorum implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Quorum.class);
+    private static final long DEADLINE_MILLIS = 5000;
+    private static final int MAX_CALLS = 10_000;
+    private static final long TICK_MILLIS = 25;
+    private static final int HOME_REDIAL_TICKS = 8;
+    private static final int AWAY_REDIAL_TICKS = 32;
+    private static final int AWAY_LINGER_TICKS = 400;
+
+    private record Call<T>(
+            Function<Session, CompletableFuture<T>> request, boolean repeatable, CompletableFuture<T> result) {}
+
+    private final List<InetSocketAddress> voters;
+    private final Optional<Password> password;
+    private final Session[] sessions;
+    private final long[] redialTick;
+    private final Deque<Call<?>> unsent = new ArrayDeque<>();
+    private final Semaphore room = new Semaphore(MAX_CALLS);
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name("registry").daemon().factory());
+    private long tick;
+    private long homeTroubleTick;
+
+    /** @param voters nearest first */
+    Quorum(List<InetSocketAddress> voters, Optional<Password> password) {
+        this.password = password;
+        this.voters = voters;
+        sessions = new Session[voters.size()];
+        redialTick = new long[voters.size()];
+        thread.scheduleWithFixedDelay(this::tend, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    static List<InetSocketAddress> addresses(String connectString) {
+        return Stream.of(connectString.split(","))
+                .map(server -> HostAndPort.fromString(server.strip()).withDefaultPort(2181))
+                .map(server -> InetSocketAddress.createUnresolved(server.getHost(), server.getPort()))
+                .toList();
+    }
+
+    /** For a request that may take effect twice: it is sent again if its session is lost. */
+    <T> CompletableFuture<T> repeatable(Function<Session, CompletableFuture<T>> request) {
+        return call(new Call<>(request, true, new CompletableFuture<>()));
+    }
+
+    <T> CompletableFuture<T> once(Function<Session, CompletableFuture<T>> request) {
+        return call(new Call<>(request, false, new CompletableFuture<>()));
+    }
+
+    private <T> CompletableFuture<T> call(Call<T> call) {
+        if (!room.tryAcquire()) {
+            return CompletableFuture.failedFuture(
+                    new TercetException(ErrorCode.NO_QUORUM, "too many requests are waiting for the registry"));
+        }
+        CompletableFuture<T> outcome = new CompletableFuture<>();
+        call.result().orTimeout(DEADLINE_MILLIS, TimeUnit.MILLISECONDS).whenComplete((value, failure) -> {
+            room.release();
+            if (failure == null) {
+                outcome.complete(value);
+            } else {
+                outcome.completeExceptionally(
+                        new TercetException(ErrorCode.NO_QUORUM, "a majority of the sites did not answer"));
+            }
+        });
+        enqueue(call);
+        return outcome;
+    }
+
+    private void enqueue(Call<?> call) {
+        try {
+            thread.execute(() -> {
+                unsent.add(call);
+                sendAll();
+            });
+        } catch (RejectedExecutionException closed) {
+            call.result().completeExceptionally(closed);
+        }
+    }
+
+    private void sendAll() {
+        Optional<Session> best = nearest(Session::isPrompt).or(() -> nearest(Session::isConnected));
+        while (best.isPresent() && !unsent.isEmpty()) {
+            send(best.get(), unsent.remove());
+        }
+    }
+
+    private Optional<Session> nearest(Predicate<Session> usable) {
+        return Stream.of(sessions).filter(Objects::nonNull).filter(usable).findFirst();
+    }
+
+    private <T> void send(Session session, Call<T> call) {
+        if (call.result().isDone()) {
+            return;
+        }
+        call.request().apply(session).whenComplete((value, failure) -> {
+            if (failure == null) {
+                call.result().complete(value);
+            } else if (call.repeatable()) {
+                enqueue(call);
+            } else {
+                call.result().completeExceptionally(failure);
+            }
+        });
+    }
+
+    private void tend() {
+        tick++;
+        if (sessions[0] == null || !sessions[0].isPrompt()) {
+            homeTroubleTick = tick;
+        }
+        for (int voter = 0; voter < sessions.length; voter++) {
+            try {
+                tend(voter);
+            } catch (RuntimeException e) {
+                LOG.warn("Cannot dial the voter at {}", voters.get(voter), e);
+            }
+        }
+        unsent.removeIf(call -> call.result().isDone());
+        sendAll();
+    }
+
+    private void tend(int voter) {
+        boolean home = voter == 0;
+        Session session = sessions[voter];
+        if (session == null) {
+            if (tick >= redialTick[voter] && (home || homeTroubleTick == tick)) {
+                redialTick[voter] = tick + (home ? HOME_REDIAL_TICKS : AWAY_REDIAL_TICKS);
+                sessions[voter] = new Session(voters.get(voter), password);
+            }
+        } else if (session.isLost() || !home && tick - homeTroubleTick > AWAY_LINGER_TICKS) {
+            sessions[voter] = null;
+            session.close();
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.close();
+        Stream.of(sessions).filter(Objects::nonNull).forEach(Session::close);
+    }
+}

@@ -1,0 +1,160 @@
+package dev.tercet.bookkeeper;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Ledgers;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Registry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node's share of ZooKeeper and BookKeeper: a bookie, perhaps a voter, and the clients of both. */
+public final class Storage implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Storage.class);
+
+    private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+    private final CompletableFuture<String> failure = new CompletableFuture<>();
+    private Registry registry;
+    private BookieLedgers ledgers;
+    private Identity identity;
+    private Optional<Voter> voter;
+
+    private Storage() {}
+
+    /**
+     * Waits until the registry has a quorum and this node's bookie takes appends, so it must not be called from a task.
+     * Fails with CONFLICT if the folder is another node's or another cluster's. All traffic uses mutual TLS if the
+     * secrets folder holds {@code ca.pem}, {@code NODE.pem} and {@code NODE.key}, and otherwise any {@link Password}
+     * that it holds.
+     *
+     * <p>If the system property {@code tercet.zookeeper} lists an ensemble as {@code host:port,...}, nearest first,
+     * that is used and no voter is run.
+     *
+     * @param secrets may be null
+     * @param network must be listening already
+     */
+    public static Storage start(Topology topology, String nodeName, Path data, Path secrets, Network network) {
+        Storage storage = new Storage();
+        try {
+            storage.open(topology, topology.node(nodeName).orElseThrow(), data, secrets, network);
+            return storage;
+        } catch (IOException e) {
+            storage.close();
+            throw new UncheckedIOException(e);
+        } catch (RuntimeException e) {
+            storage.close();
+            throw e;
+        } catch (InterruptedException e) {
+            storage.close();
+            Thread.currentThread().interrupt();
+            throw new TercetException(ErrorCode.NOT_READY, "interrupted while waiting for the registry's quorum");
+        }
+    }
+
+    private void open(Topology topology, Topology.Node self, Path data, Path secrets, Network network)
+            throws IOException, InterruptedException {
+        Files.createDirectories(data);
+        // Otherwise a second process would find the files unusable, and take them for damaged.
+        FileChannel lock =
+                own(FileChannel.open(data.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE));
+        if (lock.tryLock() == null) {
+            throw new IOException(data + " is in use by another process");
+        }
+        Credentials credentials = Credentials.find(secrets, self.name());
+        ZooKeeperSettings.apply(credentials);
+
+        String external = System.getProperty("tercet.zookeeper");
+        Voters voters = new Voters(topology);
+        Optional<Path> voterFolder =
+                external == null && voters.includes(self) ? Optional.of(data.resolve("voter")) : Optional.empty();
+        BookieFolders bookieFolders = new BookieFolders(data.resolve("bookie"));
+        identity = new Identity(self.name(), voterFolder, bookieFolders);
+
+        Quorum quorum = own(
+                external == null
+                        ? new Quorum(voters.nearestFirst(self.name()), credentials.password())
+                        : new Quorum(Quorum.addresses(external), Optional.empty()));
+        registry = new ZooRegistry(quorum);
+        voter = voterFolder.map(folder ->
+                own(new Voter(voters, self, folder, credentials, identity, network, registry, failure::complete)));
+        LedgerIds ids = new LedgerIds(quorum);
+        ledgers = own(new BookieLedgers(topology, ids, credentials));
+        identity.confirm(registry);
+        LocalBookie bookie =
+                own(new LocalBookie(self, bookieFolders, identity.label(), credentials, ids, failure::complete));
+        try {
+            if (CompletableFuture.anyOf(bookie.writable(), failure).get() instanceof String reason) {
+                throw new IOException(reason);
+            }
+        } catch (ExecutionException impossible) {
+            throw new IllegalStateException(impossible);
+        }
+    }
+
+    private <T extends AutoCloseable> T own(T part) {
+        parts.push(part);
+        return part;
+    }
+
+    /** Done, with the reason, if the voter or the bookie cannot go on in this process. The node must then stop. */
+    public CompletableFuture<String> failure() {
+        return failure;
+    }
+
+    public Registry registry() {
+        return registry;
+    }
+
+    public Ledgers ledgers() {
+        return ledgers;
+    }
+
+    /**
+     * Checks the labels and the voter's files, and returns the number of bytes read. It blocks. If it finds damage, it
+     * begins the repair and fails with CORRUPT. The bookie's entries are checked by the logs that they belong to.
+     */
+    public long scrub() {
+        try {
+            identity.writeLabels();
+            return voter.isPresent() ? voter.get().scrub() : 0;
+        } catch (IOException e) {
+            throw new TercetException(ErrorCode.NOT_READY, e.toString());
+        }
+    }
+
+    /** Makes the bookies of new nodes reachable. The voters never change. */
+    public void learn(Topology topology) {
+        ledgers.learn(topology);
+    }
+
+    /**
+     * This node's requests to bookies, by the receiving site's name. Replies and the voters' traffic are not counted.
+     */
+    public Map<String, Long> bytesSent() {
+        return ledgers.bytesSent();
+    }
+
+    @Override
+    public synchronized void close() {
+        while (!parts.isEmpty()) {
+            try {
+                parts.pop().close();
+            } catch (Exception e) {
+                LOG.warn("Storage did not close cleanly", e);
+            }
+        }
+    }
+}

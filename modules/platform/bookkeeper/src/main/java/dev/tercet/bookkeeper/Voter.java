@@ -1,0 +1,257 @@
+package dev.tercet.bookkeeper;
+
+import dev.tercet.bookkeeper.ColdStart.Report;
+import dev.tercet.bookkeeper.ColdStart.State;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Registry;
+import dev.tercet.platform.Rpc;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs this node's ZooKeeper server, and holds it back until it cannot do harm: a voter does not know whether its disk
+ * is old, and with an old one it could help to elect a leader that lacks a committed write.
+ *
+ * <p>It starts once the other voters have committed a write without it, for then a quorum of them holds everything and
+ * its own disk is not needed. If they cannot, {@link ColdStart} decides. The system property {@code
+ * tercet.trustVoterDisk} lets an operator vouch for the disk when too few voters are left for either.
+ */
+final class Voter implements AutoCloseable {
+    /** The incarnation is a random number that the asker draws each time it has to earn its vote. */
+    record Question(long voter, long incarnation) {}
+
+    static final Rpc<Question, Report> REPORT = new Rpc<>("storage.voter", Question.class, Report.class);
+
+    private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
+    private static final long REPORT_TIMEOUT_MILLIS = 1500;
+    private static final long POLL_MILLIS = 200;
+
+    private final Voters voters;
+    private final Topology.Node self;
+    private final Path folder;
+    private final Credentials credentials;
+    private final Identity identity;
+    private final Network network;
+    private final Registry registry;
+    private final Supervisor supervisor;
+
+    private final Map<Long, Long> incarnations = new HashMap<>();
+    private long restartsHeardOf;
+    private @Nullable Supplier<Report> report;
+    private volatile @Nullable VoterServer running;
+
+    Voter(
+            Voters voters,
+            Topology.Node self,
+            Path folder,
+            Credentials credentials,
+            Identity identity,
+            Network network,
+            Registry registry,
+            Consumer<String> giveUp) {
+        this.voters = voters;
+        this.self = self;
+        this.folder = folder;
+        this.credentials = credentials;
+        this.identity = identity;
+        this.network = network;
+        this.registry = registry;
+        network.serve(REPORT, this::answer);
+        supervisor = new Supervisor("voter", this::run, giveUp);
+    }
+
+    /** See {@link VoterServer#scrub}. Fails with NOT_READY until this voter has a copy of the registry. */
+    long scrub() throws IOException {
+        VoterServer server = running;
+        if (server == null || server.cluster() == ClusterId.NONE) {
+            throw new TercetException(ErrorCode.NOT_READY, "the voter has not caught up yet");
+        }
+        return server.scrub();
+    }
+
+    private synchronized Report answer(Question question) {
+        if (!Objects.equals(incarnations.put(question.voter(), question.incarnation()), question.incarnation())) {
+            restartsHeardOf++;
+        }
+        if (report == null) {
+            throw new TercetException(ErrorCode.NOT_READY, self.name() + " has not read its voter's disk yet");
+        }
+        return report.get();
+    }
+
+    private void run() throws IOException, InterruptedException {
+        try (VoterServer server = earnVote()) {
+            server.start();
+            running = server;
+            setReport(() -> server.report(identity.cluster()));
+            server.tendUntilBroken();
+        } finally {
+            running = null;
+            setReport(null);
+        }
+    }
+
+    /** Returns a server that is loaded and may start. Nothing on the disk is moved before that is sure. */
+    private VoterServer earnVote() throws IOException, InterruptedException {
+        Optional<Report> stored = inspect();
+        Report own = stored.orElse(new Report(voters.id(self), State.WAITING, 0, 0, 0, identity.cluster()));
+        OptionalLong coldStartPromise =
+                Boolean.getBoolean("tercet.trustVoterDisk") ? OptionalLong.of(0) : awaitPermission(own);
+        // With a running quorum, starting from nothing leaves behind any votes and writes that were never committed.
+        if (stored.isEmpty() || coldStartPromise.isEmpty()) {
+            setAside(stored.isEmpty() ? "voter.damaged" : "voter.old");
+            VoterFiles.createEmpty(folder);
+        }
+        VoterServer server = new VoterServer(voters, self, folder, credentials);
+        server.promise(coldStartPromise.orElse(0));
+        return server;
+    }
+
+    /** Empty if the folder does not hold this voter's newest state. An I/O error is thrown, and tried again. */
+    private Optional<Report> inspect() throws IOException {
+        if (Folders.names(VoterFiles.stateIn(folder)).isEmpty()) {
+            return Optional.empty();
+        }
+        String trouble = "its label is lost, or names another cluster than the bookie's";
+        if (identity.vouchesForVoter()) {
+            try (VoterServer server = new VoterServer(voters, self, folder, credentials)) {
+                Report stored = server.report(identity.cluster());
+                if (server.cluster() == ClusterId.NONE || server.cluster() == stored.cluster()) {
+                    return Optional.of(stored);
+                }
+                trouble = "it holds another cluster's registry";
+            } catch (TercetException damage) {
+                trouble = damage.getMessage();
+            }
+        }
+        LOG.error("The voter in {} counts as empty, and will catch up before it votes: {}", folder, trouble);
+        return Optional.empty();
+    }
+
+    /** What was set aside under this name before is deleted. By now other voters are known to hold something newer. */
+    private void setAside(String name) throws IOException {
+        Path state = VoterFiles.stateIn(folder);
+        if (!Folders.names(state).isEmpty()) {
+            Folders.delete(folder.resolveSibling(name));
+            Files.move(state, folder.resolveSibling(name));
+        }
+    }
+
+    /** Returns the epoch to promise for a cold start, or nothing if a quorum is running without this voter. */
+    private OptionalLong awaitPermission(Report own) throws InterruptedException {
+        setReport(() -> own);
+        Question question = new Question(own.voter(), new Random().nextLong());
+        CompletableFuture<Long> write = write();
+        for (int round = 1; ; round++) {
+            long asked = restartsHeardOf();
+            List<Report> others = ask(question, write);
+            if (write.state() == Future.State.SUCCESS && stopWaiting(own, write.resultNow())) {
+                LOG.info("Voter {} joins a running quorum", self.name());
+                return OptionalLong.empty();
+            }
+            if (ColdStart.mayStart(voters.all().size(), own, others) && stopWaiting(own, asked)) {
+                LOG.info("Voter {} starts without a leader, having heard from {} others", self.name(), others.size());
+                return OptionalLong.of(ColdStart.highestPromise(own, others));
+            }
+            if (round % 50 == 0) {
+                LOG.warn(
+                        "Voter {} cannot vote yet. It has not heard from {}, and has heard: {}",
+                        self.name(),
+                        silent(others),
+                        Stream.concat(Stream.of(own), others.stream())
+                                .map(this::describe)
+                                .collect(Collectors.joining("; ")));
+            }
+            write = write.isDone() ? write() : write;
+            Thread.sleep(POLL_MILLIS);
+        }
+    }
+
+    private String describe(Report heard) {
+        return voters.name(heard.voter())
+                + (heard.zxid() > 0 && heard.cluster() > 0
+                        ? " holds the registry of cluster " + ClusterId.toString(heard.cluster())
+                        : " is empty or damaged");
+    }
+
+    private List<String> silent(List<Report> others) {
+        return voters.all().stream()
+                .filter(voter ->
+                        !voter.equals(self) && others.stream().noneMatch(other -> other.voter() == voters.id(voter)))
+                .map(Topology.Node::name)
+                .toList();
+    }
+
+    /**
+     * Succeeds once a quorum of this node's own cluster has committed a write, and gives the number of restarts that
+     * had been heard of when the write began.
+     */
+    private CompletableFuture<Long> write() {
+        long before = restartsHeardOf();
+        return ClusterId.read(registry).thenApply(cluster -> {
+            if (!identity.belongsTo(cluster)) {
+                throw new TercetException(ErrorCode.CONFLICT, "the quorum is another cluster's");
+            }
+            return before;
+        });
+    }
+
+    private List<Report> ask(Question question, CompletableFuture<?> orUntil) {
+        List<CompletableFuture<Report>> calls = voters.all().stream()
+                .filter(voter -> !voter.equals(self))
+                .map(voter -> network.call(voter.name(), REPORT, question, REPORT_TIMEOUT_MILLIS)
+                        .exceptionally(silent -> null))
+                .toList();
+        CompletableFuture.anyOf(CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)), orUntil)
+                .exceptionally(noQuorum -> null)
+                .join();
+        return calls.stream()
+                .map(call -> call.getNow(null))
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /**
+     * A voter that restarted since the evidence was gathered may have lost its part in it, and counts on our waiting.
+     */
+    private synchronized boolean stopWaiting(Report own, long restartsBeforeEvidence) {
+        if (restartsBeforeEvidence != restartsHeardOf) {
+            return false;
+        }
+        report = () -> own.in(State.LEADERLESS);
+        return true;
+    }
+
+    private synchronized long restartsHeardOf() {
+        return restartsHeardOf;
+    }
+
+    private synchronized void setReport(@Nullable Supplier<Report> report) {
+        this.report = report;
+    }
+
+    @Override
+    public void close() {
+        supervisor.close();
+    }
+}

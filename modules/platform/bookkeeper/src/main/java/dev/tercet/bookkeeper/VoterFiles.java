@@ -1,0 +1,236 @@
+package dev.tercet.bookkeeper;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileSnap;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.persistence.SnapshotInfo;
+import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * ZooKeeper's snapshots and transaction log, with a {@link VoterManifest} kept beside them. A load gives the newest
+ * state or fails; it never gives an older or partial one.
+ *
+ * <p>The manifest lists only what is already synced. So it need not be synced after each transaction: if a power cut
+ * leaves an older manifest, the files hold more than it asks for. Thread-safe.
+ */
+final class VoterFiles extends FileTxnSnapLog {
+    private final Path state;
+    private final Object snapshotting = new Object();
+    /** The synced transactions after the newest snapshot. */
+    private final NavigableSet<Long> zxids;
+
+    private final List<Long> unsynced = new ArrayList<>();
+    private long snapshotZxid;
+    private VoterManifest manifest;
+    private @Nullable RandomAccessFile manifestFile;
+    private volatile boolean failedToLoad;
+
+    private VoterFiles(Path folder, VoterManifest manifest, VoterCheck.Contents contents) throws IOException {
+        super(folder.toFile(), folder.toFile());
+        this.state = stateIn(folder);
+        this.manifest = manifest;
+        this.snapshotZxid = contents.snapshotZxid();
+        this.zxids = new TreeSet<>(contents.zxids());
+    }
+
+    /** The subfolder that ZooKeeper works in. */
+    static Path stateIn(Path folder) {
+        return folder.resolve(version + VERSION);
+    }
+
+    static void createEmpty(Path folder) throws IOException {
+        Path state = Files.createDirectories(stateIn(folder));
+        writeSnapshot(state, new DataTree(), Map.of(), 0);
+        Folders.replace(state.resolve(VoterManifest.FILE), VoterManifest.EMPTY.encode());
+        Folders.sync(folder);
+    }
+
+    /** Fails with CORRUPT unless the folder holds the voter's newest state in full. */
+    static VoterFiles open(Path folder) throws IOException {
+        Path state = stateIn(folder);
+        VoterManifest manifest = VoterCheck.readManifest(state);
+        VoterCheck.Contents contents = VoterCheck.verify(state, manifest);
+        // A killed process may have left transactions unsynced, and the voter is about to vouch for them.
+        for (Path log : contents.logs()) {
+            Folders.sync(log);
+        }
+        restoreEpoch(state, QuorumPeer.CURRENT_EPOCH_FILENAME, manifest.currentEpoch());
+        restoreEpoch(state, QuorumPeer.ACCEPTED_EPOCH_FILENAME, manifest.acceptedEpoch());
+        return new VoterFiles(folder, manifest, contents);
+    }
+
+    private static void restoreEpoch(Path state, String name, long epoch) throws IOException {
+        byte[] bytes = Long.toString(epoch).getBytes(US_ASCII);
+        if (!Folders.names(state).contains(name) || !Arrays.equals(Files.readAllBytes(state.resolve(name)), bytes)) {
+            Folders.replace(state.resolve(name), bytes);
+        }
+    }
+
+    /** Returns the number of bytes read. Fails with CORRUPT if a restart would find the files damaged. */
+    long verify() throws IOException {
+        VoterManifest stored;
+        synchronized (this) {
+            stored = VoterCheck.readManifest(state);
+        }
+        return VoterCheck.verify(state, stored).bytes();
+    }
+
+    /** If so, the tree in memory may lack transactions, and the voter must start again. */
+    boolean hasFailedToLoad() {
+        return failedToLoad;
+    }
+
+    @Override
+    public synchronized long restore(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
+            throws IOException {
+        boolean failedBefore = failedToLoad;
+        failedToLoad = true;
+        long zxid = super.restore(tree, sessions, listener);
+        SnapshotInfo loaded = getLastSnapshotInfo();
+        if (zxid < 0 || loaded == null || loaded.zxid < snapshotZxid) {
+            throw new IncompleteLoad(Util.makeSnapshotName(snapshotZxid));
+        }
+        failedToLoad = failedBefore;
+        return zxid;
+    }
+
+    /** ZooKeeper reads its log again at every election. */
+    @Override
+    public synchronized long fastForwardFromEdits(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
+            throws IOException {
+        Set<Long> missing = new TreeSet<>(zxids.tailSet(tree.lastProcessedZxid, false));
+        long zxid = super.fastForwardFromEdits(tree, sessions, (header, transaction, digest) -> {
+            missing.remove(header.getZxid());
+            listener.onTxnLoaded(header, transaction, digest);
+        });
+        if (!missing.isEmpty()) {
+            throw new IncompleteLoad(missing.size() + " transactions of the log");
+        }
+        return zxid;
+    }
+
+    /** ZooKeeper passed over a file that it could not open or read. */
+    static final class IncompleteLoad extends IOException {
+        private static final long serialVersionUID = 1;
+
+        IncompleteLoad(String skipped) {
+            super("ZooKeeper did not load " + skipped);
+        }
+    }
+
+    @Override
+    public synchronized boolean append(Request request) throws IOException {
+        boolean appended = super.append(request);
+        if (appended) {
+            unsynced.add(request.getHdr().getZxid());
+        }
+        return appended;
+    }
+
+    @Override
+    public synchronized void commit() throws IOException {
+        super.commit();
+        if (!unsynced.isEmpty()) {
+            zxids.addAll(unsynced);
+            list(unsynced.getLast(), false);
+            unsynced.clear();
+        }
+    }
+
+    @Override
+    public synchronized boolean truncateLog(long zxid) {
+        unsynced.clear();
+        zxids.tailSet(zxid, false).clear();
+        try {
+            list(Math.min(zxid, manifest.loggedZxid()), true);
+        } catch (IOException e) {
+            return false;
+        }
+        return super.truncateLog(zxid);
+    }
+
+    /**
+     * ZooKeeper does not sync most snapshots, and on a full disk it puts a partial one in place of a good one. Either
+     * could ruin every voter at once.
+     */
+    @Override
+    public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) throws IOException {
+        synchronized (snapshotting) {
+            long zxid = tree.lastProcessedZxid;
+            Path file = writeSnapshot(state, tree, sessions, zxid);
+            synchronized (this) {
+                snapshotZxid = Math.max(snapshotZxid, zxid);
+                zxids.headSet(snapshotZxid, true).clear();
+                closeManifest(); // Opening it again brings it back if somebody has deleted it.
+                list(manifest.loggedZxid(), true);
+            }
+            return file.toFile();
+        }
+    }
+
+    private static Path writeSnapshot(Path state, DataTree tree, Map<Long, Integer> sessions, long zxid)
+            throws IOException {
+        Path unfinished = state.resolve("unfinished-snapshot");
+        Path file = state.resolve(Util.makeSnapshotName(zxid));
+        new FileSnap(state.toFile()).serialize(tree, sessions, unfinished.toFile(), false);
+        Folders.publish(unfinished, file);
+        return file;
+    }
+
+    synchronized void recordCurrentEpoch(long epoch) throws IOException {
+        write(manifest.withEpochs(epoch, manifest.acceptedEpoch()), true);
+    }
+
+    synchronized void recordAcceptedEpoch(long epoch) throws IOException {
+        write(manifest.withEpochs(manifest.currentEpoch(), epoch), true);
+    }
+
+    private void list(long loggedZxid, boolean sync) throws IOException {
+        write(manifest.withFiles(snapshotZxid, zxids.isEmpty() ? loggedZxid : zxids.last(), zxids.size()), sync);
+    }
+
+    /** In place, so that it works on a full disk. A write within one sector is not torn. */
+    private void write(VoterManifest next, boolean sync) throws IOException {
+        if (manifestFile == null) {
+            manifestFile =
+                    new RandomAccessFile(state.resolve(VoterManifest.FILE).toFile(), "rw");
+        }
+        manifestFile.seek(0);
+        manifestFile.write(next.encode());
+        if (sync) {
+            manifestFile.getFD().sync();
+        }
+        manifest = next;
+    }
+
+    private void closeManifest() throws IOException {
+        if (manifestFile != null) {
+            manifestFile.close();
+            manifestFile = null;
+        }
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+        closeManifest();
+        super.close();
+    }
+}

@@ -1,0 +1,43 @@
+package dev.tercet.bookkeeper;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Follower;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+
+/** ZooKeeper's member of a quorum, with its epochs copied to the manifest before ZooKeeper stores them. */
+final class VoterPeer extends QuorumPeer {
+    private static final long HEAD_START_MILLIS = 300;
+
+    private final VoterFiles files;
+
+    VoterPeer(VoterFiles files) throws IOException {
+        this.files = files;
+        setTxnFactory(files);
+    }
+
+    @Override
+    public void setCurrentEpoch(long epoch) throws IOException {
+        files.recordCurrentEpoch(epoch);
+        super.setCurrentEpoch(epoch);
+    }
+
+    @Override
+    public void setAcceptedEpoch(long epoch) throws IOException {
+        files.recordAcceptedEpoch(epoch);
+        super.setAcceptedEpoch(epoch);
+    }
+
+    /**
+     * A new leader opens its port at about the time when its followers dial. They retry a refusal, but a proxy accepts
+     * and then hangs up, upon which they call another election, and so on for many seconds. So they give the leader a
+     * head start.
+     */
+    @Override
+    protected Follower makeFollower(FileTxnSnapLog log) throws IOException {
+        Uninterruptibles.sleepUninterruptibly(HEAD_START_MILLIS, TimeUnit.MILLISECONDS);
+        return super.makeFollower(log);
+    }
+}

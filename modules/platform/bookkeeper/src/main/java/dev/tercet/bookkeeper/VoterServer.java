@@ -1,0 +1,202 @@
+package dev.tercet.bookkeeper;
+
+import com.google.common.base.Throwables;
+import dev.tercet.bookkeeper.ColdStart.Report;
+import dev.tercet.bookkeeper.ColdStart.State;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.apache.zookeeper.util.ServiceUtils;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of an embedded ZooKeeper server: loaded, then started, then closed. */
+final class VoterServer implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(VoterServer.class);
+    private static final int TICK_MILLIS = 250;
+    private static final int SILENCE_TICKS = 8;
+    private static final int JOIN_TICKS = 16;
+    private static final int REDIAL_TICKS = 12;
+    private static final int PURGE_TICKS = 240;
+    private static final int SNAPSHOTS_KEPT = 3;
+    private static final AtomicLong FATAL_ERRORS = new AtomicLong();
+
+    static {
+        // ZooKeeper would end the process, on a full disk for one. Only the voter needs to start again.
+        ServiceUtils.setSystemExitProcedure(code -> {
+            FATAL_ERRORS.incrementAndGet();
+            throw new IllegalStateException("ZooKeeper gave up with exit code " + code);
+        });
+    }
+
+    private final Voters voters;
+    private final Topology.Node self;
+    private final Path folder;
+    private final Credentials credentials;
+    private final long fatalErrorsBefore = FATAL_ERRORS.get();
+    private final VoterFiles files;
+    private final ZKDatabase database;
+    private final QuorumPeer peer;
+    private volatile boolean started;
+
+    /** Loads the voter's newest state. Fails with CORRUPT if the files do not hold it, and otherwise with IOException. */
+    VoterServer(Voters voters, Topology.Node self, Path folder, Credentials credentials) throws IOException {
+        this.voters = voters;
+        this.self = self;
+        this.folder = folder;
+        this.credentials = credentials;
+        files = VoterFiles.open(folder);
+        database = new ZKDatabase(files);
+        peer = new VoterPeer(files);
+        configure();
+        try {
+            peer.getLastLoggedZxid(); // This loads the files.
+        } catch (RuntimeException e) {
+            database.close();
+            if (Folders.isIoError(e) || Throwables.getRootCause(e) instanceof VoterFiles.IncompleteLoad) {
+                throw new IOException("cannot read " + folder, e);
+            }
+            throw new TercetException(
+                    ErrorCode.CORRUPT, Throwables.getRootCause(e).toString());
+        }
+    }
+
+    /** The id of the cluster whose registry this is. */
+    long cluster() {
+        return ClusterId.in(database.getDataTree());
+    }
+
+    void promise(long epoch) throws IOException {
+        peer.setAcceptedEpoch(Math.max(epoch, peer.getAcceptedEpoch()));
+    }
+
+    private void configure() {
+        peer.setZKDatabase(database);
+        new PeerGate(credentials.password()).guard(peer);
+        peer.setMyid(voters.id(self));
+        peer.setElectionType(3);
+        peer.setTickTime(TICK_MILLIS);
+        peer.setSyncLimit(SILENCE_TICKS);
+        peer.setInitLimit(JOIN_TICKS);
+        peer.setMaxSessionTimeout(Session.TIMEOUT_MILLIS);
+        // Nothing here is ephemeral, so opening a session need not cost a round of the quorum.
+        peer.enableLocalSessions(true);
+        peer.setSslQuorum(credentials.usesTls());
+        peer.setMultiAddressEnabled(false);
+        peer.setMultiAddressReachabilityCheckEnabled(false);
+        peer.setQuorumVerifier(new QuorumMaj(members()), false);
+        peer.initConfigInZKDatabase();
+    }
+
+    private Map<Long, QuorumPeer.QuorumServer> members() {
+        Map<Long, QuorumPeer.QuorumServer> members = new HashMap<>();
+        for (Topology.Node voter : voters.all()) {
+            members.put(
+                    voters.id(voter),
+                    new QuorumPeer.QuorumServer(
+                            voters.id(voter),
+                            new InetSocketAddress(voter.host(), voter.quorumPort()),
+                            new InetSocketAddress(voter.host(), voter.electionPort())));
+        }
+        return members;
+    }
+
+    void start() throws IOException {
+        ServerCnxnFactory clients = ServerCnxnFactory.createFactory();
+        // No one address may take all of the connections.
+        int perAddress = ConnectionCap.PER_PORT / 2;
+        clients.configure(
+                new InetSocketAddress(self.host(), self.registryPort()), perAddress, -1, credentials.usesTls());
+        if (clients instanceof NettyServerCnxnFactory secure) {
+            // It counts a connection towards the other caps only after the TLS handshake.
+            secure.setOutstandingHandshakeLimit(perAddress);
+            peer.setSecureCnxnFactory(clients);
+        } else {
+            peer.setCnxnFactory(clients);
+        }
+        started = true;
+        peer.start();
+    }
+
+    /** @param labelled the cluster that the node's labels name. A state from before they named it is of no use. */
+    Report report(long labelled) {
+        try {
+            // While a voter follows or leads, its tree may lag its log.
+            boolean led = isLed();
+            long epoch = peer.getCurrentEpoch();
+            long zxid = database.getDataTreeLastProcessedZxid();
+            State state = !started ? State.WAITING : led || isLed() ? State.LED : State.LEADERLESS;
+            long cluster = labelled == ClusterId.NONE ? cluster() : labelled;
+            return new Report(
+                    voters.id(self), state, epoch, cluster == cluster() ? zxid : 0, peer.getAcceptedEpoch(), cluster);
+        } catch (IOException e) {
+            throw new TercetException(ErrorCode.CORRUPT, "cannot read the voter's epoch: " + e.getMessage());
+        }
+    }
+
+    private boolean isLed() {
+        return peer.getPeerState() != QuorumPeer.ServerState.LOOKING;
+    }
+
+    void tendUntilBroken() throws IOException, InterruptedException {
+        int leaderlessTicks = 0;
+        for (long tick = 0; !isBroken(); tick++) {
+            Thread.sleep(TICK_MILLIS);
+            leaderlessTicks = isLed() ? 0 : leaderlessTicks + 1;
+            if (leaderlessTicks == REDIAL_TICKS) {
+                // Election connections have no timeout, and after an outage TCP may not resend for a minute.
+                peer.getQuorumCnxManager().softHalt();
+                leaderlessTicks = 0;
+            }
+            if (tick % PURGE_TICKS == 0) {
+                PurgeTxnLog.purge(folder.toFile(), folder.toFile(), SNAPSHOTS_KEPT);
+            }
+        }
+    }
+
+    private boolean isBroken() {
+        return !peer.isAlive() || files.hasFailedToLoad() || FATAL_ERRORS.get() != fatalErrorsBefore;
+    }
+
+    /**
+     * Checks that a restart would load the newest state, and returns the number of bytes read. If it would not, this
+     * fails with CORRUPT, having written a new snapshot from memory. Once the log has moved on as well, no damaged file
+     * is needed any more.
+     */
+    long scrub() throws IOException {
+        try {
+            return files.verify();
+        } catch (TercetException damage) {
+            ZooKeeperServer server = peer.getActiveServer();
+            if (server != null && server.isRunning()) {
+                LOG.warn("The voter's files are damaged, and are written again from memory: {}", damage.getMessage());
+                files.rollLog();
+                files.save(database.getDataTree(), database.getSessionWithTimeOuts(), true);
+            }
+            throw damage;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (started) {
+            peer.shutdown();
+            Supervisor.join(peer);
+        } else {
+            database.close();
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package dev.tercet.bookkeeper;
+
+import dev.tercet.platform.Registry;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import org.apache.curator.framework.api.CuratorEvent;
+import org.apache.zookeeper.KeeperException.Code;
+
+/** Each document is a znode, and its version is the znode's. */
+final class ZooRegistry implements Registry {
+    private final Quorum quorum;
+
+    ZooRegistry(Quorum quorum) {
+        this.quorum = quorum;
+    }
+
+    @Override
+    public CompletableFuture<Document> read(String key) {
+        Session.Request get = (zk, done) -> zk.getData().inBackground(done).forPath(path(key));
+        return quorum.repeatable(session -> session.readLatest(get, Code.NONODE)
+                .thenApply(event -> succeeded(event)
+                        ? new Document(event.getStat().getVersion(), event.getData())
+                        : new Document(ABSENT, new byte[0])));
+    }
+
+    /** Never sent twice, since the second attempt could not tell the first from a rival's write. */
+    @Override
+    public CompletableFuture<Boolean> write(String key, byte[] bytes, int expectedVersion) {
+        Session.Request put = switch (expectedVersion) {
+            case ABSENT -> (zk, done) -> zk.create().inBackground(done).forPath(path(key), bytes);
+            // ZooKeeper would go on to -1, which it takes for "any version". Two writes at once step over that.
+            case LAST ->
+                (zk, done) -> zk.transaction()
+                        .inBackground(done)
+                        .forOperations(
+                                zk.transactionOp().setData().withVersion(LAST).forPath(path(key), bytes),
+                                zk.transactionOp().setData().forPath(path(key), bytes));
+            default ->
+                (zk, done) -> zk.setData()
+                        .withVersion(expectedVersion)
+                        .inBackground(done)
+                        .forPath(path(key), bytes);
+        };
+        return quorum.once(session ->
+                session.send(put, Code.NODEEXISTS, Code.NONODE, Code.BADVERSION).thenApply(ZooRegistry::succeeded));
+    }
+
+    private static boolean succeeded(CuratorEvent event) {
+        return event.getResultCode() == Code.OK.intValue();
+    }
+
+    static String path(String key) {
+        return Session.DOCUMENTS + "/" + URLEncoder.encode(key, StandardCharsets.UTF_8);
+    }
+}

@@ -1,0 +1,245 @@
+package dev.tercet.bookkeeper;
+
+import static dev.tercet.bookkeeper.Outcomes.answer;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Ledgers;
+import dev.tercet.platform.Ledgers.Presence;
+import dev.tercet.platform.Registry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Every node stops, and a disk is harmed before they start again. The harmed voter is node 2's, which wins elections
+ * among equals. Each round first saves a document and an entry, and at its end all that was ever saved must be there.
+ */
+class ColdStartFaultsTest {
+    private interface Harm {
+        void apply() throws IOException;
+    }
+
+    @TempDir
+    private Path root;
+
+    private TestCluster cluster;
+    private final List<Long> ledgers = new ArrayList<>();
+
+    @BeforeEach
+    void create() {
+        cluster = new TestCluster(3, root.resolve("ours"), null);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void oneDamagedOldOrEmptyDiskLosesNothing() throws Exception {
+        cluster.start(0, 1, 2);
+        save();
+        // A voter that has joined a running quorum has an empty snapshot beside the real one.
+        assertNothingIsLost("the start");
+        cluster.stop(2);
+        Registry withoutIt = cluster.node(0).registry();
+        answer(() -> withoutIt.read("document 0"));
+        cluster.start(2);
+        assertNothingIsLost("a restart");
+        cluster.backUp(2);
+        Path voter = cluster.data(2).resolve("voter");
+
+        coldStart("a bit in the newest snapshot, and one in an entry", () -> {
+            Path snapshot = Disks.newest(voter, "snapshot");
+            Disks.flipBit(snapshot, Files.size(snapshot) / 2);
+            for (Path file : cluster.files(2, "bookie")) {
+                int entry = Disks.text(file).lastIndexOf("entry ");
+                if (entry >= 0) {
+                    Disks.flipBit(file, entry);
+                }
+            }
+        });
+        assertThat(cluster.data(2).resolve("voter.damaged")).isNotEmptyDirectory();
+        coldStart("no newest snapshot, and a bit in every file of the bookie", () -> {
+            Files.delete(Disks.newest(voter, "snapshot"));
+            for (Path file : cluster.files(2, "bookie")) {
+                Disks.flipBit(file, Disks.usedBytes(file) / 3);
+            }
+        });
+        coldStart("half of the log, and half of every file of the bookie", () -> {
+            Path log = Disks.newest(voter, "log");
+            Disks.truncate(log, Disks.usedBytes(log) / 2);
+            for (Path file : cluster.files(2, "bookie")) {
+                Disks.truncate(file, Disks.usedBytes(file) / 2);
+            }
+        });
+        coldStart("an old disk", () -> cluster.rollBack(2));
+        coldStart("an empty disk", () -> Folders.delete(cluster.data(2)));
+    }
+
+    @Test
+    void anotherClustersOrNodesFolderIsRefusedAndLeftAsItWas() throws Exception {
+        // The same names and addresses, more elections, and other entries in ledgers of the same numbers.
+        Path foreign;
+        try (TestCluster other = new TestCluster(cluster.topology, root.resolve("theirs"), null)) {
+            foreign = other.data(2);
+            other.start(0, 1, 2);
+            other.stop(0, 1, 2);
+            other.start(0, 1, 2);
+            Ledgers theirs = other.node(2).ledgers();
+            answer(() -> theirs.create(new Ledgers.Author("log", 1), "host-1", "host-2"))
+                    .append(new byte[1])
+                    .join();
+        }
+        cluster.start(0, 1, 2);
+        save();
+        assertNothingIsLost("the start");
+
+        // The whole folder, only the voter's, and only the bookie's.
+        for (String part : List.of("", "voter", "bookie")) {
+            cluster.stop(0, 1, 2);
+            cluster.backUp(2);
+            Disks.replace(cluster.data(2).resolve(part), foreign.resolve(part));
+            cluster.launch(0, 1);
+            assertRefused(2, "belongs to another cluster");
+            cluster.rollBack(2);
+            cluster.launch(2);
+            assertNothingIsLost("a foreign folder " + part);
+        }
+
+        cluster.stop(0, 1, 2);
+        swap(1, 2);
+        assertRefused(1, "belongs to node host-2");
+        assertRefused(2, "belongs to node host-1");
+    }
+
+    @Test
+    void aMajorityOfLostVotersWaitsAndAnIoErrorIsNoLoss() throws Exception {
+        cluster.start(0, 1, 2);
+        save();
+        assertNothingIsLost("the start");
+        cluster.stop(0, 1, 2);
+        Folders.delete(cluster.data(0));
+        Path snapshot = Disks.newest(cluster.data(2).resolve("voter"), "snapshot");
+        Disks.obstruct(snapshot);
+        cluster.launch(0, 1, 2);
+        cluster.awaitVoter(0);
+        cluster.awaitVoter(1);
+        Thread.sleep(2000);
+        assertThat(List.of(0, 1, 2)).noneMatch(cluster::hasStarted);
+
+        Disks.clear(snapshot);
+        assertNothingIsLost("an I/O error beside an empty disk");
+        assertThat(cluster.data(2).resolve("voter.damaged")).doesNotExist();
+    }
+
+    /** Without the repair, one intact voter of three would be left, and the cluster would wait for an operator. */
+    @Test
+    void aScrubRepairsARunningVoter() throws Exception {
+        cluster.start(0, 1, 2);
+        save();
+        assertNothingIsLost("the start");
+        Path voter = cluster.data(2).resolve("voter");
+        Storage storage = cluster.node(2);
+        assertThat(storage.scrub()).isPositive();
+        Disks.flipBit(Disks.newest(voter, "snapshot"), 100);
+        Disks.flipBit(Disks.newest(voter, "log"), 40);
+        Files.delete(voter.resolve("label"));
+        assertThat(scrub(storage)).isEqualTo(ErrorCode.CORRUPT);
+        Outcomes.await("the voter is repaired", () -> {
+            Outcomes.failure(storage.registry().read("moves the log on"));
+            return scrub(storage) == null;
+        });
+
+        coldStart("an empty disk after a repair", () -> Folders.delete(cluster.data(0)));
+    }
+
+    /** Null if the scrub finds nothing wrong. */
+    private static ErrorCode scrub(Storage storage) {
+        try {
+            storage.scrub();
+            return null;
+        } catch (TercetException finding) {
+            return finding.code();
+        }
+    }
+
+    private void coldStart(String fault, Harm harm) throws Exception {
+        save();
+        assertNothingIsLost("before " + fault);
+        cluster.stop(0, 1, 2);
+        harm.apply();
+        // The last voter to come is the first to hear from all, and so gets the best chance to lead.
+        cluster.launch(0, 1);
+        cluster.awaitVoter(0);
+        cluster.awaitVoter(1);
+        cluster.launch(2);
+        assertNothingIsLost(fault);
+    }
+
+    private void save() throws Exception {
+        Storage storage = cluster.node(1);
+        int round = ledgers.size();
+        Ledgers.Writer writer =
+                answer(() -> storage.ledgers().create(new Ledgers.Author("log", 1), "host-1", "host-2"));
+        answer(() -> storage.ledgers().read("host-2", writer.id(), 0));
+        writer.append(("entry " + round).getBytes(UTF_8)).join();
+        answer(() -> storage.registry().write("document " + round, new byte[] {(byte) round}, Registry.ABSENT));
+        ledgers.add(writer.id());
+    }
+
+    private void assertNothingIsLost(String fault) throws Exception {
+        for (int node = 0; node < 3; node++) {
+            Storage storage = cluster.node(node);
+            Outcomes.await("the voter has caught up", () -> scrub(storage) == null);
+            for (int round = 0; round < ledgers.size(); round++) {
+                String key = "document " + round;
+                assertThat(answer(() -> storage.registry().read(key)).bytes())
+                        .as("%s at node %d after %s", key, node, fault)
+                        .containsExactly(round);
+            }
+        }
+        Ledgers reader = cluster.node(0).ledgers();
+        for (int round = 0; round < ledgers.size(); round++) {
+            long ledger = ledgers.get(round);
+            byte[] saved = ("entry " + round).getBytes(UTF_8);
+            assertThat(answer(() -> reader.read("host-1", ledger, 0)).bytes()).isEqualTo(saved);
+            Ledgers.Entry harmed = answer(() -> reader.read("host-2", ledger, 0));
+            if (harmed.presence() != Presence.UNSURE) {
+                assertThat(harmed.bytes()).as("after %s", fault).isEqualTo(saved);
+            }
+        }
+    }
+
+    private void assertRefused(int node, String reason) throws Exception {
+        List<Map<Path, Integer>> before = fingerprints(node);
+        cluster.launch(node);
+        assertThat(cluster.refusal(node))
+                .isInstanceOfSatisfying(
+                        TercetException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.CONFLICT))
+                .hasMessageContaining(reason);
+        assertThat(fingerprints(node)).isEqualTo(before);
+    }
+
+    private List<Map<Path, Integer>> fingerprints(int node) {
+        return List.of(
+                Disks.fingerprint(cluster.data(node).resolve("voter")),
+                Disks.fingerprint(cluster.data(node).resolve("bookie")));
+    }
+
+    private void swap(int one, int other) throws IOException {
+        Files.move(cluster.data(one), root.resolve("swapping"));
+        Files.move(cluster.data(other), cluster.data(one));
+        Files.move(root.resolve("swapping"), cluster.data(other));
+    }
+}

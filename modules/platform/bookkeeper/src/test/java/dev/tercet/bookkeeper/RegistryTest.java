@@ -1,0 +1,98 @@
+package dev.tercet.bookkeeper;
+
+import static dev.tercet.bookkeeper.Outcomes.answer;
+import static dev.tercet.bookkeeper.Outcomes.failure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.platform.Ledgers;
+import dev.tercet.platform.Registry;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RegistryTest {
+    private static final String KEY = "logs/oslo/0";
+
+    private TestCluster cluster;
+
+    @BeforeEach
+    void start(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(5, root, null);
+        cluster.start(0, 1, 2, 3, 4);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void writesAreConditionalAndSurviveAColdStartWithOneVoterGone() throws Exception {
+        Registry registry = cluster.node(0).registry();
+        assertThat(read(0).version()).isEqualTo(Registry.ABSENT);
+        assertThat(registry.write(KEY, new byte[] {9}, 0).join()).isFalse();
+        for (int version = 0; version < 50; version++) {
+            write(version % 5, version);
+            assertThat(read((version + 1) % 5).version()).isEqualTo(version);
+        }
+        assertThat(registry.write(KEY, new byte[] {9}, Registry.ABSENT).join()).isFalse();
+        assertThat(registry.write(KEY, new byte[] {9}, 48).join()).isFalse();
+
+        cluster.stop(0, 1, 2, 3, 4);
+        Folders.delete(cluster.data(3));
+        cluster.start(0, 1, 2, 3);
+        assertThat(read(3).bytes()).containsExactly(49);
+    }
+
+    @Test
+    void anOldDiskCannotOutvoteACommittedWrite() throws Exception {
+        write(0, 0);
+        cluster.backUp(2);
+        cluster.stop(0, 1);
+        read(2);
+        write(2, 1);
+        Ledgers.Writer writer = cluster.node(3)
+                .ledgers()
+                .create(new Ledgers.Author("log", 1), "host-3", "host-4")
+                .join();
+        writer.append(new byte[] {7}).join();
+
+        cluster.stop(2);
+        CompletableFuture<?> withoutQuorum = cluster.node(3).registry().read(KEY);
+        assertThat(cluster.node(3)
+                        .ledgers()
+                        .read("host-4", writer.id(), 0)
+                        .join()
+                        .bytes())
+                .containsExactly(7);
+        assertThat(failure(withoutQuorum)).isEqualTo(ErrorCode.NO_QUORUM);
+        cluster.stop(3, 4);
+
+        // These three are a majority, and none of them has the second write.
+        cluster.rollBack(2);
+        cluster.launch(0, 1, 2);
+        Thread.sleep(3000);
+        assertThat(IntStream.of(0, 1, 2).filter(cluster::hasStarted)).isEmpty();
+
+        cluster.start(3);
+        assertThat(read(2).version()).isEqualTo(1);
+    }
+
+    private void write(int node, int version) throws Exception {
+        assertThat(cluster.node(node)
+                        .registry()
+                        .write(KEY, new byte[] {(byte) version}, version - 1)
+                        .join())
+                .isTrue();
+    }
+
+    private Registry.Document read(int node) throws Exception {
+        Registry registry = cluster.node(node).registry();
+        return answer(() -> registry.read(KEY));
+    }
+}

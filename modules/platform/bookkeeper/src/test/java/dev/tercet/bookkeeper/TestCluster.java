@@ -1,0 +1,219 @@
+package dev.tercet.bookkeeper;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Wire;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.apache.commons.io.FileUtils;
+
+/** Real bookies and voters in this process, one node per site, on loopback. */
+final class TestCluster implements AutoCloseable {
+    /** Below the ports of local clusters and of outgoing connections, which could take a stopped node's. */
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(4_000 + 10 * new Random().nextInt(500));
+
+    final Topology topology;
+    private final Path root;
+    private final Path secrets;
+    private final Map<String, Function<Object, Object>> handlers = new ConcurrentHashMap<>();
+    private final Map<Integer, java.util.concurrent.Future<Storage>> nodes = new HashMap<>();
+    private final Map<Integer, Object> folderLocks = new HashMap<>();
+    private final ExecutorService threads = Executors.newCachedThreadPool();
+
+    TestCluster(int size, Path root, Path secrets) {
+        this(topology(size), root, secrets);
+    }
+
+    TestCluster(Topology topology, Path root, Path secrets) {
+        this.topology = topology;
+        this.root = root;
+        this.secrets = secrets;
+    }
+
+    private static Topology topology(int size) {
+        List<Topology.Site> sites = new ArrayList<>();
+        List<Topology.Link> links = new ArrayList<>();
+        for (int site = 0; site < size; site++) {
+            Topology.Node node = new Topology.Node(name(site), "localhost", freePorts(), 0);
+            sites.add(new Topology.Site("site" + site, "4" + site, 1000, 10, 1, List.of(node)));
+            for (int other = 0; other < site; other++) {
+                links.add(new Topology.Link(List.of("site" + other, "site" + site), 10, 1000));
+            }
+        }
+        return new Topology(sites, links, null);
+    }
+
+    private static int freePorts() {
+        while (true) {
+            int first = NEXT_PORT.getAndAdd(5);
+            if (IntStream.range(first, first + 5).allMatch(TestCluster::isFree)) {
+                return first;
+            }
+        }
+    }
+
+    private static boolean isFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port)) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    static String name(int node) {
+        return "host-" + node;
+    }
+
+    /** Does not wait, since a node may need the others. */
+    void launch(int... which) {
+        for (int node : which) {
+            Object folderInUse = folderLocks.computeIfAbsent(node, _ -> new Object());
+            nodes.put(node, threads.submit(() -> {
+                // A start that was cancelled takes a moment to let go of the folder.
+                synchronized (folderInUse) {
+                    return Storage.start(topology, name(node), data(node), secrets, new Calls(name(node)));
+                }
+            }));
+        }
+    }
+
+    void start(int... which) throws Exception {
+        launch(which);
+        for (int node : which) {
+            node(node);
+        }
+    }
+
+    Storage node(int node) throws Exception {
+        return nodes.get(node).get(60, TimeUnit.SECONDS);
+    }
+
+    /** Waits until the node's start has failed, and returns why. */
+    Throwable refusal(int node) throws Exception {
+        try {
+            node(node);
+            throw new AssertionError(name(node) + " has started");
+        } catch (ExecutionException refused) {
+            nodes.remove(node);
+            handlers.remove(name(node));
+            return refused.getCause();
+        }
+    }
+
+    /** Waits until the node's voter has read its disk, and answers the others. */
+    void awaitVoter(int node) throws InterruptedException {
+        Voter.Question question = new Voter.Question(0, 0);
+        Outcomes.await(
+                name(node) + " reports",
+                () -> !new Calls("test")
+                        .call(name(node), Voter.REPORT, question, 0)
+                        .handle((_, failure) -> failure != null)
+                        .join());
+    }
+
+    boolean hasStarted(int node) {
+        return nodes.get(node).isDone();
+    }
+
+    void stop(int... which) {
+        IntStream.of(which)
+                .mapToObj(node -> {
+                    java.util.concurrent.Future<Storage> storage = nodes.remove(node);
+                    handlers.remove(name(node));
+                    return CompletableFuture.runAsync(
+                            () -> {
+                                if (!storage.cancel(true)) {
+                                    storage.resultNow().close();
+                                }
+                            },
+                            threads);
+                })
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    Path data(int node) {
+        return root.resolve(name(node));
+    }
+
+    void backUp(int node) throws IOException {
+        FileUtils.copyDirectory(
+                data(node).toFile(), root.resolve("backup" + node).toFile());
+    }
+
+    void rollBack(int node) throws IOException {
+        Folders.delete(data(node));
+        Files.move(root.resolve("backup" + node), data(node));
+    }
+
+    List<Path> files(int node, String folder) throws IOException {
+        return FileUtils.listFiles(data(node).resolve(folder).toFile(), null, true).stream()
+                .map(java.io.File::toPath)
+                .toList();
+    }
+
+    @Override
+    public void close() {
+        stop(nodes.keySet().stream().mapToInt(node -> node).toArray());
+        threads.close();
+    }
+
+    /** Enough of a network for the voters' one call. */
+    private final class Calls implements Network {
+        private final String self;
+
+        Calls(String self) {
+            this.self = self;
+        }
+
+        @Override
+        public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
+            Function<Object, Object> handler = handlers.get(node);
+            return handler == null
+                    ? CompletableFuture.failedFuture(new TercetException(ErrorCode.NOT_READY, node + " is down"))
+                    : CompletableFuture.supplyAsync(
+                            () -> Wire.decode(Wire.encode(handler.apply(request)), rpc.reply()));
+        }
+
+        @Override
+        public <Q, R> void serve(Rpc<Q, R> rpc, Function<Q, R> handler) {
+            handlers.put(self, request -> handler.apply(Wire.decode(Wire.encode(request), rpc.request())));
+        }
+
+        @Override
+        public <Q, R> Inbound<R> open(String node, Rpc<Q, R> rpc, Q request) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public <Q, R> void serveStream(Rpc<Q, R> rpc, BiConsumer<Q, Consumer<R>> handler) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public void learn(Topology topology) {
+            throw new UnsupportedOperationException();
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package dev.tercet.platform;
+
+/** The catalogue of corrective acts: whatever a node does to get round a fault or an overload is counted. */
+public enum Counter {
+    // Membership and clocks.
+    PART_RESTARTS("Slices and tallies that failed and were started again"),
+    SITE_LEADER_FAILOVERS("Times that this node took over the gossip with other sites from one that fell silent"),
+    CLOCK_STEPS("Steps of the agreed time, after most clocks had jumped"),
+    CLOCK_REFUSALS("Attempts to stamp a batch that were refused because the time was in doubt"),
+
+    // Links and feeds.
+
+    // Logs.
+    SEGMENT_REPAIRS("Segments of a log that were copied to a new ledger because one copy was lost or damaged"),
+
+    // Ingest.
+    ADMISSION_NORMAL("Times that admission returned to its normal state"),
+    ADMISSION_SHEDDING("Times that admission began to shed load"),
+    ADMISSION_FAILOVER("Times that admission began to allow for a failover"),
+    ADMISSION_OUTAGE("Times that admission began to allow for an outage"),
+    ADMISSION_CATCHING_UP("Times that admission began to allow for T catching up"),
+    BACKLOG_REFUSALS("Batches refused because counting was too far behind"),
+    CAPACITY_REFUSALS("Batches refused for lack of memory, disk, buffer space, bandwidth or a second site"),
+    NOT_READY_REFUSALS("Batches refused because their lane had no leader, or its leader could not stamp them"),
+    BATCH_RETRIES("Attempts that were repeated because a lane's leader was missing or silent"),
+    RECEIPT_GAPS("Stretches of a lane's receipts that were lost at both sites, and were skipped"),
+    LANE_TAKEOVERS("Times that this node became the leader of a lane"),
+
+    // Disks and repair.
+    FILES_SET_ASIDE("Files that were moved to set-aside/, because their label was damaged or named another file"),
+    DISK_RETRIES("Disk calls that were repeated after an I/O error"),
+    BAD_SECTOR_READS("Reads of a sector that stayed unreadable, and was treated as damage"),
+    LOG_FILES_REPAIRED("Damaged files of first-seen logs that were rewritten with patches from other copies"),
+
+    // Tallies and queries.
+    TALLY_FILE_REPAIRS("Damaged snapshots and log files of tallies that were written again"),
+    TALLY_HISTORY_FETCHES("Pieces of the global history that were fetched from another tally"),
+    TALLY_REBUILDS("Tallies whose files were beyond repair or too old, and that were started from nothing"),
+    TALLY_DISPUTES("Generations that this node found to have tallies that disagree"),
+    ;
+
+    private final String description;
+
+    Counter(String description) {
+        this.description = description;
+    }
+
+    public String description() {
+        return description;
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tercet.platform;
+
+import java.util.List;
+
+/**
+ * A node's own files, named by relative paths such as {@code parts/3-0/first-seen/17}. Calls block, so they belong
+ * inside {@link Scheduler#offload}. They are thread-safe, but only one thread at a time may append to a file.
+ *
+ * <p>A write may fail with DISK_FULL, and an append may then have written some of its bytes. CORRUPT means only that
+ * the file, or that part of it, does not exist. Every other failure is a {@link DiskError}, which protocol code never
+ * sees, because it is given a {@link LabelledDisk} on top of a {@link RetryingDisk}.
+ */
+public interface Disk {
+    /** A power cut may lose or tear whatever was appended after the last {@link #sync}. */
+    interface File extends AutoCloseable {
+        long size();
+
+        void append(byte[] bytes, int offset, int length);
+
+        /** Fails with CORRUPT if the file is shorter than that. */
+        byte[] read(long offset, int length);
+
+        void truncate(long size);
+
+        /** Makes the content and the name durable. */
+        void sync();
+
+        @Override
+        void close();
+    }
+
+    /** Creates the file and its folders if need be. An open file can still be read after it is deleted. */
+    File open(String path);
+
+    /** The names of the files and folders directly in a folder, sorted; none if it does not exist. */
+    List<String> list(String folder);
+
+    /** The paths of all files, sorted. */
+    List<String> paths();
+
+    /** Renames a file, atomically and durably. Replaces the target. */
+    void rename(String from, String to);
+
+    /** Durably deletes a file, or a folder with everything in it, if it exists. */
+    void delete(String path);
+
+    long freeBytes();
+
+    /** The whole of a small file; nothing if it did not exist. */
+    default byte[] readAll(String path) {
+        try (File file = open(path)) {
+            return file.read(0, Math.toIntExact(file.size()));
+        }
+    }
+
+    /** Gives a file new content, atomically and durably. */
+    default void replace(String path, byte[] bytes) {
+        String draft = path + ".new";
+        try (File file = open(draft)) {
+            file.truncate(0);
+            file.append(bytes, 0, bytes.length);
+            file.sync();
+        }
+        rename(draft, path);
+    }
+}

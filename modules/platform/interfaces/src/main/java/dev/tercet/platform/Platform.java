@@ -1,0 +1,75 @@
+package dev.tercet.platform;
+
+import dev.tercet.platform.tuning.Tuning;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/**
+ * All that a node's protocol code may touch of the world.
+ *
+ * @param threads how many threads one computation may fan out to, on the common pool, inside an offload
+ * @param memoryBytes the budget for the graph and the tallies together
+ * @param bytesSent all bytes that this node has sent so far, by the name of the receiving site
+ */
+public record Platform(
+        Scheduler scheduler,
+        Scope scope,
+        Network network,
+        Registry registry,
+        Ledgers ledgers,
+        Disk disk,
+        int threads,
+        long memoryBytes,
+        Supplier<Map<String, Long>> bytesSent,
+        Tuning tuning,
+        Counters counters) {
+    /** With the shipped tuning and counters of its own. */
+    public Platform(
+            Scheduler scheduler,
+            Scope scope,
+            Network network,
+            Registry registry,
+            Ledgers ledgers,
+            Disk disk,
+            int threads,
+            long memoryBytes,
+            Supplier<Map<String, Long>> bytesSent) {
+        this(
+                scheduler,
+                scope,
+                network,
+                registry,
+                ledgers,
+                disk,
+                threads,
+                memoryBytes,
+                bytesSent,
+                Tuning.SHIPPED,
+                new Counters());
+    }
+
+    public Platform withScheduler(Scheduler scheduler) {
+        return new Platform(
+                scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);
+    }
+
+    public Platform withNetwork(Network network) {
+        return new Platform(
+                scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);
+    }
+
+    public Platform withLedgers(Ledgers ledgers) {
+        return new Platform(
+                scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);
+    }
+
+    public Platform withTuning(Tuning tuning) {
+        return new Platform(
+                scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);
+    }
+
+    public Platform withDisk(Disk disk) {
+        return new Platform(
+                scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);
+    }
+}

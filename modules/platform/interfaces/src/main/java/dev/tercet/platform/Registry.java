@@ -1,0 +1,28 @@
+package dev.tercet.platform;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Small documents that a majority of sites agree on. Every future is done within a few seconds: with NO_QUORUM if there
+ * was no answer, in which case a write may still take effect, even later.
+ */
+public interface Registry {
+    /** The version of a document that does not exist. The first write makes version 0, and each adds one. */
+    int ABSENT = -1;
+
+    /** After 2^32 - 1 writes, versions have gone through the negative numbers to this one, which 0 follows. */
+    int LAST = -2;
+
+    record Document(int version, byte[] bytes) {}
+
+    /** The version that a document has after this many writes. */
+    static int versionAfter(long writes) {
+        return (int) ((writes - 1) % Integer.toUnsignedLong(ABSENT));
+    }
+
+    /** Sees every write that was complete before the call. Costs a round of the quorum; many may be in flight. */
+    CompletableFuture<Document> read(String key);
+
+    /** Returns false, having changed nothing, if the document's version is not the expected one. */
+    CompletableFuture<Boolean> write(String key, byte[] bytes, int expectedVersion);
+}

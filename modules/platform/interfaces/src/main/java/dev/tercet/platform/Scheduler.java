@@ -1,0 +1,59 @@
+package dev.tercet.platform;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * Time and waiting for protocol code.
+ *
+ * <p>A node's tasks take turns: only one runs at a time, and it gives way only inside {@link #await}, {@link #sleep}
+ * and {@link #offload}. So protocol state needs no locks, but may have changed after any of the three. Each of them
+ * throws {@link Cancelled} once the calling task's scope is closed.
+ *
+ * <p>Futures may be completed by any thread, so protocol code awaits them and attaches no callback that touches its
+ * state.
+ */
+public interface Scheduler {
+    long FOREVER = Long.MAX_VALUE;
+
+    /** Never steps, and has no meaning outside this process. */
+    long monotonicMillis();
+
+    /** This machine's opinion of the time of day. It may be wrong by hours. */
+    long wallMillis();
+
+    RandomGenerator random();
+
+    /**
+     * Returns the future's value, or throws its exception unwrapped. A future that is already done does not give way.
+     *
+     * @throws dev.tercet.model.TercetException NO_REPLY if the time runs out
+     */
+    <T> T await(CompletableFuture<T> future, long timeoutMillis);
+
+    void sleep(long millis);
+
+    /** Runs computation or disk I/O while other tasks go on. Cancellation waits for the work to end. */
+    <T> T offload(Supplier<T> work);
+
+    /** Pauses offloaded work, which cannot use {@link #sleep}. */
+    void block(long millis);
+
+    /**
+     * Ends the process at once, as a crash would, so that its supervisor restarts it. Any thread may call this. Write
+     * {@code throw scheduler.halt(reason)}: a simulated process unwinds through the error that is returned.
+     */
+    Cancelled halt(String reason);
+
+    default void offload(Runnable work) {
+        offload(() -> {
+            work.run();
+            return null;
+        });
+    }
+
+    default <T> T await(CompletableFuture<T> future) {
+        return await(future, FOREVER);
+    }
+}

@@ -1,0 +1,77 @@
+package dev.tercet.platform.tuning;
+
+/** Backpressure: when batches are held back or refused. */
+public final class AdmissionTuning extends DerivedSection {
+    /** The backlog that the busiest lane may hold, as counting time. T settles at this age under overload. */
+    public final long busiestBacklogMillis = deadlines.freshMillis * 7 / 30;
+
+    /** The quietest lane may hold more. All lanes wait for the same T, so it grows at the others' cost. */
+    public final long quietestBacklogMillis = deadlines.freshMillis / 3;
+
+    /** Counting speed is measured over at least this long, since a few records can pass in an instant. */
+    public final long minMeasureMillis = 600;
+
+    /** A lane may always hold this many records above T, or it could never show that counting has got faster. */
+    public final long minBacklogRecords = 10_000;
+
+    /** A lane that was idle has no measured speed. It may hold this much for each thread that is free to count. */
+    public final long startRecordsPerThread = 300_000;
+
+    /** The least initial allowance, for nodes whose few threads are busy compiling. */
+    public final long minStartRecords = 50_000;
+
+    /** The greatest initial allowance, since the links may be slower than the threads. */
+    public final long maxStartRecords = 2_000_000;
+
+    /** How long the initial allowance lasts: until the first batches have been counted and timed. */
+    public final long startMillis = 4_000;
+
+    /** A lane counts as idle after this long without a backlog. It is longer than any batch is held. */
+    public final long idleMillis = 6_000;
+
+    /** The controller's one period: how long it remembers a refusal or a rate, and how often it checks T's progress. */
+    public final long periodMillis = deadlines.freshMillis / 3;
+
+    /** T moves in steps of about half a second, so it counts as stalled only after two. */
+    public final long stalledMillis = 1_000;
+
+    /** T has caught up when it is younger than this. */
+    public final long caughtUpMillis = 2_000;
+
+    /** A failover must end this soon for T to stay fresh. A longer stall is an overload, or else an outage. */
+    public final long failoverMillis = deadlines.freshMillis * 2 / 3;
+
+    /** A log may have as much in flight as it confirms in this time. A longer queue makes a narrow link look dead. */
+    public final long windowMillis = 700;
+
+    /** The window of a new or very slow log: a quarter of a second at 0.5 Mbit/s. */
+    public final long minWindowBytes = shrink(16 << 10, 300);
+
+    /** Bounds the memory that unconfirmed batches take. */
+    public final long maxWindowBytes = 64 << 20;
+
+    /** Bounds the memory of the batches that queue for the window. */
+    public final long maxQueuedBytes = 96 << 20;
+
+    /** Bounds the tasks that queue for the window. */
+    public final int maxQueuedBatches = 4_096;
+
+    /** Ingest is refused when a node has used this share of its memory budget. The rest is for the backlog. */
+    public final double maxMemoryShare = 0.9;
+
+    /** Ingest is refused when a disk has less room than this. The rest is for the backlog. */
+    public final long minFreeDiskBytes = 512 << 20;
+
+    AdmissionTuning(Draw draw, Deadlines deadlines) {
+        super(draw, deadlines);
+        requireOrder(
+                "overload is refused long before T is stale",
+                stalledMillis,
+                caughtUpMillis,
+                busiestBacklogMillis,
+                quietestBacklogMillis,
+                failoverMillis,
+                deadlines.freshMillis - periodMillis);
+        requireOrder("a lane that holds batches back is not idle", deadlines.refusalMillis, idleMillis);
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tercet.platform.tuning;
+
+/** Gossip, failure detection and the agreed clock. */
+public final class ClusterTuning extends DerivedSection {
+    /** The shortest pause between rounds of gossip. T waits for several hops, so a round must not outlast an epoch. */
+    public final long shortestRoundMillis = 100;
+
+    /** With long epochs there is less news, but the failure detector still needs several rounds a second. */
+    public final long longestRoundMillis = deadlines.nodeSilenceMillis / 6;
+
+    /** Nodes tell their site leader in every round, and all their neighbours only this often, to save messages. */
+    public final int roundsBetweenBroadcasts = 3;
+
+    /** How often a site leader forwards third sites' reports. That matters only while a link is dead. */
+    public final int roundsBetweenForwarding = 6;
+
+    /** A reply to gossip that takes longer than this is too old to be of use. */
+    public final long gossipTimeoutMillis = 2_000;
+
+    /** After this much silence from another site's leader, gossip tries the next node there. */
+    public final long retargetMillis = deadlines.nodeSilenceMillis * 2 / 3;
+
+    /** A link counts as down after this much silence, which leaves time to try several nodes at its other end. */
+    public final long linkSilenceMillis = 4 * retargetMillis;
+
+    /** After a start or a pause, a node listens for this long before it concludes anything from silence. */
+    public final long settleMillis = deadlines.nodeSilenceMillis * 4 / 3;
+
+    /** Gossip announces a new cluster record. Reading it this often anyway serves a node that hears no gossip. */
+    public final long recordRefreshMillis = 2 * deadlines.freshMillis;
+
+    /** How often free disk space is measured. Ingest is refused while there are still seconds of space left. */
+    public final long diskCheckMillis = 500;
+
+    /** Replicas with less disk than this can no longer be expected to append to their logs. */
+    public final long fullDiskBytes = 64 << 20;
+
+    /** T follows the counts within a few round trips. A larger gap shows a missing replica, or a missing quorum. */
+    public final long publishingGapMillis = deadlines.lateMillis / 2;
+
+    /** When T is late, a stage that is this far behind is blamed. The rest is left for the stages after it. */
+    public final long stageBehindMillis = deadlines.lateMillis * 2 / 3;
+
+    /** Status calls a link congested when a round trip takes twice the configured time, and this much for jitter. */
+    public final long congestedExtraMillis = 200;
+
+    /** The pause before a failed slice or tally starts again, so that a lasting fault does not make it spin. */
+    public final long partRestartMillis = vary(1_000, 500, 1_500);
+
+    /** A clock that is read over a slower round trip is ignored. A reading may be off by half of this. */
+    public final long clockRoundTripMillis = 1_500;
+
+    /** The time is first set only when a quorum of clocks lies this close together. */
+    public final long clockAgreementMillis = 1_000;
+
+    /** The largest error that a stamp may have. Slow readings can explain this much, and the promise is 2 s. */
+    public final long clockErrorMillis = clockRoundTripMillis;
+
+    /** How long a reading of a clock counts. It outlasts a few lost rounds of gossip. */
+    public final long clockReadingLifeMillis = 3_000;
+
+    /** A step waits until every older reading has expired: at its own site, on the way, and at the site that heard it. */
+    public final long clockStepDelayMillis = 2 * clockReadingLifeMillis + clockRoundTripMillis;
+
+    /** T counts as stopped when it has not moved for this long, which is longer than any failover takes. */
+    public final long stoppedMillis = deadlines.freshMillis * 2 / 3;
+
+    ClusterTuning(Draw draw, Deadlines deadlines) {
+        super(draw, deadlines);
+        requireOrder(
+                "one lost broadcast does not make a node seem dead, and a settled node has heard all that live",
+                2 * roundsBetweenBroadcasts * longestRoundMillis,
+                deadlines.nodeSilenceMillis,
+                settleMillis);
+        requireOrder(
+                "a dead link is noticed before the site behind it is given up",
+                roundsBetweenForwarding * longestRoundMillis,
+                gossipTimeoutMillis,
+                linkSilenceMillis,
+                deadlines.siteSilenceMillis);
+        requireOrder(
+                "a step of the time ends before T counts as stopped, and T stops before it is stale",
+                clockAgreementMillis,
+                clockErrorMillis,
+                clockStepDelayMillis,
+                stoppedMillis,
+                deadlines.freshMillis);
+    }
+}

@@ -1,0 +1,342 @@
+package dev.tercet.jvm;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.DiskError;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.channels.AsynchronousFileChannel;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Real files under one folder. Every I/O error becomes a {@link DiskError}, unless a write failed for lack of room.
+ *
+ * <p>It avoids FileChannel, because interrupting one thread would close the channel for all of them.
+ */
+public final class FileDisk implements Disk {
+    private interface Io<T> {
+        T run() throws IOException;
+    }
+
+    private interface Change {
+        void run() throws IOException;
+    }
+
+    /** RandomAccessFile copies through a native buffer as large as the call. */
+    private static final int CHUNK_BYTES = 1 << 20;
+
+    /** The message of ENOSPC depends on the locale, so a failed write with less than this left also counts as full. */
+    private static final long NEARLY_FULL_BYTES = 1 << 20;
+
+    private final Path root;
+
+    /** Linux reports a lost write to one sync only. So after one has failed, no other may count as a success. */
+    private volatile boolean aSyncHasFailed;
+
+    public FileDisk(Path folder) {
+        root = folder.toAbsolutePath().normalize();
+        change(root, () -> {
+            Files.createDirectories(root);
+            sync(root.getParent());
+        });
+    }
+
+    @Override
+    public File open(String name) {
+        Path path = resolve(name);
+        return attempt(path, () -> {
+            try {
+                createFolder(path.getParent());
+                return new OpenFile(path);
+            } catch (IOException e) {
+                throw Files.notExists(path) ? failedWrite(path, e) : failed(path, e);
+            }
+        });
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        Path path = resolve(folder);
+        return attempt(path, () -> {
+            try (Stream<Path> entries = Files.list(path)) {
+                return entries.map(entry -> entry.getFileName().toString())
+                        .sorted()
+                        .toList();
+            } catch (NoSuchFileException | NotDirectoryException absent) {
+                requireRoot();
+                return List.of();
+            }
+        });
+    }
+
+    @Override
+    public List<String> paths() {
+        return attempt(root, () -> {
+            try (Stream<Path> files = Files.find(
+                    root,
+                    Integer.MAX_VALUE,
+                    (_, attributes) -> attributes.isRegularFile(),
+                    FileVisitOption.FOLLOW_LINKS)) {
+                return files.map(file -> root.relativize(file).toString())
+                        .sorted()
+                        .toList();
+            }
+        });
+    }
+
+    /** Both folders are opened before the move, so that running out of descriptors cannot leave it half done. */
+    @Override
+    public void rename(String from, String to) {
+        Path source = resolve(from);
+        Path target = resolve(to);
+        change(source, () -> {
+            requireRoot();
+            if (Files.notExists(source)) {
+                throw new TercetException(ErrorCode.CORRUPT, "there is no file " + source);
+            }
+            sync(source);
+            write(target, () -> createFolder(target.getParent()));
+            syncFoldersOf(target.getParent());
+            try (Syncer oldFolder = new Syncer(source.getParent());
+                    Syncer newFolder = new Syncer(target.getParent())) {
+                write(target, () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
+                newFolder.sync();
+                if (!source.getParent().equals(target.getParent())) {
+                    oldFolder.sync();
+                }
+            }
+        });
+    }
+
+    @Override
+    public void delete(String name) {
+        Path path = resolve(name);
+        change(path, () -> {
+            try (Syncer folder = new Syncer(path.getParent())) {
+                if (deleteTree(name)) {
+                    folder.sync();
+                }
+            } catch (NoSuchFileException absent) {
+                requireRoot();
+            }
+        });
+    }
+
+    private boolean deleteTree(String name) throws IOException {
+        for (String entry : list(name)) {
+            deleteTree(name + "/" + entry);
+        }
+        return Files.deleteIfExists(resolve(name));
+    }
+
+    /** The JDK reports a failure as zero bytes, which must not pass for a full disk. */
+    @Override
+    public long freeBytes() {
+        long free = root.toFile().getUsableSpace();
+        if (free == 0 && root.toFile().getTotalSpace() == 0) {
+            throw DiskError.failed(root + ": the file system does not report its size");
+        }
+        return free;
+    }
+
+    private Path resolve(String name) {
+        Path path = root.resolve(name).normalize();
+        if (!path.startsWith(root)) {
+            throw new IllegalArgumentException(name + " is outside the data folder");
+        }
+        return path;
+    }
+
+    /** A data folder that has vanished, for instance because it was unmounted, must not look like an empty one. */
+    private void requireRoot() {
+        if (!Files.isDirectory(root)) {
+            throw DiskError.failed(root + " is gone");
+        }
+    }
+
+    private void createFolder(Path folder) throws IOException {
+        if (!Files.isDirectory(folder)) {
+            requireRoot();
+            Files.createDirectories(folder);
+        }
+    }
+
+    /** A name is durable only once every folder on the way to it has been synced. */
+    private void syncFoldersOf(Path path) throws IOException {
+        for (Path folder = path.getParent(); folder != null && folder.startsWith(root); folder = folder.getParent()) {
+            try {
+                sync(folder);
+            } catch (NoSuchFileException deleted) {
+                // The file was deleted while it was open, so it has no name to keep.
+                requireRoot();
+            }
+        }
+    }
+
+    private void sync(Path path) throws IOException {
+        try (Syncer syncer = new Syncer(path)) {
+            syncer.sync();
+        }
+    }
+
+    private void fsync(Path path, Change call) {
+        try {
+            call.run();
+        } catch (IOException e) {
+            aSyncHasFailed = true;
+            PageCache.drop(path);
+            throw DiskError.syncFailed("cannot sync " + path + ": " + e);
+        }
+        if (aSyncHasFailed) {
+            PageCache.drop(path);
+            throw DiskError.syncFailed("cannot sync " + path + " after an earlier sync has failed");
+        }
+    }
+
+    private void write(Path path, Change write) {
+        try {
+            write.run();
+        } catch (IOException e) {
+            throw failedWrite(path, e);
+        }
+    }
+
+    private RuntimeException failedWrite(Path path, IOException e) {
+        String message = e.toString();
+        boolean full = message.contains("No space left")
+                || message.contains("quota exceeded")
+                || freeBytes() < NEARLY_FULL_BYTES;
+        return full ? new TercetException(ErrorCode.DISK_FULL, path + ": " + e) : failed(path, e);
+    }
+
+    private static DiskError failed(Path path, Exception e) {
+        return DiskError.failed(path + ": " + e);
+    }
+
+    private static void change(Path path, Change change) {
+        attempt(path, () -> {
+            change.run();
+            return true;
+        });
+    }
+
+    private static <T> T attempt(Path path, Io<T> io) {
+        try {
+            return io.run();
+        } catch (EOFException e) {
+            throw new TercetException(ErrorCode.CORRUPT, path + " is cut short");
+        } catch (IOException | UncheckedIOException e) {
+            throw failed(path, e);
+        }
+    }
+
+    /** Separates opening a file or folder, which may be retried, from syncing it, which may not. */
+    private final class Syncer implements AutoCloseable {
+        private final Path path;
+        private final AsynchronousFileChannel channel;
+
+        Syncer(Path path) throws IOException {
+            this.path = path;
+            this.channel = AsynchronousFileChannel.open(path, StandardOpenOption.READ);
+        }
+
+        void sync() {
+            fsync(path, () -> channel.force(true));
+        }
+
+        @Override
+        public void close() {
+            fsync(path, channel::close);
+        }
+    }
+
+    private final class OpenFile implements File {
+        private final Path path;
+        private final RandomAccessFile file;
+        private final Object syncing = new Object();
+        private volatile boolean nameIsDurable;
+        private volatile boolean closed;
+
+        OpenFile(Path path) throws IOException {
+            this.path = path;
+            this.file = new RandomAccessFile(path.toFile(), "rw");
+        }
+
+        @Override
+        public long size() {
+            requireOpen();
+            return attempt(path, file::length);
+        }
+
+        @Override
+        public synchronized void append(byte[] bytes, int offset, int length) {
+            requireOpen();
+            write(path, () -> {
+                file.seek(file.length());
+                for (int done = 0; done < length; done += CHUNK_BYTES) {
+                    file.write(bytes, offset + done, Math.min(CHUNK_BYTES, length - done));
+                }
+            });
+        }
+
+        @Override
+        public synchronized byte[] read(long offset, int length) {
+            requireOpen();
+            return attempt(path, () -> {
+                if (offset < 0 || length < 0 || offset > file.length() - length) {
+                    throw new EOFException();
+                }
+                byte[] bytes = new byte[length];
+                file.seek(offset);
+                for (int done = 0; done < length; done += CHUNK_BYTES) {
+                    file.readFully(bytes, done, Math.min(CHUNK_BYTES, length - done));
+                }
+                return bytes;
+            });
+        }
+
+        @Override
+        public synchronized void truncate(long size) {
+            requireOpen();
+            change(path, () -> file.setLength(Math.min(size, file.length())));
+        }
+
+        /** Has a lock of its own, so that readers do not wait for the device. */
+        @Override
+        public void sync() {
+            requireOpen();
+            synchronized (syncing) {
+                fsync(path, () -> {
+                    file.getFD().sync();
+                });
+            }
+            if (!nameIsDurable) {
+                change(path, () -> syncFoldersOf(path));
+                nameIsDurable = true;
+            }
+        }
+
+        @Override
+        public synchronized void close() {
+            closed = true;
+            change(path, file::close);
+        }
+
+        private void requireOpen() {
+            if (closed) {
+                throw new IllegalStateException(path + " is closed");
+            }
+        }
+    }
+}

@@ -1,0 +1,55 @@
+package dev.tercet.jvm;
+
+import dev.tercet.platform.Cancelled;
+import dev.tercet.platform.Scope;
+
+/** A task is interrupted only while it blocks, so that the interrupt can never close a file or a socket. */
+final class HostTask {
+    interface Wait {
+        void run() throws InterruptedException;
+    }
+
+    private final String name;
+    private final Scope scope;
+    private Thread blocked;
+
+    HostTask(String name, Scope scope) {
+        this.name = name;
+        this.scope = scope;
+    }
+
+    String name() {
+        return name;
+    }
+
+    /** Returns early if the scope closes. */
+    void block(Wait wait) {
+        setBlocked(Thread.currentThread());
+        try {
+            if (!scope.isClosed()) {
+                wait.run();
+            }
+        } catch (InterruptedException woken) {
+            // Only the scope interrupts, and the caller is about to see that it has closed.
+        } finally {
+            setBlocked(null);
+            Thread.interrupted();
+        }
+    }
+
+    private synchronized void setBlocked(Thread thread) {
+        blocked = thread;
+    }
+
+    synchronized void wake() {
+        if (blocked != null) {
+            blocked.interrupt();
+        }
+    }
+
+    void throwIfCancelled() {
+        if (scope.isClosed()) {
+            throw new Cancelled();
+        }
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tercet.cluster;
+
+import dev.tercet.cluster.ClockReadings.Bounds;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.ClusterTuning;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The time of day that the cluster agrees on. It is an offset from the monotonic clock, and is changed only as far as a
+ * quorum of {@link ClockReadings} proves it wrong. Without such proof it runs on from the last agreed moment.
+ *
+ * <pre>
+ * UNKNOWN  -> AGREED    the bounds are narrow, or another node that knows the time tells it
+ * AGREED   -> AGREED    the bounds exclude the time by a little; it is corrected at once
+ * AGREED   -> STEPPING  they exclude it by a lot; the time runs on, but stamps nothing
+ * STEPPING -> AGREED    they include it again, or are no longer heard; or they have excluded it for so long that no old
+ *                       reading can be the cause, and the time steps
+ * </pre>
+ *
+ * A step waits because it cannot be undone once an epoch is sealed, and because the last reading of a clock that has
+ * since been corrected could add up to a quorum with those that are wrong now.
+ */
+public final class AgreedClock {
+    private static final Logger LOG = LoggerFactory.getLogger(AgreedClock.class);
+
+    private final Scheduler scheduler;
+    private final ClusterTuning tuning;
+    private final Counters counters;
+    private boolean known;
+    private long offsetMillis;
+    private long steppingSinceMillis;
+    private long steppingUntilMillis = Long.MIN_VALUE;
+
+    AgreedClock(Platform platform) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().cluster();
+        this.counters = platform.counters();
+    }
+
+    /** Once true, it stays true until the process ends. */
+    public boolean isKnown() {
+        return known;
+    }
+
+    /** May step either way. While the time is not known, this is the machine's own wall clock. */
+    public long nowMillis() {
+        return known ? scheduler.monotonicMillis() + offsetMillis : scheduler.wallMillis();
+    }
+
+    /** Fails with NOT_READY unless a batch may be stamped now by a lane whose first open epoch has this stamp. */
+    public void checkFitToStamp(long openStamp) {
+        ClockState state = state(openStamp);
+        if (state != ClockState.AGREED) {
+            counters.increment(Counter.CLOCK_REFUSALS);
+            throw new TercetException(ErrorCode.NOT_READY, state.description());
+        }
+    }
+
+    ClockState state(long openStamp) {
+        if (!known) {
+            return ClockState.UNKNOWN;
+        }
+        if (isStepping()) {
+            return ClockState.STEPPING;
+        }
+        return openStamp - nowMillis() > tuning.clockErrorMillis ? ClockState.BEHIND_SEALS : ClockState.AGREED;
+    }
+
+    /** Whether another node may take its time from this one. */
+    boolean isTrusted() {
+        return known && !isStepping();
+    }
+
+    /** Takes the time from a node that has it, if this one has none. */
+    void adopt(long agreedMillis, long roundTripMillis) {
+        if (!known && roundTripMillis <= tuning.clockRoundTripMillis) {
+            set(agreedMillis + roundTripMillis / 2);
+        }
+    }
+
+    void keepWithin(Bounds bounds) {
+        if (!known) {
+            if (bounds.latestMillis() - bounds.earliestMillis() <= tuning.clockAgreementMillis) {
+                set(bounds.earliestMillis());
+            }
+            return;
+        }
+        long now = nowMillis();
+        long corrected = Math.clamp(now, bounds.earliestMillis(), bounds.latestMillis());
+        long monotonic = scheduler.monotonicMillis();
+        if (Math.abs(corrected - now) > tuning.clockErrorMillis) {
+            steppingSinceMillis = isStepping() ? steppingSinceMillis : monotonic;
+            steppingUntilMillis = monotonic + tuning.clockReadingLifeMillis;
+            if (monotonic - steppingSinceMillis < tuning.clockStepDelayMillis) {
+                return;
+            }
+            LOG.warn("Most clocks have jumped, so the agreed time steps by {} ms", corrected - now);
+            counters.increment(Counter.CLOCK_STEPS);
+        }
+        offsetMillis += corrected - now;
+        steppingUntilMillis = Long.MIN_VALUE;
+    }
+
+    private boolean isStepping() {
+        return scheduler.monotonicMillis() < steppingUntilMillis;
+    }
+
+    private void set(long millis) {
+        offsetMillis = millis - scheduler.monotonicMillis();
+        known = true;
+    }
+}

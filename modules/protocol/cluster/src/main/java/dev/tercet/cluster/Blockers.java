@@ -1,0 +1,193 @@
+package dev.tercet.cluster;
+
+import dev.tercet.api.Status.Cause;
+import dev.tercet.model.Generation;
+import dev.tercet.model.Part;
+import dev.tercet.model.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * The half of the {@link Diagnosis} that finds the waits that do not end by themselves. Each cause names what is waited
+ * for, and what an operator can do about it.
+ */
+final class Blockers {
+    private final String self;
+    private final int ownSite;
+    private final Peers peers;
+    private final ClusterRecord record;
+    private final Progress progress;
+    private final Topology topology;
+    private final Generation answering;
+    private final long fullDiskBytes;
+
+    Blockers(ClusterState state, Peers peers, long fullDiskBytes) {
+        this.self = state.self();
+        this.ownSite = state.site();
+        this.peers = peers;
+        this.record = state.record();
+        this.progress = state.progress();
+        this.topology = record.topology();
+        this.answering = state.answering();
+        this.fullDiskBytes = fullDiskBytes;
+    }
+
+    /** All of them, since ending one would only uncover the next. */
+    List<Cause> all(Topology configured) {
+        return Stream.of(
+                        addresses(configured),
+                        alarms(),
+                        sites(),
+                        clocks(),
+                        memory(),
+                        disks(),
+                        deadParts(),
+                        stuckLanes())
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+
+    private List<Cause> addresses(Topology configured) {
+        return topology.nodesMovedIn(configured).stream()
+                .map(node -> new Cause(
+                        "config",
+                        node.name(),
+                        "the registry has it at " + address(node) + ", but the configuration of " + self + " at "
+                                + address(configured.node(node.name()).orElseThrow()),
+                        "run `tercet replan --config FILE` if the file is right, or else correct it and restart "
+                                + self))
+                .toList();
+    }
+
+    private static String address(Topology.Node node) {
+        return node.host() + ":" + node.port() + " (HTTP " + node.httpPort() + ")";
+    }
+
+    private List<Cause> alarms() {
+        Frontier frontier = new Frontier(peers, answering);
+        if (!frontier.isDisputed(progress)) {
+            return List.of();
+        }
+        List<String> suspects = frontier.oddOnesOut();
+        String detail = "tallies have disagreed, so nothing is answered"
+                + (suspects.isEmpty() ? "" : "; the odd ones out are on " + String.join(", ", suspects));
+        String remedy = new Frontier(peers, record.newest()).isDisputed(progress)
+                ? "keep a copy of the data folders, stop any node whose memory or disk is suspect, and recount with `tercet replan`"
+                : "wait for the recount that is under way";
+        return List.of(new Cause("alarm", "totals", detail, remedy));
+    }
+
+    private List<Cause> sites() {
+        List<Integer> missing = peers.missingSites();
+        if (missing.size() > 1
+                && missing.size() == record.sites() - record.retired().size() - 1) {
+            return List.of(new Cause(
+                    "site",
+                    topology.siteName(ownSite),
+                    "this site is cut off from all others",
+                    "mend the network, and ask another site for its status"));
+        }
+        // With two sites missing, retiring one would start a recount that waits for the other.
+        boolean mayRetire = missing.size() == 1 && record.obstacleToRetiring().isEmpty();
+        return missing.stream()
+                .map(site -> new Cause(
+                        "site",
+                        topology.siteName(site),
+                        "out of reach",
+                        "mend the network or start its nodes (" + String.join(", ", topology.nodeNames(site)) + ")"
+                                + (mayRetire
+                                        ? "; if it is lost for good, run `tercet site retire " + topology.siteName(site)
+                                                + "`"
+                                        : "")))
+                .toList();
+    }
+
+    /** Only the leader of a lane stamps batches, but this node's own clock also decides what status calls now. */
+    List<Cause> clocks() {
+        return peers.liveReports().stream()
+                .filter(report -> report.clock() != ClockState.AGREED)
+                .filter(report -> !report.lanes().isEmpty() || report.node().equals(self))
+                .map(report -> new Cause(
+                        "clock",
+                        report.node(),
+                        "refuses batches, because " + report.clock().description(),
+                        remedy(report.clock())))
+                .toList();
+    }
+
+    private String remedy(ClockState clock) {
+        return switch (clock) {
+            case AGREED, STEPPING -> null;
+            case UNKNOWN ->
+                "start the nodes that are down, compare `date -u` on all machines, and set wrong clocks right";
+            case BEHIND_SEALS -> "let the true time pass the newest seal in `tercet status --all`; T cannot go back";
+        };
+    }
+
+    private List<Cause> memory() {
+        String remedy = "restart it with a larger `--memory-mb`"
+                + (record.hasRoomForAGeneration()
+                        ? ", or add machines to its site with `tercet replan --config FILE`"
+                        : "");
+        return whereAllReplicas(record.newest(), Report::hasFilledItsBudget)
+                .map(node -> new Cause("node", node, "has filled its memory budget", remedy))
+                .toList();
+    }
+
+    private List<Cause> disks() {
+        return whereAllReplicas(record.newest(), report -> report.diskFreeBytes() < fullDiskBytes)
+                .map(node -> new Cause("node", node, "has filled its disk", "free some space on it, or enlarge it"))
+                .toList();
+    }
+
+    /** The live replicas of those parts in which every live replica has the trouble. */
+    private Stream<String> whereAllReplicas(Generation generation, Predicate<Report> trouble) {
+        return generation.allParts().stream()
+                .map(part -> record.replicas(part).stream()
+                        .filter(peers::isAlive)
+                        .flatMap(node -> peers.report(node).stream())
+                        .toList())
+                .filter(replicas -> replicas.stream().allMatch(trouble))
+                .flatMap(replicas -> replicas.stream().map(Report::node));
+    }
+
+    /** The newest generation counts too, since T waits for it once the older one has stopped. */
+    private List<Cause> deadParts() {
+        List<Cause> causes = new ArrayList<>();
+        for (Generation generation : List.of(answering, record.newest())) {
+            for (Part part : generation.allParts()) {
+                List<String> replicas = record.replicas(part);
+                if (peers.isReachable(part.site()) && replicas.stream().noneMatch(peers::isAlive)) {
+                    String detail = "down, and part " + topology.nameOf(part.site(), part.index())
+                            + " has no other replica running";
+                    replicas.forEach(node -> causes.add(new Cause("node", node, detail, start(node))));
+                }
+            }
+        }
+        return causes;
+    }
+
+    /** The nodes of a site that is out of reach are left out, since that site is named as a whole. */
+    List<Cause> stuckLanes() {
+        List<Cause> causes = new ArrayList<>();
+        for (int site = 0; site < record.sites(); site++) {
+            for (int index = 0; index < record.settings().lanesPerSite(); index++) {
+                String detail = "down, and lane " + topology.nameOf(site, index)
+                        + " cannot fail over without its copy of the log";
+                peers.laneWait(site, index).stream()
+                        .flatMap(wait -> wait.nodes().stream())
+                        .filter(node -> peers.isReachable(topology.siteOf(node)))
+                        .forEach(node -> causes.add(new Cause("node", node, detail, start(node))));
+            }
+        }
+        return causes;
+    }
+
+    private String start(String node) {
+        return "start it on " + topology.node(node).orElseThrow().host() + " with `tercet node --config FILE --name "
+                + node + " --data FOLDER`; give it an empty folder only if its disk is lost";
+    }
+}

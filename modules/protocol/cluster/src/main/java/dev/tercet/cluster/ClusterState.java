@@ -1,0 +1,96 @@
+package dev.tercet.cluster;
+
+import dev.tercet.model.Generation;
+import dev.tercet.model.Homes;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Signal;
+
+/**
+ * This node's place in the cluster, and its cached copies of the two documents that the sites agree on. A copy may be
+ * out of date, but it was committed in the registry, and it is never replaced by an older one.
+ */
+public final class ClusterState {
+    private final Scheduler scheduler;
+    private final Network network;
+    private final String self;
+    private final int site;
+    private final Homes homes;
+    private final Signal changed;
+    private ClusterRecord record;
+    private Progress progress;
+    private long watermarkMovedMillis;
+
+    ClusterState(Platform platform, String self, ClusterRecord record, Progress progress) {
+        this.scheduler = platform.scheduler();
+        this.network = platform.network();
+        this.self = self;
+        this.site = record.topology().siteOf(self);
+        this.homes = new Homes(record.topology(), record.seed());
+        this.changed = new Signal(scheduler);
+        this.record = record;
+        this.progress = progress;
+        this.watermarkMovedMillis = scheduler.monotonicMillis();
+    }
+
+    /** This node's name. */
+    public String self() {
+        return self;
+    }
+
+    /** This node's site. */
+    public int site() {
+        return site;
+    }
+
+    public Homes homes() {
+        return homes;
+    }
+
+    public ClusterRecord record() {
+        return record;
+    }
+
+    public Progress progress() {
+        return progress;
+    }
+
+    /** The generation that answers queries, or the newest one while the two documents are out of step. */
+    public Generation answering() {
+        return record.generation(progress.generation()).orElse(record.newest());
+    }
+
+    /** T as a stamp. {@link Progress#watermark} has it as an epoch. */
+    public long watermarkMillis() {
+        return record.settings().stampOf(progress.watermark());
+    }
+
+    /** How long ago this node last heard of a higher T, or else started. */
+    public long watermarkStillMillis() {
+        return scheduler.monotonicMillis() - watermarkMovedMillis;
+    }
+
+    /** Fires when this state or {@link Peers} has changed, and at least a few times a second. */
+    public Signal changed() {
+        return changed;
+    }
+
+    public void learn(ClusterRecord committed) {
+        if (committed.version() > record.version()) {
+            record = committed;
+            network.learn(committed.topology());
+            changed.fire();
+        }
+    }
+
+    public void learn(Progress committed) {
+        if (committed.version() > progress.version()) {
+            if (committed.watermark() > progress.watermark()) {
+                watermarkMovedMillis = scheduler.monotonicMillis();
+            }
+            progress = committed;
+            changed.fire();
+        }
+    }
+}

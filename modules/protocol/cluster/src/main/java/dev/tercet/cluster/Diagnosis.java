@@ -1,0 +1,102 @@
+package dev.tercet.cluster;
+
+import dev.tercet.api.Status.Cause;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.tuning.ClusterTuning;
+import dev.tercet.platform.tuning.Tuning;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What holds T back, as far as gossip tells. Admission, recounts and status all ask here. No method waits or keeps
+ * state, so a caller that must not react to a passing moment has to debounce the answer.
+ */
+public final class Diagnosis {
+    public enum Kind {
+        /** A site that holds parts is out of reach. */
+        SITE,
+        /** A lane has no leader, a part has no replica that is ready at T, or nobody can publish T. */
+        ROLE,
+        /** Nothing is missing. If T is late, there is too much work or a link is too narrow. */
+        SLOW
+    }
+
+    private final Tuning tuning;
+    private final ClusterTuning clusterTuning;
+    private final ClusterState state;
+    private final Peers peers;
+    private final LinkHealth links;
+    private final AgreedClock clock;
+
+    Diagnosis(Tuning tuning, ClusterState state, Peers peers, LinkHealth links, AgreedClock clock) {
+        this.tuning = tuning;
+        this.clusterTuning = tuning.cluster();
+        this.state = state;
+        this.peers = peers;
+        this.links = links;
+        this.clock = clock;
+    }
+
+    /** How far T is behind the agreed time. */
+    public long lagMillis() {
+        return clock.nowMillis() - state.watermarkMillis();
+    }
+
+    public Kind kind() {
+        if (peers.isSettled()
+                && peers.missingSites().stream()
+                        .anyMatch(site -> state.answering().parts(site) > 0)) {
+            return Kind.SITE;
+        }
+        long gapEpochs = Math.abs(answering().counted() - state.progress().watermark());
+        return gapEpochs > state.record().epochs(clusterTuning.publishingGapMillis) || hasLeaderlessLane()
+                ? Kind.ROLE
+                : Kind.SLOW;
+    }
+
+    /**
+     * Whether it is worth giving way to the generation that answers. It is not if one of its graphs is missing, nor if T
+     * has long stood still, whatever the reason.
+     */
+    public boolean canAdvance() {
+        return state.watermarkStillMillis() <= clusterTuning.stoppedMillis
+                && answering().counted() > 0;
+    }
+
+    /**
+     * For status, when T is not fresh: every wait that needs an operator, or else the earliest stage that is behind.
+     *
+     * @param configured this node's own configuration file
+     */
+    public List<Cause> causes(Topology configured) {
+        List<Cause> blockers = blockers().all(configured);
+        return blockers.isEmpty()
+                ? new SlowStages(tuning, state, peers, links, clock.nowMillis()).earliest(canAdvance())
+                : blockers;
+    }
+
+    /** Whether this node, or the leader of any lane, is too unsure of the time to stamp a batch. */
+    public boolean refusesForTheClock() {
+        return !blockers().clocks().isEmpty();
+    }
+
+    /** The absent nodes that lanes wait for. A lane that lacks only its receipts refuses batches while T stays fresh. */
+    public List<Cause> stuckLanes() {
+        return blockers().stuckLanes();
+    }
+
+    private boolean hasLeaderlessLane() {
+        int lanesPerSite = state.record().settings().lanesPerSite();
+        return IntStream.range(0, state.record().sites())
+                .anyMatch(site -> IntStream.range(0, lanesPerSite)
+                        .anyMatch(index -> peers.laneLeader(site, index).isEmpty()));
+    }
+
+    private Frontier answering() {
+        return new Frontier(peers, state.answering());
+    }
+
+    private Blockers blockers() {
+        return new Blockers(state, peers, clusterTuning.fullDiskBytes);
+    }
+}

@@ -1,0 +1,100 @@
+package dev.tercet.cluster;
+
+import dev.tercet.model.Generation;
+import dev.tercet.model.Part;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** How far a generation has got, going by the reports of its live replicas. A part without any holds it at zero. */
+public record Frontier(Peers peers, Generation generation) {
+    /** Every part has a tally that can answer at this epoch. */
+    public long finished() {
+        return slowestPart(peers::tallies, TallyReport::applied);
+    }
+
+    /** Every part has a tally, and a slice with its graph loaded, that have reached this epoch. */
+    public long counted() {
+        return Math.min(finished(), slowestPart(peers::slices, slice -> slice.loading() ? 0 : slice.applied()));
+    }
+
+    /** Every part at the site has a slice that has closed its triangles through this epoch. */
+    public long closedAt(int site) {
+        return generation.allParts().stream()
+                .filter(part -> part.site() == site)
+                .mapToLong(part -> furthest(peers.slices(part), SliceReport::applied))
+                .min()
+                .orElse(0);
+    }
+
+    public long tallied() {
+        return slowestPart(peers::tallies, TallyReport::durable);
+    }
+
+    public long archived() {
+        return slowestPart(peers::slices, SliceReport::durable);
+    }
+
+    /** Like {@link #finished}, for the slower of the live replicas. */
+    public long finishedByAll() {
+        return LongStream.concat(
+                        all(peers::tallies).mapToLong(TallyReport::applied),
+                        all(peers::slices).mapToLong(SliceReport::applied))
+                .min()
+                .orElse(0);
+    }
+
+    /** Some part has lost its totals on every live replica. One that is down has been waited for by then. */
+    public boolean isStuck() {
+        return generation.allParts().stream()
+                .map(peers::tallies)
+                .anyMatch(replicas -> !replicas.isEmpty()
+                        && replicas.stream().allMatch(replica -> replica.report().stuck()));
+    }
+
+    /** Whether two of the generation's tallies disagree now, or ever have. */
+    public boolean isDisputed(Progress progress) {
+        return progress.isDisputed(generation.id()) || !oddOnesOut().isEmpty();
+    }
+
+    /** The nodes whose tallies disagree with the most others. That is a lead for an operator, and proves nothing. */
+    public List<String> oddOnesOut() {
+        List<From<TallyReport>> tallies = generation.allParts().stream()
+                .flatMap(part -> peers.tallies(part).stream())
+                .toList();
+        TreeMap<Long, Set<String>> byDisagreements = new TreeMap<>();
+        for (From<TallyReport> tally : tallies) {
+            long count = tallies.stream()
+                    .filter(other -> other.report().disagreesWith(tally.report()))
+                    .count();
+            if (count > 0) {
+                byDisagreements.computeIfAbsent(count, _ -> new TreeSet<>()).add(tally.node());
+            }
+        }
+        return byDisagreements.isEmpty()
+                ? List.of()
+                : List.copyOf(byDisagreements.lastEntry().getValue());
+    }
+
+    private <T> Stream<T> all(Function<Part, List<From<T>>> replicas) {
+        return generation.allParts().stream()
+                .flatMap(part -> replicas.apply(part).stream())
+                .map(From::report);
+    }
+
+    private <T> long slowestPart(Function<Part, List<From<T>>> replicas, ToLongFunction<T> epoch) {
+        return generation.allParts().stream()
+                .mapToLong(part -> furthest(replicas.apply(part), epoch))
+                .min()
+                .orElse(0);
+    }
+
+    private static <T> long furthest(List<From<T>> replicas, ToLongFunction<T> epoch) {
+        return replicas.stream().map(From::report).mapToLong(epoch).max().orElse(0);
+    }
+}

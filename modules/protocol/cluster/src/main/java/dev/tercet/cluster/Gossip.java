@@ -1,0 +1,208 @@
+package dev.tercet.cluster;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Registry;
+import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.ClusterTuning;
+import dev.tercet.platform.tuning.Deadlines;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Spreads reports, progress and the time.
+ *
+ * <p>The nodes of one site talk to each other directly. Only the site leader talks to other sites. Now and then it also
+ * forwards what third sites have said, so that news gets round a dead link.
+ */
+final class Gossip {
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record News(String from, int site, int recordVersion, Progress progress, List<Report> reports) {}
+
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Reply(String siteLeader, int recordVersion, ClockSync.Time time) {}
+
+    private static final Rpc<News, Reply> TELL = new Rpc<>("gossip", News.class, Reply.class);
+
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final ClusterTuning tuning;
+    private final Deadlines deadlines;
+    private final Network network;
+    private final ClusterState state;
+    private final Peers peers;
+    private final LinkHealth links;
+    private final Reporter reporter;
+    private final ClockSync clocks;
+    private final List<SiteContact> contacts;
+    private int newestRecordVersion;
+    private long lastReplyMillis;
+    private boolean isLeading;
+
+    Gossip(
+            Platform platform,
+            Network network,
+            ClusterState state,
+            Peers peers,
+            LinkHealth links,
+            Reporter reporter,
+            ClockSync clocks) {
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().cluster();
+        this.deadlines = platform.tuning().deadlines();
+        this.network = network;
+        this.state = state;
+        this.peers = peers;
+        this.links = links;
+        this.reporter = reporter;
+        this.clocks = clocks;
+        this.contacts = IntStream.range(0, state.record().sites())
+                .mapToObj(_ -> new SiteContact(scheduler, tuning))
+                .toList();
+    }
+
+    void start() {
+        network.serve(TELL, this::receive);
+        long roundMillis = Math.clamp(
+                state.record().settings().epochMs() / 2, tuning.shortestRoundMillis, tuning.longestRoundMillis);
+        platform.scope().spawn("gossip", () -> {
+            for (long round = 0; ; round++) {
+                gossip(round);
+                scheduler.sleep(roundMillis);
+            }
+        });
+        platform.scope().spawn("record watch", this::followRecord);
+    }
+
+    private void gossip(long round) {
+        peers.tick();
+        String leader = peers.siteLeader();
+        updateLeadership(leader);
+        Report own = reporter.next(isLeading ? summary() : null);
+        hear(List.of(own));
+
+        boolean toEveryone = round % tuning.roundsBetweenBroadcasts == 0;
+        List<Report> reports = isLeading && toEveryone ? peers.recentReports(_ -> true) : List.of(own);
+        for (String node : nodesAt(state.site())) {
+            if (!node.equals(state.self()) && (toEveryone || isLeading || node.equals(leader))) {
+                tell(node, state.site(), reports);
+            }
+        }
+        if (isLeading) {
+            clocks.correctClock();
+            tellOtherSites(round % tuning.roundsBetweenForwarding == 0);
+        }
+    }
+
+    /** A node that has just started or woken has not yet heard those before it in the list, so it waits for that. */
+    private void updateLeadership(String leader) {
+        boolean isFirst = nodesAt(state.site()).getFirst().equals(state.self());
+        boolean leads = leader.equals(state.self()) && (isLeading || isFirst || peers.isSettled());
+        if (leads && !isLeading) {
+            // Start from what the last leader measured, so that the failover does not look like dead links.
+            for (int site = 0; site < contacts.size(); site++) {
+                contacts.get(site).replied(links.roundTripMillis(state.site(), site));
+            }
+            if (!isFirst) {
+                platform.counters().increment(Counter.SITE_LEADER_FAILOVERS);
+            }
+        }
+        isLeading = leads;
+    }
+
+    private void tellOtherSites(boolean forward) {
+        for (int site = 0; site < contacts.size(); site++) {
+            int to = site;
+            if (to != state.site() && !state.record().isRetired(to)) {
+                List<Report> reports = peers.recentReports(of -> of == state.site() || forward && of != to);
+                tell(contacts.get(to).target(nodesAt(to)), to, reports);
+            }
+        }
+    }
+
+    private void tell(String node, int site, List<Report> reports) {
+        // A node that can send but not receive is of no use, so it stops reporting, and is taken for dead.
+        boolean hearsNobody =
+                peers.isSettled() && scheduler.monotonicMillis() - lastReplyMillis > deadlines.nodeSilenceMillis;
+        News news = new News(
+                state.self(),
+                state.site(),
+                state.record().version(),
+                state.progress(),
+                hearsNobody ? List.of() : reports);
+        platform.scope().spawn("tell", () -> {
+            long startMillis = scheduler.monotonicMillis();
+            try {
+                Reply reply = scheduler.await(network.call(node, TELL, news, tuning.gossipTimeoutMillis));
+                lastReplyMillis = scheduler.monotonicMillis();
+                onReply(node, site, reply, (int) (lastReplyMillis - startMillis));
+            } catch (TercetException silence) {
+                // Nothing to do: the failure detector goes by the age of the last news.
+            }
+        });
+    }
+
+    private void onReply(String node, int site, Reply reply, int roundTripMillis) {
+        newestRecordVersion = Math.max(newestRecordVersion, reply.recordVersion);
+        clocks.heard(node, site, reply.time, roundTripMillis);
+        if (site != state.site()) {
+            contacts.get(site).replied(roundTripMillis);
+            // Another node's idea of its leader may be out of date, so only a node that names itself is believed.
+            if (reply.siteLeader.equals(node)) {
+                contacts.get(site).heardLeader(node);
+            }
+        }
+    }
+
+    private Reply receive(News news) {
+        newestRecordVersion = Math.max(newestRecordVersion, news.recordVersion);
+        state.learn(news.progress);
+        hear(news.reports);
+        if (news.site != state.site() && !news.reports.isEmpty()) {
+            contacts.get(news.site).heardLeader(news.from);
+        }
+        return new Reply(peers.siteLeader(), state.record().version(), clocks.timeFor(news.site, isLeading));
+    }
+
+    private void hear(List<Report> reports) {
+        for (Report report : reports) {
+            if (peers.hear(report)) {
+                links.hear(report);
+            }
+        }
+        state.changed().fire();
+    }
+
+    private Report.SiteSummary summary() {
+        return new Report.SiteSummary(
+                nodesAt(state.site()).stream()
+                        .filter(node -> !peers.isAlive(node))
+                        .toList(),
+                contacts.stream().map(SiteContact::roundTripMillis).toList());
+    }
+
+    private List<String> nodesAt(int site) {
+        return state.record().topology().nodeNames(site);
+    }
+
+    /** Reads the record when another node has a newer one, and now and then anyway. */
+    private void followRecord() {
+        while (true) {
+            state.changed().await(() -> newestRecordVersion > state.record().version(), tuning.recordRefreshMillis);
+            try {
+                Registry.Document document = scheduler.await(platform.registry().read(ClusterRecord.KEY));
+                if (document.version() > state.record().version()) {
+                    state.learn(Json.read(document.bytes(), ClusterRecord.class));
+                }
+            } catch (TercetException noQuorum) {
+                scheduler.sleep(deadlines.retryMillis);
+            }
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package dev.tercet.cluster;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+
+/**
+ * A lane, as told by a node that runs it. Of two such nodes, the one with the higher term is right.
+ *
+ * @param sealed the last epoch whose seal is confirmed at two sites
+ * @param records acknowledged since this node took the lane over
+ * @param partner the node that has the second copy
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+public record LaneReport(
+        int site,
+        int index,
+        long term,
+        long sealed,
+        long backlogBytes,
+        long records,
+        String partner,
+        boolean redundant) {}

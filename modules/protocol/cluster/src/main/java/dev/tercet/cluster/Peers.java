@@ -1,0 +1,225 @@
+package dev.tercet.cluster;
+
+import dev.tercet.model.Part;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.Deadlines;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The failure detector, and the latest {@link Report} of every node, this one included. {@link Gossip} keeps it fresh.
+ *
+ * <p>Liveness is a guess, and only steers where work goes. The epochs in a report are lower bounds of what the node had
+ * computed, so they stay true however old the report is.
+ */
+public final class Peers {
+    private record Heard(Report report, int site, long atMillis) {}
+
+    private record HeardSummary(Report.SiteSummary summary, long atMillis) {}
+
+    private final Scheduler scheduler;
+    private final Deadlines deadlines;
+    private final long settleMillis;
+    private final ClusterState state;
+    private final Map<String, Heard> heard = new TreeMap<>();
+    private final Map<Integer, HeardSummary> summaries = new TreeMap<>();
+    private long listeningSinceMillis;
+    private long lastTickMillis;
+
+    Peers(Platform platform, ClusterState state) {
+        this.scheduler = platform.scheduler();
+        this.deadlines = platform.tuning().deadlines();
+        this.settleMillis = platform.tuning().cluster().settleMillis;
+        this.state = state;
+        this.listeningSinceMillis = scheduler.monotonicMillis();
+        this.lastTickMillis = listeningSinceMillis;
+    }
+
+    /** False for a moment after this node started or was paused, because the others' silence then proves nothing. */
+    public boolean isSettled() {
+        return ageMillis(listeningSinceMillis) >= settleMillis && !wasPaused();
+    }
+
+    /** A neighbour is judged by its silence, and a node at another site by what that site's leader says. */
+    public boolean isAlive(String node) {
+        Heard last = heard.get(node);
+        if (node.equals(state.self())) {
+            return true;
+        }
+        if (last == null || state.record().isRetired(last.site)) {
+            return false;
+        }
+        return last.site == state.site()
+                ? isRecent(last)
+                : summary(last.site)
+                        .filter(summary -> !summary.downNodes().contains(node))
+                        .isPresent();
+    }
+
+    /** In the order of the configuration. */
+    public List<String> liveNodes(int site) {
+        return state.record().topology().nodeNames(site).stream()
+                .filter(this::isAlive)
+                .toList();
+    }
+
+    /** The first live node of this site, which gossips with the other sites. Nothing breaks if two claim the role. */
+    public String siteLeader() {
+        List<String> live = liveNodes(state.site());
+        return live.isEmpty() ? state.self() : live.getFirst();
+    }
+
+    public boolean isSiteLeader() {
+        return siteLeader().equals(state.self());
+    }
+
+    /** Whether news of the site arrives, directly or through another site. */
+    public boolean isReachable(int site) {
+        return site == state.site() || summary(site).isPresent();
+    }
+
+    /** The sites that are out of reach, and not retired. */
+    public List<Integer> missingSites() {
+        return IntStream.range(0, state.record().sites())
+                .filter(site -> !state.record().isRetired(site) && !isReachable(site))
+                .boxed()
+                .toList();
+    }
+
+    /** The node's last report, however old. */
+    public Optional<Report> report(String node) {
+        return Optional.ofNullable(heard.get(node)).map(Heard::report);
+    }
+
+    public List<Report> liveReports() {
+        return heard.values().stream()
+                .map(Heard::report)
+                .filter(report -> isAlive(report.node()))
+                .toList();
+    }
+
+    /** The report of the lane's leader with the highest term, even if that node has since fallen silent. */
+    public Optional<From<LaneReport>> lane(int site, int index) {
+        From<LaneReport> best = null;
+        for (Heard last : heard.values()) {
+            for (LaneReport lane : last.report.lanes()) {
+                if (lane.site() == site
+                        && lane.index() == index
+                        && (best == null || lane.term() > best.report().term())) {
+                    best = new From<>(last.report.node(), lane);
+                }
+            }
+        }
+        return Optional.ofNullable(best);
+    }
+
+    /** The lane's leader, if it is alive. */
+    public Optional<String> laneLeader(int site, int index) {
+        return lane(site, index).map(From::node).filter(this::isAlive);
+    }
+
+    /** The absent nodes without which the lane cannot fail over, if a live node has found that there are any. */
+    public Optional<LaneWait> laneWait(int site, int index) {
+        return liveReports().stream()
+                .flatMap(report -> report.laneWaits().stream())
+                .filter(wait -> wait.site() == site && wait.index() == index)
+                .filter(wait -> !wait.nodes().stream().allMatch(this::isAlive))
+                .findFirst();
+    }
+
+    /** From the part's live replicas. */
+    public List<From<SliceReport>> slices(Part part) {
+        return fromReplicas(part, Report::slices, SliceReport::part);
+    }
+
+    /** From the part's live replicas. */
+    public List<From<TallyReport>> tallies(Part part) {
+        return fromReplicas(part, Report::tallies, TallyReport::part);
+    }
+
+    /** Whether a live replica has the part's first-seen log on disk through the epoch, and has read it back. */
+    public boolean hasVerifiedCopy(Part part, long epoch) {
+        String folder = HostedParts.folder(HostedParts.SLICES, part);
+        return slices(part).stream()
+                .filter(slice -> slice.report().durable() >= epoch)
+                .flatMap(slice -> report(slice.node()).stream())
+                .anyMatch(report -> report.isVerified(folder));
+    }
+
+    /** What the site's leader last said of it. Empty if the site is out of reach. */
+    Optional<Report.SiteSummary> summary(int site) {
+        HeardSummary last = summaries.get(site);
+        if (last == null) {
+            return Optional.empty();
+        }
+        boolean isHeard = !state.record().isRetired(site) && ageMillis(last.atMillis) < deadlines.siteSilenceMillis;
+        return site == state.site() || isHeard ? Optional.of(last.summary) : Optional.empty();
+    }
+
+    /** To be called in every round of gossip. A gap between calls shows that this process was paused. */
+    void tick() {
+        if (wasPaused()) {
+            listeningSinceMillis = scheduler.monotonicMillis();
+        }
+        lastTickMillis = scheduler.monotonicMillis();
+    }
+
+    /** Returns whether the report is newer than the node's last one. */
+    boolean hear(Report report) {
+        Heard last = heard.get(report.node());
+        boolean isNews = last == null
+                ? state.record().topology().node(report.node()).isPresent()
+                : report.isNewerThan(last.report);
+        if (isNews) {
+            int site = last == null ? state.record().topology().siteOf(report.node()) : last.site;
+            heard.put(report.node(), new Heard(report, site, scheduler.monotonicMillis()));
+            Report.SiteSummary summary = report.siteSummary();
+            if (summary != null) {
+                summaries.put(site, new HeardSummary(summary, scheduler.monotonicMillis()));
+            }
+        }
+        return isNews;
+    }
+
+    /** Only recent reports are forwarded, or a dead node would seem alive to whoever hears of it for the first time. */
+    List<Report> recentReports(IntPredicate ofSite) {
+        return heard.values().stream()
+                .filter(last -> ofSite.test(last.site) && isRecent(last))
+                .map(Heard::report)
+                .toList();
+    }
+
+    private <T> List<From<T>> fromReplicas(Part part, Function<Report, List<T>> roles, Function<T, Part> partOf) {
+        List<From<T>> found = new ArrayList<>(2);
+        for (String node : state.record().replicas(part)) {
+            Heard last = heard.get(node);
+            if (last != null && isAlive(node)) {
+                for (T role : roles.apply(last.report)) {
+                    if (partOf.apply(role).equals(part)) {
+                        found.add(new From<>(node, role));
+                    }
+                }
+            }
+        }
+        return found;
+    }
+
+    private boolean wasPaused() {
+        return ageMillis(lastTickMillis) >= deadlines.nodeSilenceMillis / 2;
+    }
+
+    private boolean isRecent(Heard last) {
+        return ageMillis(last.atMillis) < deadlines.nodeSilenceMillis;
+    }
+
+    private long ageMillis(long atMillis) {
+        return scheduler.monotonicMillis() - atMillis;
+    }
+}

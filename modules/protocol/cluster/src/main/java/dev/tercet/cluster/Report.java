@@ -1,0 +1,72 @@
+package dev.tercet.cluster;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tercet.platform.Scrubber;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node reports about itself, several times a second.
+ *
+ * @param boot grows with every start of the node
+ * @param scrubbed what the node stores, and whether that is verified
+ * @param brokenSites at how many sites there is a node that it can reach only through a relay
+ * @param slowSites those to which its feeds have lately found the link too slow
+ * @param siteSummary only from the site leader
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+public record Report(
+        String node,
+        int boot,
+        long sequence,
+        List<LaneReport> lanes,
+        List<LaneWait> laneWaits,
+        List<SliceReport> slices,
+        List<TallyReport> tallies,
+        List<Scrubber.Result> scrubbed,
+        long memoryBudgetBytes,
+        long diskFreeBytes,
+        long clockSkewMillis,
+        ClockState clock,
+        List<Long> bytesSentBySite,
+        int brokenSites,
+        List<Integer> slowSites,
+        @Nullable SiteSummary siteSummary) {
+
+    /** @param roundTripsMillis by site; negative while the direct link is down */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    public record SiteSummary(List<String> downNodes, List<Integer> roundTripsMillis) {}
+
+    public long memoryBytes() {
+        return memoryBytes(slices, tallies);
+    }
+
+    public long memoryBytes(int generation) {
+        return memoryBytes(
+                slices.stream()
+                        .filter(slice -> slice.part().generation() == generation)
+                        .toList(),
+                tallies.stream()
+                        .filter(tally -> tally.part().generation() == generation)
+                        .toList());
+    }
+
+    /** Whatever is catching up on the node has stopped, for lack of room. */
+    public boolean hasFilledItsBudget() {
+        return memoryBytes() >= memoryBudgetBytes;
+    }
+
+    /** Whether the scrubber has nothing against the item of that name. */
+    boolean isVerified(String name) {
+        return scrubbed.stream().noneMatch(result -> result.name().equals(name) && result.problem() != null);
+    }
+
+    static long memoryBytes(List<SliceReport> slices, List<TallyReport> tallies) {
+        return slices.stream().mapToLong(SliceReport::memoryBytes).sum()
+                + tallies.stream().mapToLong(TallyReport::memoryBytes).sum();
+    }
+
+    boolean isNewerThan(Report other) {
+        return boot != other.boot ? boot > other.boot : sequence > other.sequence;
+    }
+}

@@ -1,0 +1,89 @@
+package dev.tercet.cluster;
+
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scrubber;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Composes this node's {@link Report} from what its roles say. */
+public final class Reporter {
+    private final Platform platform;
+    private final ClusterState state;
+    private final AgreedClock clock;
+    private final LinkHealth links;
+    private final Scrubber scrubber;
+    private final int boot;
+    private Supplier<List<LaneReport>> lanes = List::of;
+    private Supplier<List<LaneWait>> laneWaits = List::of;
+    private Supplier<List<SliceReport>> slices = List::of;
+    private Supplier<List<TallyReport>> tallies = List::of;
+    private long sequence;
+    private long diskFreeBytes = Long.MAX_VALUE;
+
+    Reporter(Platform platform, ClusterState state, AgreedClock clock, LinkHealth links, Scrubber scrubber, int boot) {
+        this.platform = platform;
+        this.state = state;
+        this.clock = clock;
+        this.links = links;
+        this.scrubber = scrubber;
+        this.boot = boot;
+    }
+
+    /** The supplier, like the others, must not wait. */
+    public void lanes(Supplier<List<LaneReport>> supplier) {
+        lanes = supplier;
+    }
+
+    public void laneWaits(Supplier<List<LaneWait>> supplier) {
+        laneWaits = supplier;
+    }
+
+    public void slices(Supplier<List<SliceReport>> supplier) {
+        slices = supplier;
+    }
+
+    public void tallies(Supplier<List<TallyReport>> supplier) {
+        tallies = supplier;
+    }
+
+    long memoryBytes() {
+        return Report.memoryBytes(slices.get(), tallies.get());
+    }
+
+    void watchDisk() {
+        while (true) {
+            diskFreeBytes = platform.scheduler().offload(() -> platform.disk().freeBytes());
+            platform.scheduler().sleep(platform.tuning().cluster().diskCheckMillis);
+        }
+    }
+
+    Report next(Report.@Nullable SiteSummary siteSummary) {
+        Topology topology = state.record().topology();
+        Map<String, Long> sent = platform.bytesSent().get();
+        List<Long> sentBySite = topology.sites().stream()
+                .map(site -> sent.getOrDefault(site.name(), 0L))
+                .toList();
+        List<LaneReport> ownLanes = lanes.get();
+        long sealed = ownLanes.stream().mapToLong(LaneReport::sealed).max().orElse(0);
+        return new Report(
+                state.self(),
+                boot,
+                ++sequence,
+                ownLanes,
+                laneWaits.get(),
+                slices.get(),
+                tallies.get(),
+                scrubber.results(),
+                platform.memoryBytes(),
+                diskFreeBytes,
+                platform.scheduler().wallMillis() - clock.nowMillis(),
+                clock.state(topology.settings().stampOf(sealed + 1)),
+                sentBySite,
+                links.brokenSites(),
+                links.slowLinks().complaints(),
+                siteSummary);
+    }
+}

@@ -1,0 +1,119 @@
+package dev.tercet.cluster;
+
+import dev.tercet.api.Status.Cause;
+import dev.tercet.model.Generation;
+import dev.tercet.model.Part;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.tuning.Tuning;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** The half of the {@link Diagnosis} that finds which stage of the data's path is behind. These waits end by themselves. */
+final class SlowStages {
+    private final Peers peers;
+    private final LinkHealth links;
+    private final ClusterRecord record;
+    private final Topology topology;
+    private final Generation answering;
+    private final long expectedEpoch;
+    private final long congestedExtraMillis;
+
+    SlowStages(Tuning tuning, ClusterState state, Peers peers, LinkHealth links, long nowMillis) {
+        this.peers = peers;
+        this.links = links;
+        this.record = state.record();
+        this.topology = record.topology();
+        this.answering = state.answering();
+        this.expectedEpoch = record.settings().epochAt(nowMillis - tuning.cluster().stageBehindMillis);
+        this.congestedExtraMillis = tuning.cluster().congestedExtraMillis;
+    }
+
+    /** Only the earliest stage is named, since the later ones merely wait for it. */
+    List<Cause> earliest(boolean answeringCanAdvance) {
+        return Stream.<Supplier<List<Cause>>>of(
+                        this::retirement, this::lanes, () -> recount(answeringCanAdvance), this::linksAndParts)
+                .map(Supplier::get)
+                .filter(found -> !found.isEmpty())
+                .findFirst()
+                .orElse(List.of(new Cause("quorum", "registry", "the counts are ready, but T is not being published")));
+    }
+
+    private List<Cause> retirement() {
+        return record.retired().stream()
+                .filter(site -> answering.parts(site) > 0)
+                .map(site -> new Cause("site", topology.siteName(site), "retired; the other sites are recounting"))
+                .toList();
+    }
+
+    private List<Cause> recount(boolean answeringCanAdvance) {
+        int newest = record.newest().id();
+        return newest == answering.id() || answeringCanAdvance
+                ? List.of()
+                : List.of(new Cause(
+                        "recount",
+                        "generation " + newest,
+                        "is catching up, and generation " + answering.id() + " has stopped"));
+    }
+
+    private List<Cause> lanes() {
+        List<Cause> causes = new ArrayList<>();
+        for (int site = 0; site < record.sites(); site++) {
+            for (int index = 0; index < record.settings().lanesPerSite(); index++) {
+                String name = topology.nameOf(site, index);
+                Optional<From<LaneReport>> lane = peers.lane(site, index);
+                if (lane.isPresent() && !peers.isAlive(lane.get().node())) {
+                    causes.add(new Cause("node", lane.get().node(), "down; lane " + name + " is failing over"));
+                } else if (lane.isEmpty() || lane.get().report().sealed() < expectedEpoch) {
+                    causes.add(new Cause("lane", name, "not sealing epochs"));
+                }
+            }
+        }
+        return causes;
+    }
+
+    private List<Cause> linksAndParts() {
+        List<Cause> parts = behind(peers::slices, SliceReport::applied, "slice");
+        if (parts.isEmpty()) {
+            parts = behind(peers::tallies, TallyReport::applied, "tally");
+        }
+        return parts.isEmpty()
+                ? parts
+                : Stream.concat(badLinks().stream(), parts.stream()).toList();
+    }
+
+    private <T> List<Cause> behind(Function<Part, List<From<T>>> replicas, ToLongFunction<T> applied, String role) {
+        List<Cause> causes = new ArrayList<>();
+        for (Part part : answering.allParts()) {
+            String what = "the " + role + " of part " + topology.nameOf(part.site(), part.index());
+            Optional<From<T>> best = replicas.apply(part).stream()
+                    .max(Comparator.comparingLong(replica -> applied.applyAsLong(replica.report())));
+            if (best.isEmpty()) {
+                record.replicas(part).forEach(node -> causes.add(new Cause("node", node, "not running " + what)));
+            } else if (applied.applyAsLong(best.get().report()) < expectedEpoch) {
+                causes.add(new Cause("node", best.get().node(), what + " is behind"));
+            }
+        }
+        return causes;
+    }
+
+    private List<Cause> badLinks() {
+        List<Cause> causes = new ArrayList<>();
+        for (int from = 0; from < record.sites(); from++) {
+            for (int to = from + 1; to < record.sites(); to++) {
+                int millis = links.roundTripMillis(from, to);
+                boolean isBad = millis < 0 || millis > 2 * topology.roundTripMs(from, to) + congestedExtraMillis;
+                if (isBad && !record.isRetired(from) && !record.isRetired(to)) {
+                    String detail = millis < 0 ? "down" : "congested: a round trip takes " + millis + " ms";
+                    causes.add(new Cause("link", topology.siteName(from) + "-" + topology.siteName(to), detail));
+                }
+            }
+        }
+        return causes;
+    }
+}

@@ -1,0 +1,147 @@
+package dev.tercet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.fakes.World;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class GossipTest {
+    /** A few ticks and a round trip. */
+    private static final long FIRST_NEWS_MILLIS = 500;
+
+    private final Gossipers cluster = new Gossipers(3, 3, Map.of());
+    private final World world = cluster.world;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aSiteStaysInReachWhileItsSpokesmanIsReplacedAndReturns() {
+        world.machine("b-1").losePower();
+        cluster.throughout(6_000, this::assertAllSitesInReach);
+        assertThat(cluster.at("b-3").spokesman()).isEqualTo("b-2");
+        assertThat(cluster.running()).allMatch(node -> node.liveNodes(1).equals(List.of("b-2", "b-3")));
+
+        cluster.boot("b-1");
+        cluster.throughout(FIRST_NEWS_MILLIS, () -> {
+            // It has heard of nobody yet, and must know that. The others have no excuse.
+            Membership newcomer = cluster.at("b-1");
+            assertThat(newcomer.isSettled()).isFalse();
+            assertThat(cluster.running()).allMatch(node -> node == newcomer || reachesAllSites(node));
+        });
+        cluster.throughout(6_000 - FIRST_NEWS_MILLIS, this::assertAllSitesInReach);
+        assertThat(cluster.at("b-3").spokesman()).isEqualTo("b-1");
+        assertThat(cluster.running()).allMatch(node -> node.liveNodes(1).size() == 3);
+    }
+
+    @Test
+    void aNodeThatWakesDoesNotTrustItsPictureAtFirst() {
+        world.machine("a-3").pause();
+        world.runFor(5_000);
+        world.machine("a-3").resume();
+        cluster.throughout(
+                1_000, () -> assertThat(cluster.at("a-3").isSettled()).isFalse());
+        world.runFor(2_000);
+        assertThat(cluster.at("a-3").isSettled()).isTrue();
+        assertThat(cluster.at("a-3").liveNodes(0)).hasSize(3);
+    }
+
+    @Test
+    void aReportFromAnEarlierStartIsIgnored() {
+        Report old = cluster.at("a-1").report("a-2").orElseThrow();
+        cluster.boot("a-2");
+        world.runFor(500);
+        world.machine("a-1").run(() -> cluster.at("a-1").peers().hear(old));
+        assertThat(cluster.at("a-1").report("a-2").orElseThrow().boot()).isGreaterThan(old.boot());
+    }
+
+    @Test
+    void newsAndCallsGoRoundADeadLink() {
+        world.cutLink(0, 1);
+        cluster.throughout(6_000, this::assertAllSitesInReach);
+        assertThat(cluster.at("a-2").isLinkUp(0, 1)).isFalse();
+        assertThat(cluster.greet("a-2", "b-3")).isEqualTo("b-3 greets a-2");
+
+        Progress progress = new Progress(7, 70, 0, 0, Map.of(), List.of());
+        world.machine("a-3").run(() -> cluster.at("a-3").learn(progress));
+        world.runFor(1_000);
+        assertThat(cluster.running()).allMatch(node -> node.progress().equals(progress));
+    }
+
+    @Test
+    void twoNodesThatCannotReachEachOtherTalkThroughAThird() {
+        part("b-1", "b-2");
+        part("b-2", "a-3");
+        cluster.throughout(
+                6_000, () -> assertThat(cluster.at("b-2").spokesman()).isEqualTo("b-1"));
+        assertThat(cluster.greet("b-1", "b-2")).isEqualTo("b-2 greets b-1");
+
+        assertThatThrownBy(() -> cluster.greet("a-3", "b-2"))
+                .as("a path is watched once it is used")
+                .isNotNull();
+        world.runFor(1_000);
+        assertThat(cluster.greet("a-3", "b-2")).isEqualTo("b-2 greets a-3");
+        assertThat(cluster.at("a-3").needsRelay("b-2")).isTrue();
+        assertThat(stranded()).isEmpty();
+
+        world.heal();
+        world.runFor(3_000);
+        assertThat(cluster.at("a-3").needsRelay("b-2")).isFalse();
+    }
+
+    @Test
+    void aNodeIsStrandedWithoutMostVotersButNotBecauseOfOnePathOrSite() {
+        world.cutSite(0);
+        world.runFor(6_000);
+        assertThat(stranded()).isEmpty();
+
+        world.heal();
+        part("b-2", "a-1");
+        world.runFor(4_000);
+        assertThat(stranded()).isEmpty();
+
+        part("b-2", "c-1");
+        world.runFor(4_000);
+        assertThat(stranded()).containsExactly("b-2");
+    }
+
+    private List<String> stranded() {
+        return cluster.running().stream()
+                .map(Membership::self)
+                .filter(cluster.at("c-3")::isStranded)
+                .toList();
+    }
+
+    private void part(String one, String other) {
+        world.machine(one).lose(world.machine(other));
+        world.machine(other).lose(world.machine(one));
+    }
+
+    @Test
+    void aCallToASiteThatIsCutOffFailsAtOnceAndNamesIt() {
+        world.cutSite(1);
+        world.runFor(8_000);
+        long askedMillis = world.nowMillis();
+        assertThatThrownBy(() -> cluster.greet("a-2", "b-3")).hasMessage("site b is out of reach");
+        assertThat(world.nowMillis() - askedMillis).isLessThan(10);
+
+        world.heal();
+        world.runFor(3_000);
+        assertThat(cluster.greet("a-2", "b-3")).isEqualTo("b-3 greets a-2");
+    }
+
+    private void assertAllSitesInReach() {
+        assertThat(cluster.running()).allMatch(GossipTest::reachesAllSites);
+    }
+
+    private static boolean reachesAllSites(Membership node) {
+        return IntStream.range(0, 3).allMatch(node::isReachable);
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tercet.engine;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Ingest;
+import dev.tercet.api.Operations;
+import dev.tercet.cluster.Courier;
+import dev.tercet.cluster.Membership;
+import dev.tercet.feed.Feeds;
+import dev.tercet.ingest.Lanes;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.RetryingDisk;
+import dev.tercet.platform.Scrubber;
+import dev.tercet.query.Answerer;
+import dev.tercet.slice.Slices;
+import dev.tercet.tally.Tallies;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's whole protocol: its roles, wired along the data's path. All calls come from the platform's tasks. */
+public final class Engine {
+    private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
+
+    private final Platform unlabelled;
+    private final Topology configured;
+    private final String name;
+    private final CompletableFuture<Void> retired = new CompletableFuture<>();
+    private Scrubber scrubber;
+    private Lanes lanes;
+    private Answerer answerer;
+    private Control control;
+
+    /** @param configured founds the cluster if there is none; after that the cluster's own record counts */
+    public Engine(Platform platform, Topology configured, String name) {
+        this.unlabelled = platform.withDisk(new RetryingDisk(platform));
+        this.configured = configured;
+        this.name = name;
+    }
+
+    /** Returns once the node has joined. Fails with CONFLICT if the disk belongs elsewhere. */
+    public void start() {
+        Joiner.Joined joined = new Joiner(unlabelled, configured, name).join();
+        Platform platform = joined.platform();
+        Membership membership = joined.membership();
+        membership.start();
+        scrubber = membership.scrubber();
+        Courier courier = new Courier(platform, membership);
+        Feeds feeds = new Feeds(platform, membership);
+        lanes = new Lanes(platform, membership, courier, feeds);
+        lanes.start();
+        new Slices(platform, membership, feeds).start();
+        new Tallies(platform, membership, feeds).start();
+        answerer = new Answerer(platform, membership, courier);
+        control = new Control(platform, configured, membership, lanes, answerer);
+        platform.scope().spawn("publisher", new Publisher(platform, membership)::run);
+        platform.scope().spawn("retirement watch", () -> awaitRetirement(membership));
+        LOG.info("{} has joined the cluster", name);
+    }
+
+    /** Like the other two, this fails with NOT_READY until the node has joined. */
+    public Ingest ingest() {
+        return onceJoined(lanes);
+    }
+
+    public Answers answers() {
+        return onceJoined(answerer);
+    }
+
+    public Operations operations() {
+        return onceJoined(control);
+    }
+
+    /** For what the node stores outside the engine. Register in the task that called {@link #start}, right after it. */
+    public Scrubber scrubber() {
+        return onceJoined(scrubber);
+    }
+
+    /** Done when this node's site has been retired. The process should then end. */
+    public CompletableFuture<Void> retired() {
+        return retired;
+    }
+
+    private void awaitRetirement(Membership membership) {
+        int life = membership.record().lives().get(membership.site());
+        membership.changed().await(() -> membership.record().lives().get(membership.site()) != life);
+        LOG.warn("This site has been retired");
+        retired.complete(null);
+    }
+
+    private <T> T onceJoined(T service) {
+        if (control == null) {
+            throw new TercetException(ErrorCode.NOT_READY, name + " has not joined the cluster yet");
+        }
+        return service;
+    }
+}

@@ -1,0 +1,137 @@
+package dev.tercet.engine;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Progress;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Generation;
+import dev.tercet.model.Json;
+import dev.tercet.model.Numbers;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.planner.Planner;
+import dev.tercet.planner.Traffic;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.FolderCheck;
+import dev.tercet.platform.LabelledDisk;
+import dev.tercet.platform.Owner;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Registry;
+import dev.tercet.platform.Scheduler;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the cluster's record, or founds the cluster, and makes sure that this node's disk belongs to it. */
+final class Joiner {
+    private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
+    private static final String IDENTITY = "identity";
+    private static final long RETRY_MILLIS = 300;
+
+    /** @param platform with a disk that labels its files for this node */
+    record Joined(Platform platform, Membership membership) {}
+
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final Topology configured;
+    private final String name;
+    private String waitingFor = "";
+
+    Joiner(Platform platform, Topology configured, String name) {
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.configured = configured;
+        this.name = name;
+    }
+
+    /** Waits for as long as it takes. Fails only with CONFLICT, if the disk is another cluster's or another node's. */
+    Joined join() {
+        Optional<Owner> onDisk = scheduler.offload(() -> FolderCheck.ownerOf(platform.disk(), name));
+        while (true) {
+            try {
+                return tryToJoin(onDisk);
+            } catch (TercetException e) {
+                if (e.code() == ErrorCode.CONFLICT) {
+                    throw e;
+                }
+                if (!e.getMessage().equals(waitingFor)) {
+                    LOG.info("Waiting to join: {}", e.getMessage());
+                }
+                waitingFor = e.getMessage();
+                scheduler.sleep(RETRY_MILLIS);
+            }
+        }
+    }
+
+    private Joined tryToJoin(Optional<Owner> onDisk) {
+        Registry registry = platform.registry();
+        String bootKey = "boot-" + name;
+        var reads = Stream.of(ClusterRecord.KEY, Progress.KEY, bootKey)
+                .map(registry::read)
+                .toList();
+        Registry.Document document = scheduler.await(reads.get(0));
+        if (document.version() == Registry.ABSENT) {
+            found(onDisk);
+            return tryToJoin(onDisk);
+        }
+        ClusterRecord record = Json.read(document.bytes(), ClusterRecord.class);
+        check(record, onDisk);
+        Platform labelled = platform.withDisk(new LabelledDisk(platform, owner(record)));
+        scheduler.offload(() -> claim(labelled.disk()));
+        Progress progress = Progress.of(scheduler.await(reads.get(1)), record);
+        int lastBoot = scheduler.await(reads.get(2)).version();
+        if (!scheduler.await(registry.write(bootKey, new byte[0], lastBoot))) {
+            throw new TercetException(ErrorCode.NOT_READY, "an earlier start of this node was still being recorded");
+        }
+        return new Joined(labelled, new Membership(labelled, name, lastBoot + 1, record, progress));
+    }
+
+    /** Feeds start at epoch 0, since empty epochs cost nothing and the founder's clock may be wrong. */
+    private void found(Optional<Owner> onDisk) {
+        if (onDisk.isPresent()) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "the data folder belongs to " + onDisk.get() + ", which the registry does not know");
+        }
+        Generation first =
+                scheduler.offload(() -> Planner.generation(0, configured, Set.of(), Traffic.expected(configured)));
+        ClusterRecord record = ClusterRecord.first(scheduler.random().nextLong(), 0, configured, first);
+        if (scheduler.await(platform.registry().write(ClusterRecord.KEY, Json.write(record), Registry.ABSENT))) {
+            LOG.info("Founded a cluster of {} sites", record.sites());
+        }
+    }
+
+    private void check(ClusterRecord record, Optional<Owner> onDisk) {
+        if (record.format() > ClusterRecord.FORMAT) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT, "the cluster has format " + record.format() + "; upgrade this node");
+        }
+        FolderCheck.require(onDisk, owner(record));
+        if (record.topology().node(name).isEmpty()) {
+            throw new TercetException(ErrorCode.NOT_READY, "this node is new; add it with `tercet replan`");
+        }
+        if (record.isRetired(record.topology().siteOf(name))) {
+            throw new TercetException(
+                    ErrorCode.NOT_READY, "this site is retired; bring it back with `tercet site restore`");
+        }
+    }
+
+    /** The cluster is named by a hash, so that the disk does not give its seed away. */
+    private Owner owner(ClusterRecord record) {
+        return new Owner(Numbers.hash(1, record.seed()) >>> 16, name);
+    }
+
+    /** Gives the folder a label even if the node never stores anything else. */
+    private static void claim(Disk disk) {
+        try (Disk.File file = disk.open(IDENTITY)) {
+            if (file.size() == 0) {
+                byte[] text = "Every file in this folder starts with such a label.\n".getBytes(StandardCharsets.UTF_8);
+                file.append(text, 0, text.length);
+                file.sync();
+            }
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.tercet.engine;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.LinkHealth;
+import dev.tercet.cluster.Peers;
+import dev.tercet.cluster.Report;
+import dev.tercet.model.Part;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Finds what has fewer good copies than it should, as far as gossip tells. */
+final class Redundancy {
+    private final ClusterState state;
+    private final Peers peers;
+    private final LinkHealth links;
+    private final long lateMillis;
+
+    Redundancy(ClusterState state, Peers peers, LinkHealth links, long lateMillis) {
+        this.state = state;
+        this.peers = peers;
+        this.links = links;
+        this.lateMillis = lateMillis;
+    }
+
+    /** Empty when redundancy is whole. */
+    List<String> repairs() {
+        return Stream.of(lanes(), parts(), nodes()).flatMap(List::stream).toList();
+    }
+
+    /** Whether the node's slice and tally of the part have reached T, give or take the usual jitter. */
+    boolean isCurrent(Part part, String node) {
+        long needed = state.progress().watermark() - state.record().epochs(lateMillis);
+        return peers.slices(part).stream()
+                        .anyMatch(slice ->
+                                slice.node().equals(node) && slice.report().applied() >= needed)
+                && peers.tallies(part).stream()
+                        .anyMatch(tally ->
+                                tally.node().equals(node) && tally.report().applied() >= needed);
+    }
+
+    private List<String> lanes() {
+        ClusterRecord record = state.record();
+        List<String> repairs = new ArrayList<>();
+        for (int site = 0; site < record.sites(); site++) {
+            for (int index = 0; index < record.settings().lanesPerSite(); index++) {
+                if (peers.lane(site, index)
+                        .filter(lane ->
+                                peers.isAlive(lane.node()) && lane.report().redundant())
+                        .isEmpty()) {
+                    repairs.add("lane " + record.topology().nameOf(site, index) + " lacks a second copy");
+                }
+            }
+        }
+        return repairs;
+    }
+
+    private List<String> parts() {
+        ClusterRecord record = state.record();
+        List<String> repairs = new ArrayList<>();
+        for (Part part : state.answering().allParts()) {
+            String name = "part " + record.topology().nameOf(part.site(), part.index());
+            if (record.isRetired(part.site())) {
+                repairs.add(name + " is being recounted at the other sites");
+                continue;
+            }
+            for (String node : record.replicas(part)) {
+                if (!peers.isAlive(node)) {
+                    String absence = peers.isReachable(part.site()) ? "down" : "out of reach";
+                    repairs.add(node + " is " + absence + ", and with it a copy of " + name);
+                } else if (!isCurrent(part, node)) {
+                    repairs.add(node + " is catching up on " + name);
+                }
+            }
+        }
+        if (state.progress().isDisputed(record.newest().id())) {
+            repairs.add(
+                    "the tallies of generation " + record.newest().id() + " disagree; recount with `tercet replan`");
+        }
+        return repairs;
+    }
+
+    private List<String> nodes() {
+        List<String> repairs = new ArrayList<>();
+        for (Report report : peers.liveReports()) {
+            if (links.isStranded(report.node())) {
+                repairs.add(report.node() + " has lost several of its peers, and works through a relay");
+            }
+            report.scrubbed().stream()
+                    .filter(result -> result.problem() != null)
+                    .forEach(result -> repairs.add(
+                            result.name() + " on " + report.node() + " is not verified: " + result.problem()));
+        }
+        return repairs;
+    }
+}

@@ -1,0 +1,190 @@
+package dev.tercet.engine;
+
+import dev.tercet.api.Status;
+import dev.tercet.cluster.AgreedClock;
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Diagnosis;
+import dev.tercet.cluster.Frontier;
+import dev.tercet.cluster.LinkHealth;
+import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Peers;
+import dev.tercet.cluster.Report;
+import dev.tercet.cluster.SliceReport;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Scrubber;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Puts together the {@link Status} that one node reports. */
+final class StatusPage {
+    private final long lateMillis;
+    private final Topology configured;
+    private final ClusterState state;
+    private final Peers peers;
+    private final LinkHealth links;
+    private final AgreedClock clock;
+    private final Diagnosis diagnosis;
+    private final Redundancy redundancy;
+    private final Supplier<List<String>> ingestShortages;
+
+    /** Status shows every part of the membership, so it is given the whole. */
+    StatusPage(
+            long lateMillis,
+            Topology configured,
+            Membership membership,
+            Redundancy redundancy,
+            Supplier<List<String>> ingestShortages) {
+        this.lateMillis = lateMillis;
+        this.configured = configured;
+        this.state = membership.state();
+        this.peers = membership.peers();
+        this.links = membership.links();
+        this.clock = membership.clock();
+        this.diagnosis = membership.diagnosis();
+        this.redundancy = redundancy;
+        this.ingestShortages = ingestShortages;
+    }
+
+    Status status() {
+        ClusterRecord record = state.record();
+        int generation = state.progress().generation();
+        long now = clock.nowMillis();
+        Status.State freshness = freshness();
+        List<String> repairs = redundancy.repairs();
+        List<Status.Site> sites = new ArrayList<>();
+        List<Status.Node> nodes = new ArrayList<>();
+        List<Status.Buffer> buffers = new ArrayList<>();
+        List<Status.Link> siteLinks = new ArrayList<>();
+        for (int site = 0; site < record.sites(); site++) {
+            String name = record.topology().siteName(site);
+            sites.add(site(site));
+            record.topology().nodeNames(site).forEach(node -> nodes.add(node(node, name, now)));
+            buffers.addAll(buffers(site));
+            siteLinks.addAll(links(site));
+        }
+        return new Status(
+                state.watermarkMillis(),
+                now,
+                freshness,
+                state.self(),
+                record.topology().siteName(state.site()),
+                freshness == Status.State.FRESH ? List.of() : diagnosis.causes(configured),
+                repairs.isEmpty(),
+                repairs,
+                shortages(),
+                generation,
+                record.newest().id() > generation ? record.newest().id() : null,
+                sites,
+                nodes,
+                buffers,
+                siteLinks);
+    }
+
+    private Status.State freshness() {
+        if (state.watermarkStillMillis() > lateMillis) {
+            return Status.State.FROZEN;
+        }
+        return diagnosis.lagMillis() > lateMillis || diagnosis.refusesForTheClock()
+                ? Status.State.LAGGING
+                : Status.State.FRESH;
+    }
+
+    private List<String> shortages() {
+        return Stream.concat(
+                        ingestShortages.get().stream(),
+                        diagnosis.stuckLanes().stream()
+                                .map(cause -> cause.name() + " is " + cause.detail() + "; " + cause.remedy()))
+                .toList();
+    }
+
+    private Status.Site site(int site) {
+        ClusterRecord record = state.record();
+        long sealed = IntStream.range(0, record.settings().lanesPerSite())
+                .mapToLong(index -> peers.lane(site, index)
+                        .map(lane -> lane.report().sealed())
+                        .orElse(0L))
+                .min()
+                .orElseThrow();
+        return new Status.Site(
+                record.topology().siteName(site),
+                peers.isReachable(site),
+                record.isRetired(site),
+                record.settings().stampOf(sealed),
+                record.settings().stampOf(new Frontier(peers, state.answering()).closedAt(site)));
+    }
+
+    private Status.Node node(String name, String site, long now) {
+        Report report = peers.report(name).orElse(null);
+        if (report == null || !peers.isAlive(name)) {
+            return new Status.Node(name, site, false, List.of(), 0, 0, 0, 0, 0, 0, List.of());
+        }
+        List<String> roles = Stream.concat(
+                        report.lanes().stream()
+                                .map(lane -> "lane " + state.record().topology().nameOf(lane.site(), lane.index())),
+                        report.slices().stream()
+                                .map(slice -> "part " + slice.part().index() + " of generation "
+                                        + slice.part().generation()))
+                .toList();
+        long lagMillis = report.tallies().stream()
+                .mapToLong(tally -> now - state.record().settings().stampOf(tally.applied()))
+                .max()
+                .orElse(0);
+        return new Status.Node(
+                name,
+                site,
+                true,
+                roles,
+                lagMillis,
+                report.memoryBytes(),
+                report.memoryBudgetBytes(),
+                report.diskFreeBytes(),
+                report.clockSkewMillis(),
+                report.slices().stream().mapToLong(SliceReport::work).sum(),
+                report.scrubbed().stream().map(result -> scrub(result, now)).toList());
+    }
+
+    private static Status.Scrub scrub(Scrubber.Result result, long now) {
+        Long checked = result.ageSeconds() == Scrubber.Result.NEVER ? null : now - 1_000 * result.ageSeconds();
+        return new Status.Scrub(result.name(), checked, result.timesDamaged(), result.problem());
+    }
+
+    private List<Status.Buffer> buffers(int site) {
+        Settings settings = state.record().settings();
+        return IntStream.range(0, settings.lanesPerSite())
+                .boxed()
+                .flatMap(index -> peers.lane(site, index).stream())
+                .map(lane -> new Status.Buffer(
+                        state.record().topology().nameOf(site, lane.report().index()),
+                        lane.node(),
+                        lane.report().partner(),
+                        settings.stampOf(lane.report().sealed()),
+                        lane.report().backlogBytes(),
+                        settings.backlogMb() << 20,
+                        lane.report().records()))
+                .toList();
+    }
+
+    private List<Status.Link> links(int from) {
+        Topology topology = state.record().topology();
+        List<Report> senders = topology.nodeNames(from).stream()
+                .flatMap(node -> peers.report(node).stream())
+                .toList();
+        return IntStream.range(0, topology.sites().size())
+                .filter(to -> to != from)
+                .mapToObj(to -> new Status.Link(
+                        topology.siteName(from),
+                        topology.siteName(to),
+                        senders.stream()
+                                .mapToLong(report -> report.bytesSentBySite().get(to))
+                                .sum(),
+                        links.isLinkUp(from, to),
+                        links.roundTripMillis(from, to),
+                        topology.link(from, to).mbitS()))
+                .toList();
+    }
+}

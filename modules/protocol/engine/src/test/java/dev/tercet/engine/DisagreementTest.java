@@ -1,0 +1,82 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Moment;
+import dev.tercet.api.Status;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.World;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.FolderCheck;
+import dev.tercet.platform.LabelledDisk;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One node holds wrong data that passes every checksum, as a bug or faulty memory could leave it. */
+class DisagreementTest {
+    private final Cluster cluster = new Cluster().startAll();
+    private final World world = cluster.world;
+    private final Machine victim = world.machine("b-1");
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    /** A wrong graph spoils the totals. Wrong tallies have the right totals, but other subscribers' counts. */
+    @ParameterizedTest
+    @ValueSource(strings = {"slices/", "tallies/"})
+    void noWrongAnswerIsGivenUntilARecountEndsTheDispute(String forgedFiles) {
+        cluster.grow(40);
+        world.runFor(60_000);
+        forge(world.machine("d-1"), forgedFiles);
+        cluster.start(victim);
+        world.runFor(30_000);
+        for (int round = 0; round < 30; round++) {
+            cluster.grow(1);
+            world.machines().forEach(machine -> cluster.answersExactlyIfAtAll(machine.name(), Moment.LATEST));
+        }
+        world.runFor(5_000);
+        assertDisputed();
+
+        // The others may be wrong too, so losing one side of the dispute must not end it.
+        victim.wipe();
+        world.runFor(10_000);
+        assertDisputed();
+
+        cluster.start(victim);
+        cluster.operate(operations -> operations.replan(null));
+        cluster.awaitWhole(1);
+        cluster.grow(5);
+        cluster.assertExact();
+        assertThat(cluster.answersExactlyIfAtAll("b-1", Moment.atLeast(cluster.lastStamp())))
+                .isTrue();
+    }
+
+    private void assertDisputed() {
+        Status status = cluster.status();
+        assertThat(status.state()).isEqualTo(Status.State.FROZEN);
+        assertThat(status.heldBackBy())
+                .anyMatch(
+                        cause -> cause.kind().equals("alarm") && cause.remedy().contains("tercet replan"));
+        assertThat(cluster.answersExactlyIfAtAll("c-1", Moment.LATEST)).isFalse();
+    }
+
+    /** Gives the victim the other machine's files, under labels of its own. */
+    private void forge(Machine source, String prefix) {
+        victim.boot();
+        Disk from = labelled(source);
+        Disk to = labelled(victim);
+        to.paths().stream().filter(path -> path.startsWith(prefix)).forEach(to::delete);
+        from.paths().stream()
+                .filter(path -> path.startsWith(prefix))
+                .forEach(path -> to.replace(path, from.readAll(path)));
+    }
+
+    private static Disk labelled(Machine machine) {
+        return new LabelledDisk(
+                machine.platform(),
+                FolderCheck.ownerOf(machine.platform().disk(), machine.name()).orElseThrow());
+    }
+}

@@ -1,0 +1,36 @@
+package dev.tercet.feed;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tercet.model.Sections;
+import java.util.List;
+
+/**
+ * A run of whole epochs, from just after the reader's cursor through {@code through}. Only those that hold something
+ * are listed, in order, once each.
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+public record Chunk(long through, List<Item> items) {
+    /** A chunk ends with the epoch that takes it past this size. */
+    public static final int TARGET_BYTES = 1 << 20;
+
+    /** @param payload {@link Sections} */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    public record Item(long epoch, byte[] payload) {}
+
+    public static Chunk empty(long through) {
+        return new Chunk(through, List.of());
+    }
+
+    public long bytes() {
+        return items.stream().mapToLong(item -> item.payload.length).sum();
+    }
+
+    public Chunk select(long tags) {
+        return new Chunk(
+                through,
+                items.stream()
+                        .map(item -> new Item(item.epoch, Sections.select(item.payload, tags)))
+                        .filter(item -> item.payload.length > 0)
+                        .toList());
+    }
+}

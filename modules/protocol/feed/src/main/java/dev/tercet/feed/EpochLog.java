@@ -1,0 +1,254 @@
+package dev.tercet.feed;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Signal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+
+/**
+ * The epochs after {@link #start} and through {@link #through}, in checksummed files on this node's disk.
+ *
+ * <p>One task appends, while any others read, sync and trim; all of these may wait. A file is named for the epoch that
+ * the one before it ends with, and that one is synced first, so only the last can be torn.
+ *
+ * <p>Damage costs only the records that it touches. They become {@link #gaps}, where reads fail with CORRUPT until a
+ * {@link LogRepair} has filled them. The log itself never overwrites or deletes damaged bytes.
+ */
+public final class EpochLog {
+    private static final int MARK_EVERY_EPOCHS = 10;
+
+    private final LogFolder folder;
+    private final long segmentBytes;
+    private final int cachedIndexes;
+    private final TreeSet<Long> segments = new TreeSet<>();
+    private final LinkedHashMap<Long, LogSegment> intact = new LinkedHashMap<>();
+    /** Never the last file, so that a repair can rewrite them while appends go on. */
+    private final TreeMap<Long, LogSegment> damaged = new TreeMap<>();
+
+    private final Signal gapsChanged;
+    private final Signal tailFreed;
+    private LogSegment tail;
+    private boolean isTailBusy;
+    private long through;
+    private long durable;
+    private int replacements;
+
+    /** Reads only the last file. The log starts after the given epoch, so missing first files are a gap. */
+    public EpochLog(Platform platform, String path, long start) {
+        this.folder = new LogFolder(platform.scheduler(), platform.disk(), path);
+        this.segmentBytes = platform.tuning().slice().logFileBytes;
+        this.cachedIndexes = platform.tuning().slice().cachedLogIndexes;
+        this.gapsChanged = new Signal(platform.scheduler());
+        this.tailFreed = new Signal(platform.scheduler());
+        folder.list().stream()
+                .filter(name -> name.matches("\\d{1,18}"))
+                .map(Long::valueOf)
+                .forEach(segments::add);
+        segments.add(start);
+        tail = scan(segments.last(), _ -> {});
+        folder.sync(name(tail.start()));
+        through = tail.through();
+        durable = through;
+        if (!tail.gaps(through).isEmpty()) {
+            startNewFile();
+        }
+    }
+
+    public long start() {
+        return segments.first();
+    }
+
+    public long through() {
+        return through;
+    }
+
+    /** The log is on disk through this epoch, with no known gap. */
+    public long durable() {
+        return damaged.isEmpty() ? durable : Math.min(durable, gaps().getFirst().after());
+    }
+
+    /** Those found so far, oldest first. */
+    public List<Gap> gaps() {
+        return damaged.values().stream()
+                .flatMap(segment -> gapsIn(segment).stream())
+                .toList();
+    }
+
+    /** After a failure, such as DISK_FULL, the same chunk may be appended again. */
+    public void append(Chunk chunk) {
+        if (chunk.through() < through
+                || !chunk.items().isEmpty() && chunk.items().getFirst().epoch() <= through) {
+            throw new IllegalStateException(folder + " already reaches epoch " + through);
+        }
+        withTail(() -> {
+            if (tail.bytes() >= segmentBytes) {
+                startNewFile();
+            }
+            // Empty epochs at the end get a record only now and then, so that an idle log hardly grows.
+            long lastHeld = chunk.items().isEmpty()
+                    ? tail.through()
+                    : chunk.items().getLast().epoch();
+            long written = chunk.through() >= lastHeld + MARK_EVERY_EPOCHS ? chunk.through() : lastHeld;
+            if (written > tail.through()) {
+                tail.append(tail.through(), new Chunk(written, chunk.items()));
+            }
+            through = chunk.through();
+        });
+    }
+
+    /** Moves {@link #durable} up to {@link #through}, less a few empty epochs. */
+    public void sync() {
+        long target = tail.through();
+        if (target > durable) {
+            folder.sync(name(tail.start()));
+            durable = Math.max(durable, target);
+        }
+    }
+
+    /** The next epochs, ending with the one that takes them past {@code maxBytes}. Does not wait for new ones. */
+    public Chunk read(long after, int maxBytes) {
+        if (after < start()) {
+            throw new TercetException(ErrorCode.TRIMMED, folder + " starts after epoch " + start());
+        }
+        if (after >= tail.through()) {
+            return Chunk.empty(Math.max(after, through));
+        }
+        return read(segment(segments.floor(after)), after, maxBytes);
+    }
+
+    /** Deletes whole files that hold nothing after the epoch. Skips its turn while files are in use. */
+    public void trim(long epoch) {
+        while (!folder.isInUse() && segments.size() > 1 && segments.higher(start()) <= epoch) {
+            long oldest = segments.removeFirst();
+            intact.remove(oldest);
+            damaged.remove(oldest);
+            folder.delete(name(oldest));
+        }
+    }
+
+    /** Reads every file back, and adds what is damaged to the {@link #gaps}. Not for a log that is being trimmed. */
+    public void verify(LongConsumer throttle) {
+        for (long start : List.copyOf(segments)) {
+            if (start != tail.start()) {
+                reindex(start, throttle);
+                continue;
+            }
+            LogSegment open = tail;
+            long end = open.through();
+            if (end > start && !scan(start, throttle).gaps(end).isEmpty()) {
+                findGaps(open);
+            }
+        }
+    }
+
+    Chunk read(LogSegment segment, long after, int maxBytes) {
+        try {
+            return segment.read(after, maxBytes);
+        } catch (TercetException e) {
+            if (e.code() == ErrorCode.CORRUPT && segment.resumesAfter(after) == after) {
+                findGaps(segment);
+            }
+            throw e;
+        }
+    }
+
+    LogFolder folder() {
+        return folder;
+    }
+
+    Signal gapsChanged() {
+        return gapsChanged;
+    }
+
+    List<LogSegment> damagedSegments() {
+        return List.copyOf(damaged.values());
+    }
+
+    List<Gap> gapsIn(LogSegment closed) {
+        return closed.gaps(segments.higher(closed.start()));
+    }
+
+    /** Puts a synced copy in the place of a file that is not the last, and keeps that file under another name. */
+    void replace(long start, String copy, String keptAs) {
+        // With a later file on disk, a crash between the two renames leaves a gap instead of a shorter log.
+        folder.sync(name(segments.higher(start)));
+        folder.replace(name(start), copy, keptAs);
+        replacements++;
+        reindex(start, _ -> {});
+    }
+
+    private void findGaps(LogSegment suspect) {
+        if (suspect == tail) {
+            withTail(() -> {
+                if (suspect == tail) {
+                    startNewFile();
+                }
+            });
+        }
+        reindex(suspect.start(), _ -> {});
+    }
+
+    private LogSegment segment(long start) {
+        LogSegment known = start == tail.start() ? tail : damaged.getOrDefault(start, intact.get(start));
+        return known != null ? known : reindex(start, _ -> {});
+    }
+
+    private LogSegment reindex(long start, LongConsumer throttle) {
+        while (true) {
+            int replacedBefore = replacements;
+            LogSegment segment = scan(start, throttle);
+            if (replacements == replacedBefore) {
+                remember(segment);
+                return segment;
+            }
+        }
+    }
+
+    private LogSegment scan(long start, LongConsumer throttle) {
+        return LogSegment.scan(folder, name(start), start, throttle);
+    }
+
+    private void remember(LogSegment closed) {
+        if (!gapsIn(closed).isEmpty()) {
+            intact.remove(closed.start());
+            damaged.put(closed.start(), closed);
+        } else {
+            damaged.remove(closed.start());
+            intact.put(closed.start(), closed);
+            if (intact.size() > cachedIndexes) {
+                intact.pollFirstEntry();
+            }
+        }
+        gapsChanged.fire();
+    }
+
+    private void startNewFile() {
+        LogSegment closed = tail;
+        if (closed.through() > closed.start()) {
+            sync();
+            tail = new LogSegment(folder, name(closed.through()), closed.through());
+            segments.add(tail.start());
+            remember(closed);
+        }
+    }
+
+    private void withTail(Runnable change) {
+        tailFreed.await(() -> !isTailBusy);
+        isTailBusy = true;
+        try {
+            change.run();
+        } finally {
+            isTailBusy = false;
+            tailFreed.fire();
+        }
+    }
+
+    private static String name(long start) {
+        return Long.toString(start);
+    }
+}

@@ -1,0 +1,112 @@
+package dev.tercet.feed;
+
+import dev.tercet.cluster.Membership;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Scope;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A node's way to offer feeds and to read them. */
+public final class Feeds {
+    private final Platform platform;
+    private final Membership membership;
+    private final Gateway gateway;
+    private final Map<FeedId, FeedSource> sources = new ConcurrentHashMap<>();
+    private References references = (chunk, _) -> chunk;
+
+    public Feeds(Platform platform, Membership membership) {
+        this.platform = platform;
+        this.membership = membership;
+        this.gateway = new Gateway(this, platform.scope());
+        membership.network().serveStream(Pull.RPC, (pull, out) -> {
+            try (LocalStream local = new LocalStream(pull)) {
+                while (true) {
+                    long after = local.cursor;
+                    Pieces.split(local.next(Scheduler.FOREVER), after, pull.pieceBytes())
+                            .forEach(out);
+                }
+            }
+        });
+    }
+
+    /** Serves the feed for as long as the scope lasts. Readers find it through this node's report. */
+    public void offer(Scope scope, FeedId feed, FeedSource source) {
+        FeedSource whileOpen = (after, tags, referencesFor) -> {
+            if (scope.isClosed()) {
+                throw notHere(feed);
+            }
+            return source.read(after, tags, referencesFor);
+        };
+        sources.put(feed, whileOpen);
+        scope.ended().thenRun(() -> sources.remove(feed, whileOpen));
+    }
+
+    public void resolveWith(References resolver) {
+        references = resolver;
+    }
+
+    /** Starts an empty merge of the epochs after the given one. It ends with the scope, or when closed. */
+    public Merge merge(Scope scope, long after) {
+        return new Merge(this, scope.child(), after);
+    }
+
+    Scheduler scheduler() {
+        return platform.scheduler();
+    }
+
+    Membership membership() {
+        return membership;
+    }
+
+    References references() {
+        return references;
+    }
+
+    Network.Inbound<Chunk> connect(String node, Pull pull) {
+        return node.equals(membership.self())
+                ? new LocalStream(pull)
+                : membership.network().open(node, Pull.RPC, pull);
+    }
+
+    private TercetException notHere(FeedId feed) {
+        return new TercetException(ErrorCode.NOT_READY, membership.self() + " does not serve " + feed);
+    }
+
+    private final class LocalStream implements Network.Inbound<Chunk> {
+        private final Pull pull;
+        private final Gateway.Reader cached;
+        private long cursor;
+
+        LocalStream(Pull pull) {
+            this.pull = pull;
+            this.cached = gateway.new Reader(pull);
+            this.cursor = pull.after();
+        }
+
+        @Override
+        public Chunk next(long timeoutMillis) {
+            Chunk chunk = pull.role() == Pull.Role.SOURCE
+                    ? source().read(cursor, pull.tags(), pull.referencesFor())
+                    : cached.read(cursor);
+            cursor = Math.max(cursor, chunk.through());
+            return chunk;
+        }
+
+        private FeedSource source() {
+            FeedSource source = sources.get(pull.feed());
+            if (source == null) {
+                throw notHere(pull.feed());
+            }
+            return source;
+        }
+
+        @Override
+        public void close() {
+            cached.leave();
+        }
+    }
+}

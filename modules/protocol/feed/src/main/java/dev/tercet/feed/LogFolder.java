@@ -1,0 +1,70 @@
+package dev.tercet.feed;
+
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.Scheduler;
+import java.util.List;
+import java.util.function.Function;
+
+/** The folder of one {@link EpochLog}. Each call that touches the disk waits for it. */
+final class LogFolder {
+    private final Scheduler scheduler;
+    private final Disk disk;
+    private final String path;
+    private int openFiles;
+
+    LogFolder(Scheduler scheduler, Disk disk, String path) {
+        this.scheduler = scheduler;
+        this.disk = disk;
+        this.path = path;
+    }
+
+    String path(String name) {
+        return path + "/" + name;
+    }
+
+    List<String> list() {
+        return scheduler.offload(() -> disk.list(path));
+    }
+
+    /** Creates the file if it does not exist. */
+    <T> T withFile(String name, Function<Disk.File, T> work) {
+        openFiles++;
+        try {
+            return scheduler.offload(() -> {
+                try (Disk.File file = disk.open(path(name))) {
+                    return work.apply(file);
+                }
+            });
+        } finally {
+            openFiles--;
+        }
+    }
+
+    boolean isInUse() {
+        return openFiles > 0;
+    }
+
+    void sync(String name) {
+        withFile(name, file -> {
+            file.sync();
+            return name;
+        });
+    }
+
+    /** Puts the copy in the file's place, and keeps the file under another name. */
+    void replace(String name, String copy, String keptAs) {
+        scheduler.offload(() -> {
+            disk.rename(path(name), path(keptAs));
+            disk.rename(path(copy), path(name));
+        });
+    }
+
+    void delete(String name) {
+        scheduler.offload(() -> disk.delete(path(name)));
+    }
+
+    @Override
+    public String toString() {
+        return path;
+    }
+}

@@ -1,0 +1,123 @@
+package dev.tercet.feed;
+
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Scope;
+import dev.tercet.platform.Signal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Reads several feeds in step. An epoch comes out only when every feed has reached it; nothing advances by timeout. */
+public final class Merge implements AutoCloseable {
+    private static final long READ_AHEAD_BYTES = 2 << 20;
+
+    /** @param payloads one for each feed that has something in the epoch, in the order that the feeds were added */
+    public record Epoch(long epoch, List<byte[]> payloads) {}
+
+    /** The epochs through {@code through} that hold something. */
+    public record Step(long through, List<Epoch> epochs) {}
+
+    private final Feeds feeds;
+    private final Scope scope;
+    private final Signal moved;
+    private final List<EpochBuffer> inputs = new ArrayList<>();
+    private final Stride stride = new Stride();
+    private long cursor;
+    private TercetException failure;
+
+    Merge(Feeds feeds, Scope scope, long after) {
+        this.feeds = feeds;
+        this.scope = scope;
+        this.moved = new Signal(feeds.scheduler());
+        this.cursor = after;
+    }
+
+    /** Adds a feed, wherever it is served. */
+    public Merge add(FeedId feed, long tags) {
+        Subscription subscription = new Subscription(feeds, feed, tags, cursor, null, sinkOf(newInput()));
+        scope.spawn("read " + feed, () -> fail(subscription.run()));
+        return this;
+    }
+
+    /** Adds one source on this node, for which no replica may stand in. */
+    public Merge add(FeedSource source, long tags) {
+        EpochBuffer input = newInput();
+        Consumer<Chunk> sink = sinkOf(input);
+        scope.spawn("read own log", () -> {
+            try {
+                while (true) {
+                    sink.accept(source.read(input.through(), tags, FeedSource.NO_SITE));
+                }
+            } catch (TercetException e) {
+                fail(e);
+            }
+        });
+        return this;
+    }
+
+    /**
+     * The next epochs, ending with the one that takes them past {@code maxBytes}, or sooner for a slow reader. If the
+     * time runs out, an empty step that has not moved.
+     *
+     * @throws TercetException TRIMMED if a feed no longer has them, or whatever a local source threw
+     */
+    public Step next(long maxBytes, long timeoutMillis) {
+        long limitBytes = Math.min(maxBytes, stride.nextBytes(feeds.scheduler().monotonicMillis()));
+        moved.await(() -> complete() > cursor || failure != null, timeoutMillis);
+        if (failure != null) {
+            throw failure;
+        }
+        long complete = complete();
+        List<Epoch> epochs = new ArrayList<>();
+        long bytes = 0;
+        while (bytes < limitBytes && cursor < complete) {
+            cursor = Math.min(
+                    complete,
+                    inputs.stream().mapToLong(EpochBuffer::firstEpoch).min().orElseThrow());
+            List<byte[]> payloads = new ArrayList<>();
+            for (EpochBuffer input : inputs) {
+                byte[] payload = input.payload(cursor);
+                if (payload != null) {
+                    payloads.add(payload);
+                    bytes += payload.length;
+                }
+                input.dropThrough(cursor);
+            }
+            if (!payloads.isEmpty()) {
+                epochs.add(new Epoch(cursor, payloads));
+            }
+        }
+        stride.began(feeds.scheduler().monotonicMillis(), bytes);
+        moved.fire();
+        return new Step(cursor, epochs);
+    }
+
+    @Override
+    public void close() {
+        scope.close();
+    }
+
+    private long complete() {
+        return inputs.stream().mapToLong(EpochBuffer::through).min().orElseThrow();
+    }
+
+    private EpochBuffer newInput() {
+        inputs.add(new EpochBuffer(feeds.scheduler(), cursor));
+        return inputs.getLast();
+    }
+
+    private Consumer<Chunk> sinkOf(EpochBuffer input) {
+        return chunk -> {
+            input.append(chunk);
+            if (complete() > cursor) {
+                moved.fire();
+            }
+            moved.await(() -> input.bytes() < READ_AHEAD_BYTES);
+        };
+    }
+
+    private void fail(TercetException cause) {
+        failure = cause;
+        moved.fire();
+    }
+}

@@ -1,0 +1,61 @@
+package dev.tercet.feed;
+
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Cuts chunks into small messages, and joins them again. On a narrow link a large message looks like silence, and a
+ * reader that gives up on it has gained nothing. A piece of an unfinished epoch is a chunk that stops short of its item.
+ */
+final class Pieces {
+    private ByteArrayOutputStream unfinished = new ByteArrayOutputStream();
+
+    /** @param after the epoch that the reader has reached */
+    static List<Chunk> split(Chunk chunk, long after, int pieceBytes) {
+        List<Chunk> pieces = new ArrayList<>();
+        List<Chunk.Item> items = new ArrayList<>();
+        long finished = after;
+        int room = pieceBytes;
+        for (Chunk.Item item : chunk.items()) {
+            byte[] payload = item.payload();
+            int from = 0;
+            for (; payload.length - from > room; from += room, room = pieceBytes) {
+                if (room > 0) {
+                    items.add(new Chunk.Item(item.epoch(), Arrays.copyOfRange(payload, from, from + room)));
+                }
+                pieces.add(new Chunk(finished, items));
+                items = new ArrayList<>();
+            }
+            items.add(
+                    from == 0 ? item : new Chunk.Item(item.epoch(), Arrays.copyOfRange(payload, from, payload.length)));
+            room -= payload.length - from;
+            finished = item.epoch();
+        }
+        pieces.add(new Chunk(chunk.through(), items));
+        return pieces;
+    }
+
+    /** Returns the whole epochs that this piece completes. */
+    Chunk join(Chunk piece) {
+        List<Chunk.Item> whole = new ArrayList<>();
+        for (Chunk.Item item : piece.items()) {
+            boolean ends = item.epoch() <= piece.through();
+            if (ends && !isMidEpoch()) {
+                whole.add(item);
+                continue;
+            }
+            unfinished.writeBytes(item.payload());
+            if (ends) {
+                whole.add(new Chunk.Item(item.epoch(), unfinished.toByteArray()));
+                unfinished = new ByteArrayOutputStream();
+            }
+        }
+        return new Chunk(piece.through(), whole);
+    }
+
+    boolean isMidEpoch() {
+        return unfinished.size() > 0;
+    }
+}

@@ -1,0 +1,18 @@
+package dev.tercet.feed;
+
+import dev.tercet.platform.Rpc;
+
+/** Asks a node to stream a feed. */
+record Pull(FeedId feed, long tags, long after, Role role, int referencesFor, int pieceBytes) {
+    static final Rpc<Pull, Chunk> RPC = new Rpc<>("pull", Pull.class, Chunk.class);
+
+    /** What the asked node is to the feed. */
+    enum Role {
+        /** It makes the feed. */
+        SOURCE,
+        /** It fetches the feed once for all readers at its site, by whichever path works. */
+        GATEWAY,
+        /** It fetches the feed for another site, and only straight from the source, so that paths cannot loop. */
+        RELAY
+    }
+}

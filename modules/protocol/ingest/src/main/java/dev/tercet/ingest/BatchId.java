@@ -1,0 +1,35 @@
+package dev.tercet.ingest;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
+/**
+ * A producer and sequence, reduced to 128 bits so that remembering one costs the same however long the name is.
+ *
+ * @param producer a hash of the producer's name
+ * @param batch different for each of the producer's sequences
+ */
+record BatchId(long producer, long batch) {
+    /** Multiplying by an odd number maps different sequences to different values. */
+    private static final long ODD = 0x9E3779B97F4A7C15L;
+
+    static BatchId of(String producer, long sequence) {
+        ByteBuffer digest = ByteBuffer.wrap(sha256(("0/" + producer).getBytes(StandardCharsets.UTF_8)));
+        return new BatchId(digest.getLong(), digest.getLong() + Long.reverse(sequence * ODD));
+    }
+
+    /** All of a producer's batches at one site go through one lane, so only that lane has to deduplicate them. */
+    static int laneOf(String producer, int lanes) {
+        return Math.floorMod(of(producer, 0).producer, lanes);
+    }
+
+    private static byte[] sha256(byte[] bytes) {
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(bytes);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JVM has SHA-256", e);
+        }
+    }
+}

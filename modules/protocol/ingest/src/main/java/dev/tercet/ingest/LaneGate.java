@@ -1,0 +1,139 @@
+package dev.tercet.ingest;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Signal;
+import dev.tercet.platform.tuning.AdmissionTuning;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * The queue in which one lane's batches wait for a stamp. A stamped batch holds T back until it is saved and counted;
+ * one that waits here can still be refused. A pause and an overload begin alike, so batches are held before any is
+ * refused. They leave in order, when both of these hold:
+ *
+ * <ul>
+ *   <li>counting has room: the lane is under its {@link BacklogLimit}, or the controller's allowance has tokens;
+ *   <li>the log has room: less is in flight than it can confirm promptly. This is the in-flight window.
+ * </ul>
+ */
+final class LaneGate {
+    private final Scheduler scheduler;
+    private final AdmissionTuning tuning;
+    private final long lateMillis;
+    private final AdmissionController controller;
+    private final Throughput throughput;
+    private final LaneId id;
+    private final long configuredPerS;
+    private final Stamper stamper;
+    private final BacklogLimit backlog;
+    private final TokenBucket allowance;
+    private final Deque<Signal> queue = new ArrayDeque<>();
+    private long queuedBytes;
+    private long windowBytes;
+    private boolean closed;
+
+    /** @param configuredPerS the lane's share of its site's rate, or 0 if that is not known */
+    LaneGate(
+            Platform platform,
+            AdmissionController controller,
+            Throughput throughput,
+            LaneId id,
+            long configuredPerS,
+            Stamper stamper) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().admission();
+        this.lateMillis = platform.tuning().deadlines().lateMillis;
+        this.controller = controller;
+        this.throughput = throughput;
+        this.id = id;
+        this.configuredPerS = configuredPerS;
+        this.stamper = stamper;
+        backlog = new BacklogLimit(tuning, platform.threads(), scheduler.monotonicMillis());
+        allowance = new TokenBucket(lateMillis, tuning.periodMillis);
+        windowBytes = tuning.minWindowBytes;
+    }
+
+    /** Returns when the batch may be stamped, or the gate is closed. The caller must stamp it without waiting again. */
+    void awaitTurn(int bytes, Deadline deadline) {
+        if (refusesAtOnce()) {
+            throw controller.refusal();
+        }
+        if (queue.size() >= tuning.maxQueuedBatches || queuedBytes + bytes > tuning.maxQueuedBytes) {
+            throw refusal();
+        }
+        Signal turn = new Signal(scheduler);
+        queue.add(turn);
+        queuedBytes += bytes;
+        try {
+            long holdMillis = deadline.remainingMillis();
+            if (!turn.await(
+                    () -> closed || (queue.getFirst() == turn && countingHasRoom() && logHasRoom()), holdMillis)) {
+                // A batch that spent most of its time waiting for a leader is no sign of overload.
+                throw holdMillis < lateMillis
+                        ? new TercetException(ErrorCode.NOT_READY, "the lane's leader was not ready in time")
+                        : refusal();
+            }
+        } finally {
+            queuedBytes -= bytes;
+            queue.remove(turn);
+            wakeFirst();
+        }
+    }
+
+    boolean refusesAtOnce() {
+        return controller.isRefusing() && !closed && !countingHasRoom();
+    }
+
+    void stamped(long stamp, int records) {
+        backlog.add(scheduler.monotonicMillis(), stamp, records);
+        if (controller.hasAllowance()) {
+            double perS = controller.allowancePerS(throughput.perS(id), (double) configuredPerS);
+            allowance.take(scheduler.monotonicMillis(), records, perS);
+        }
+    }
+
+    /** @param bytes all that was in flight once the record was appended, and so was confirmed while it waited */
+    void confirmed(long bytes, long waitedMillis) {
+        long promptBytes = Math.clamp(
+                bytes * tuning.windowMillis / Math.max(1, waitedMillis), tuning.minWindowBytes, tuning.maxWindowBytes);
+        windowBytes = waitedMillis > tuning.windowMillis ? promptBytes : Math.max(windowBytes, promptBytes);
+        wakeFirst();
+    }
+
+    /** To be called several times a second, with T as a stamp. */
+    void observe(long watermark) {
+        backlog.observe(scheduler.monotonicMillis(), watermark, throughput.shareOfBusiest(id));
+        wakeFirst();
+    }
+
+    void close() {
+        closed = true;
+        wakeFirst();
+    }
+
+    private boolean countingHasRoom() {
+        long nowMillis = scheduler.monotonicMillis();
+        return backlog.hasRoom(nowMillis) || (controller.hasAllowance() && allowance.hasTokens(nowMillis));
+    }
+
+    private boolean logHasRoom() {
+        return stamper.stalledMillis() < tuning.stalledMillis && stamper.unconfirmedBytes() < windowBytes;
+    }
+
+    private TercetException refusal() {
+        return countingHasRoom()
+                ? new TercetException(
+                        ErrorCode.BUFFERS_FULL,
+                        "batches arrive faster than " + stamper.partner() + " takes their second copies")
+                : controller.refusal();
+    }
+
+    private void wakeFirst() {
+        if (!queue.isEmpty()) {
+            queue.getFirst().fire();
+        }
+    }
+}

@@ -1,0 +1,45 @@
+package dev.tercet.ingest;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.model.Topology;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** One of a site's lanes. */
+record LaneId(int site, int index) implements Comparable<LaneId> {
+    static List<LaneId> all(ClusterRecord record) {
+        return IntStream.range(0, record.sites())
+                .boxed()
+                .flatMap(site -> at(record, site).stream())
+                .toList();
+    }
+
+    static List<LaneId> at(ClusterRecord record, int site) {
+        return IntStream.range(0, record.settings().lanesPerSite())
+                .mapToObj(index -> new LaneId(site, index))
+                .toList();
+    }
+
+    /** As status and errors call it, such as oslo/1. */
+    String name(Topology topology) {
+        return topology.siteName(site) + "/" + index;
+    }
+
+    String logKey() {
+        return "lane-" + this;
+    }
+
+    String receiptsKey() {
+        return "receipts-" + this;
+    }
+
+    @Override
+    public int compareTo(LaneId other) {
+        return site != other.site ? Integer.compare(site, other.site) : Integer.compare(index, other.index);
+    }
+
+    @Override
+    public String toString() {
+        return site + "-" + index;
+    }
+}

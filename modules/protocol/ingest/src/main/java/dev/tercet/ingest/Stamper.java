@@ -1,0 +1,119 @@
+package dev.tercet.ingest;
+
+import dev.tercet.cluster.AgreedClock;
+import dev.tercet.cluster.Membership;
+import dev.tercet.log.LogRecord;
+import dev.tercet.log.ReplicatedLog;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Signal;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** Writes a lane's log: stamps batches, seals epochs, and passes on what is confirmed, all in one order. */
+final class Stamper {
+    private static final long SEAL_PATIENCE_MILLIS = 3_000;
+
+    /**
+     * @param batch null for a seal
+     * @param inFlightBytes unconfirmed when it was appended, its own included
+     */
+    record Append(
+            StoredBatch batch,
+            long epoch,
+            long atMillis,
+            long inFlightBytes,
+            CompletableFuture<LogRecord> written,
+            CompletableFuture<Void> done) {}
+
+    private final Scheduler scheduler;
+    private final AgreedClock clock;
+    private final Settings settings;
+    private final ReplicatedLog log;
+    private final Deque<Append> unconfirmed = new ArrayDeque<>();
+    private final Signal appended;
+    private CompletableFuture<Void> nextDone = new CompletableFuture<>();
+    private long mark;
+
+    Stamper(Scheduler scheduler, Membership membership, ReplicatedLog log) {
+        this.scheduler = scheduler;
+        this.clock = membership.clock();
+        this.settings = membership.record().settings();
+        this.log = log;
+        this.appended = new Signal(scheduler);
+        mark = Math.max(log.mark(), membership.record().firstEpoch());
+    }
+
+    /** Puts the batch into the epoch that is running now, or into the first that is not sealed. Never waits. */
+    Append stamp(StoredBatch batch) {
+        clock.checkFitToStamp(settings.stampOf(mark + 1));
+        mark = Math.max(mark, settings.epochAt(clock.nowMillis()));
+        return append(batch, batch.bytes());
+    }
+
+    /** Done once something that is appended after this call has been confirmed, and with it everything before. */
+    CompletableFuture<Void> barrier() {
+        return log.isClosed() ? CompletableFuture.failedFuture(fenced()) : nextDone;
+    }
+
+    /** How long the oldest unconfirmed record has waited. */
+    long stalledMillis() {
+        return unconfirmed.isEmpty() ? 0 : scheduler.monotonicMillis() - unconfirmed.getFirst().atMillis;
+    }
+
+    long unconfirmedBytes() {
+        return log.unconfirmedBytes();
+    }
+
+    /** The node that takes the second copies. */
+    String partner() {
+        return log.partner();
+    }
+
+    /** While the log is stalled, seals would only pile up; one covers all the epochs before it. */
+    void sealOnTime() {
+        while (true) {
+            long ended = settings.epochAt(clock.nowMillis());
+            if (clock.isKnown() && ended > mark && stalledMillis() < SEAL_PATIENCE_MILLIS) {
+                mark = ended;
+                append(null, StoredBatch.SEAL);
+            }
+            scheduler.sleep(Math.max(1, settings.stampOf(ended + 1) - clock.nowMillis()));
+        }
+    }
+
+    /** Tells the listener of each record before anyone who waits for it. Ends when the log is closed. */
+    void confirmInOrder(BiConsumer<Append, LogRecord> listener) {
+        try {
+            while (true) {
+                appended.await(() -> !unconfirmed.isEmpty());
+                LogRecord record = scheduler.await(unconfirmed.getFirst().written);
+                Append append = unconfirmed.removeFirst();
+                listener.accept(append, record);
+                append.done.complete(null);
+            }
+        } finally {
+            TercetException fenced = fenced();
+            unconfirmed.forEach(append -> append.done.completeExceptionally(fenced));
+            nextDone.completeExceptionally(fenced);
+        }
+    }
+
+    private static TercetException fenced() {
+        return new TercetException(ErrorCode.FENCED, "the lane has moved to another node");
+    }
+
+    private Append append(StoredBatch batch, byte[] record) {
+        CompletableFuture<LogRecord> written = log.append(mark, record);
+        Append append =
+                new Append(batch, mark + 1, scheduler.monotonicMillis(), log.unconfirmedBytes(), written, nextDone);
+        nextDone = new CompletableFuture<>();
+        unconfirmed.add(append);
+        appended.fire();
+        return append;
+    }
+}

@@ -1,0 +1,73 @@
+package dev.tercet.ingest;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.log.LogRecord;
+import dev.tercet.model.EdgeCodec;
+import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Numbers;
+import dev.tercet.model.TercetException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * A batch as one record of a lane's log. The record's mark is the epoch before the batch's own, because stamping into
+ * an epoch seals all earlier ones. A record without bytes is only a seal.
+ *
+ * <pre>
+ * record = version (1 byte) | named (1) | id (16) | content hash (8) | records (4) | edges, as Sections
+ * </pre>
+ *
+ * @param id null for a batch without a producer
+ * @param records how many were sent, loops and repeats included
+ */
+record StoredBatch(BatchId id, long contentHash, int records, byte[] bytes) {
+    static final byte[] SEAL = {};
+    private static final byte VERSION = 1;
+    private static final int HEADER_BYTES = 30;
+
+    static StoredBatch encode(Ingest.Batch batch, EdgeCodec codec, long seed) {
+        BatchId id = batch.producer() == null ? null : BatchId.of(batch.producer(), batch.sequence());
+        long contentHash = id == null ? 0 : hash(batch.records(), seed);
+        byte[] edges = codec.encode(batch.records());
+        ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + edges.length).put(VERSION);
+        out.put((byte) (id == null ? 0 : 1))
+                .putLong(id == null ? 0 : id.producer())
+                .putLong(id == null ? 0 : id.batch());
+        out.putLong(contentHash).putInt(batch.records().size()).put(edges);
+        return new StoredBatch(id, contentHash, batch.records().size(), out.array());
+    }
+
+    static StoredBatch decode(byte[] bytes) {
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        if (bytes.length < HEADER_BYTES || in.get() != VERSION) {
+            throw new TercetException(ErrorCode.CORRUPT, "not a batch of version " + VERSION);
+        }
+        boolean named = in.get() != 0;
+        BatchId id = new BatchId(in.getLong(), in.getLong());
+        return new StoredBatch(named ? id : null, in.getLong(), in.getInt(), bytes);
+    }
+
+    static boolean isSeal(LogRecord record) {
+        return record.bytes().length == 0;
+    }
+
+    static long epochOf(LogRecord batch) {
+        return batch.mark() + 1;
+    }
+
+    byte[] edges() {
+        return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
+    }
+
+    /** Of the records as they were sent: another order or direction is other content. */
+    private static long hash(Edges records, long seed) {
+        long firsts = records.size();
+        long seconds = seed;
+        for (int i = 0; i < records.size(); i++) {
+            firsts = Numbers.hash(firsts + records.first(i), seed);
+            seconds = Numbers.hash(seconds + records.second(i), ~seed);
+        }
+        return Numbers.hash(firsts, seconds);
+    }
+}

@@ -1,0 +1,118 @@
+package dev.tercet.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Whatever its lane is waiting for, a batch gets a truthful reply within 5 s of virtual time. */
+class DeadlineTest {
+    private static final long PROMISED_MILLIS = 5_000;
+
+    private record Reply(Long stamp, ErrorCode code, String detail, long tookMillis) {}
+
+    @Test
+    void aLaneThatNeedsAnAbsentMachineRefusesAtOnceAndNamesIt() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            Ingest.Batch saved = Cluster.batch("p", 1, 10);
+            long stamp = cluster.save("a-1", saved);
+            Machine absent = cluster.world.machine(cluster.ownerOf(0, "p"));
+            String other = otherThan(absent);
+            cluster.world.machines().forEach(Machine::losePower);
+            cluster.world.machines().stream()
+                    .filter(machine -> machine != absent)
+                    .forEach(cluster::boot);
+            assertThat(send(cluster, other, Cluster.batch("p", 2, 10)).code).isEqualTo(ErrorCode.NOT_READY);
+            cluster.world.runFor(10_000);
+
+            Reply refusal = send(cluster, other, Cluster.batch("p", 3, 10));
+            assertThat(refusal.code).isEqualTo(ErrorCode.NOT_READY);
+            assertThat(refusal.detail).contains("waits for " + absent.name());
+            assertThat(refusal.tookMillis).isLessThan(100);
+            assertThat(send(cluster, other, Cluster.batch(null, 4, 10)).stamp)
+                    .as("a batch without a producer goes to the other lane")
+                    .isNotNull();
+
+            absent.wipe();
+            cluster.boot(absent);
+            cluster.awaitFresh();
+            assertThat(send(cluster, other, saved).stamp).isEqualTo(stamp);
+            assertThat(cluster.readers.get("b-1").batches).containsOnlyKeys(1L, 4L);
+            cluster.world.runFor(2_000);
+            assertThat(cluster.nodes.get(other).membership().liveReports())
+                    .allMatch(report -> report.laneWaits().isEmpty());
+        }
+    }
+
+    @Test
+    void aBatchForAPausedLeaderIsSavedOnceByTheNext() {
+        try (Cluster cluster = new Cluster(2, Topologies.of(3, 2))) {
+            Machine leader = cluster.world.machine(cluster.ownerOf(0, "p"));
+            leader.pause();
+            Ingest.Batch batch = Cluster.batch("p", 1, 10);
+            Long stamp = send(cluster, otherThan(leader), batch).stamp;
+            assertThat(stamp).isNotNull();
+
+            leader.resume();
+            cluster.awaitRedundant();
+            assertThat(send(cluster, leader.name(), batch).stamp).isEqualTo(stamp);
+            assertThat(cluster.readers.get("b-1").batches.get(1L)).containsExactly(new Cluster.Sighting(stamp, 10));
+        }
+    }
+
+    /** The voters are the first nodes of the sites. */
+    @Test
+    void aBatchForAPausedLeaderThatCannotBeReplacedIsInDoubt() {
+        try (Cluster cluster = new Cluster(3, Topologies.of(3, 2))) {
+            String producer = IntStream.range(0, 20)
+                    .mapToObj(number -> "p" + number)
+                    .filter(name -> cluster.ownerOf(0, name).equals("a-1"))
+                    .findFirst()
+                    .orElseThrow();
+            cluster.world.machine("a-1").pause();
+            cluster.world.machine("c-1").pause();
+
+            Reply first = send(cluster, "a-2", Cluster.batch(producer, 1, 10));
+            assertThat(first.code).isEqualTo(ErrorCode.IN_DOUBT);
+            assertThat(first.detail).contains("a-1");
+            Reply second = send(cluster, "a-2", Cluster.batch(producer, 2, 10));
+            assertThat(second.code).isEqualTo(ErrorCode.NOT_READY);
+            assertThat(second.detail).contains("a-1");
+
+            cluster.world.machines().forEach(Machine::resume);
+            cluster.awaitRedundant();
+            assertThat(cluster.readers.get("b-1").batches).doesNotContainKey(2L);
+        }
+    }
+
+    @Test
+    void aBatchThatNoOtherSiteConfirmsIsInDoubtAtEitherNode() {
+        try (Cluster cluster = new Cluster(4, Topologies.of(3, 2))) {
+            Ingest.Batch batch = Cluster.batch("p", 1, 10);
+            cluster.world.cutSite(0);
+            assertThat(send(cluster, "a-1", batch).code).isEqualTo(ErrorCode.IN_DOUBT);
+            assertThat(send(cluster, "a-2", batch).code).isEqualTo(ErrorCode.IN_DOUBT);
+        }
+    }
+
+    private static String otherThan(Machine machine) {
+        return machine.name().equals("a-1") ? "a-2" : "a-1";
+    }
+
+    private static Reply send(Cluster cluster, String node, Ingest.Batch batch) {
+        long sentMillis = cluster.world.nowMillis();
+        Reply reply;
+        try {
+            reply = new Reply(cluster.save(node, batch), null, null, cluster.world.nowMillis() - sentMillis);
+        } catch (TercetException failure) {
+            reply = new Reply(null, failure.code(), failure.getMessage(), cluster.world.nowMillis() - sentMillis);
+        }
+        assertThat(reply.tookMillis).as("%s", reply).isLessThan(PROMISED_MILLIS);
+        return reply;
+    }
+}

@@ -1,0 +1,186 @@
+package dev.tercet.query;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.cluster.Courier;
+import dev.tercet.cluster.Membership;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Generation;
+import dev.tercet.model.Numbers;
+import dev.tercet.model.Part;
+import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.query.Watermarks.Mark;
+import dev.tercet.tally.Counts;
+import dev.tercet.tally.Rank;
+import dev.tercet.tally.Retention;
+import dev.tercet.tally.TallyCalls.Epochs;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Answers analysts' questions, at any node. */
+public final class Answerer implements Answers {
+    private static final int MAX_POINTS = 1_000;
+
+    private final Membership membership;
+    private final Watermarks watermarks;
+    private final Gather gather;
+    private final TallyClient tallies;
+    private final TriangleLister lister;
+    private final RingFinder ringFinder;
+
+    public Answerer(Platform platform, Membership membership, Courier courier) {
+        this.membership = membership;
+        this.watermarks = new Watermarks(platform, membership);
+        this.gather = new Gather(platform, membership, watermarks);
+        this.tallies = new TallyClient(platform.scheduler(), membership, courier);
+        GraphClient graphs = new GraphClient(platform, membership, courier);
+        this.lister = new TriangleLister(membership, watermarks, gather, graphs);
+        this.ringFinder = new RingFinder(platform, membership, watermarks, gather, tallies, graphs);
+    }
+
+    @Override
+    public Count count(Moment moment) {
+        Mark mark = roundedForGlobalCounts(watermarks.resolve(moment));
+        Counts counts = global(List.of(mark.epoch())).getFirst();
+        return new Count(mark.stamp(), counts.triangles(), counts.edges());
+    }
+
+    @Override
+    public Subscribers subscribers(List<Long> numbers, Moment moment) {
+        requireWithin("the number of subscribers", numbers.size(), 0, MAX_SUBSCRIBERS);
+        numbers.forEach(number -> requireWithin("a subscriber", number, 1, Numbers.MAX));
+        Gather.Result<List<Subscriber>> result = gather.at(
+                moment,
+                generation -> numbers.stream()
+                        .distinct()
+                        .collect(Collectors.groupingBy(
+                                number -> tallyOf(generation, number), LinkedHashMap::new, Collectors.toList()))
+                        .entrySet()
+                        .stream()
+                        .map(asked -> shareOf(generation, asked.getKey(), asked.getValue()))
+                        .toList());
+        Map<Long, Subscriber> found = result.shares().stream()
+                .flatMap(List::stream)
+                .collect(Collectors.toMap(Subscriber::subscriber, row -> row));
+        return new Subscribers(
+                result.mark().stamp(), numbers.stream().map(found::get).toList());
+    }
+
+    @Override
+    public TrianglePage triangles(long number, int limit, String cursor, Moment moment) {
+        requireWithin("a subscriber", number, 1, Numbers.MAX);
+        requireWithin("limit", limit, 1, MAX_LIMIT);
+        return lister.page(number, limit, cursor, moment);
+    }
+
+    @Override
+    public Surges surges(int windowS, int limit, Moment moment) {
+        requireWithin("window_s", windowS, 1, MAX_WINDOW_S);
+        requireWithin("limit", limit, 1, MAX_LIMIT);
+        long length = membership.record().epochs(windowS * 1000L);
+        // A subscriber has one tally, so the best of all are among the best of each.
+        Gather.Result<List<Rank>> result = gather.at(
+                moment,
+                generation -> generation.allParts().stream()
+                        .<Gather.Share<List<Rank>>>map(
+                                part -> epochs -> tallies.surges(generation, part, epochs, length, limit))
+                        .toList());
+        List<Surge> top = result.shares().stream()
+                .flatMap(List::stream)
+                .sorted()
+                .limit(limit)
+                .map(rank -> new Surge(rank.subscriber(), rank.closed()))
+                .toList();
+        return new Surges(
+                result.mark().stamp(), settings().stampOf(result.mark().epoch() - length), top);
+    }
+
+    @Override
+    public Rings rings(int windowS, int limit, Moment moment) {
+        requireWithin("window_s", windowS, 1, MAX_WINDOW_S);
+        requireWithin("limit", limit, 1, MAX_LIMIT);
+        return ringFinder.find(membership.record().epochs(windowS * 1000L), limit, moment);
+    }
+
+    @Override
+    public History history(long number, int windowS, int points, Moment moment) {
+        requireWithin("a subscriber", number, 0, Numbers.MAX);
+        requireWithin("window_s", windowS, 1, Integer.MAX_VALUE);
+        requireWithin("points", points, 1, MAX_POINTS);
+        Mark exact = watermarks.resolve(moment);
+        Mark mark = number == 0 ? roundedForGlobalCounts(exact) : exact;
+        Retention retention = retention();
+        List<Long> stamps = IntStream.range(0, points)
+                .mapToObj(i -> mark.stamp() - windowS * 1000L * (points - 1 - i) / Math.max(1, points - 1))
+                .map(stamp -> number == 0 ? retention.roundDown(stamp) : stamp)
+                .toList();
+        List<Long> epochs = stamps.stream().map(settings()::epochAt).toList();
+        List<Counts> counts = number == 0 ? global(epochs) : ofSubscriber(number, epochs);
+        return new History(
+                mark.stamp(),
+                IntStream.range(0, points)
+                        .mapToObj(i -> new Point(
+                                stamps.get(i),
+                                counts.get(i).triangles(),
+                                counts.get(i).edges()))
+                        .toList());
+    }
+
+    private Mark roundedForGlobalCounts(Mark mark) {
+        long stamp = retention().roundDown(mark.stamp());
+        return new Mark(settings().epochAt(stamp), stamp);
+    }
+
+    private Retention retention() {
+        return new Retention(
+                settings(), settings().stampOf(membership.progress().watermark()));
+    }
+
+    private List<Counts> global(List<Long> epochs) {
+        return gather.inCurrentGeneration(generation -> tallies.global(generation, Epochs.all(epochs)));
+    }
+
+    private List<Counts> ofSubscriber(long number, List<Long> epochs) {
+        return gather
+                .inCurrentGeneration(generation -> tallies.subscribers(
+                        generation, tallyOf(generation, number), Epochs.all(epochs), List.of(number)))
+                .stream()
+                .map(List::getFirst)
+                .toList();
+    }
+
+    private Gather.Share<List<Subscriber>> shareOf(Generation generation, Part part, List<Long> numbers) {
+        return epochs -> tallies.subscribers(generation, part, epochs, numbers).stream()
+                .map(counts -> IntStream.range(0, numbers.size())
+                        .mapToObj(i -> row(numbers.get(i), counts.get(i)))
+                        .toList())
+                .toList();
+    }
+
+    private Part tallyOf(Generation generation, long number) {
+        return generation.tallyOf(
+                number, membership.homes(), membership.record().seed());
+    }
+
+    private Settings settings() {
+        return membership.record().settings();
+    }
+
+    private static Subscriber row(long number, Counts counts) {
+        long contacts = counts.edges();
+        double clustering = contacts < 2 ? 0 : 2.0 * counts.triangles() / ((double) contacts * (contacts - 1));
+        return new Subscriber(number, counts.triangles(), contacts, clustering);
+    }
+
+    private static void requireWithin(String what, long value, long least, long most) {
+        if (value < least || value > most) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, what + " must be from " + least + " to " + most + ", not " + value);
+        }
+    }
+}

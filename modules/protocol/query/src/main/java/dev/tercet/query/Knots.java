@@ -1,0 +1,162 @@
+package dev.tercet.query;
+
+import dev.tercet.api.Answers;
+import dev.tercet.slice.SiteGraph;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+
+/**
+ * Finds the tightly knit groups in a small graph of suspects.
+ *
+ * <p>Only triangles that closed in the window bind people. Those that share edges form a cluster, from which the most
+ * loosely tied member is dropped until all who are left know most of the others. Somebody for whom the group is a
+ * sliver of all contacts, such as a voicemail number that all members call, is no member. What is left is a ring if at
+ * least half of its triangles closed in the window; otherwise it is an old circle that gained a tie or two.
+ */
+final class Knots {
+    private static final int MIN_MEMBERS = 5;
+    /** What five strangers close by all calling each other. Households pass anything less all day. */
+    private static final long MIN_CLOSED = 10;
+
+    private static final double MIN_SHARE_OF_GROUP = 0.6;
+    private static final double MIN_SHARE_OF_CONTACTS = 0.01;
+
+    private final long[] numbers;
+    private final long[] contacts;
+    private final BitSet[] linked;
+    private final BitSet[] recent;
+
+    /** @param numbers ascending, with each one's number of contacts beside it */
+    Knots(long[] numbers, long[] contacts, List<SiteGraph.Edge> edges) {
+        this.numbers = numbers;
+        this.contacts = contacts;
+        this.linked = Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);
+        this.recent = Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);
+        for (SiteGraph.Edge edge : edges) {
+            int a = Arrays.binarySearch(numbers, edge.low());
+            int b = Arrays.binarySearch(numbers, edge.high());
+            linked[a].set(b);
+            linked[b].set(a);
+            recent[a].set(b, edge.recent());
+            recent[b].set(a, edge.recent());
+        }
+    }
+
+    /** Most triangles closed first. */
+    List<Answers.Ring> rings() {
+        List<Answers.Ring> rings = new ArrayList<>();
+        BitSet everyone = new BitSet();
+        everyone.set(0, numbers.length);
+        Deque<BitSet> open = new ArrayDeque<>(clusters(everyone));
+        while (!open.isEmpty()) {
+            BitSet cluster = open.pop();
+            BitSet core = core(cluster);
+            if (core.cardinality() >= MIN_MEMBERS) {
+                long closed = count(core, (a, b) -> apexes(a, b, core));
+                if (closed >= MIN_CLOSED
+                        && 2 * closed >= count(core, (a, b) -> both(both(linked[a], linked[b]), core))) {
+                    rings.add(new Answers.Ring(
+                            core.stream().mapToObj(member -> numbers[member]).toList(), closed));
+                }
+                cluster.andNot(core);
+                open.addAll(clusters(cluster));
+            }
+        }
+        rings.sort(Comparator.comparingLong(Answers.Ring::closed)
+                .reversed()
+                .thenComparing(ring -> ring.members().getFirst()));
+        return rings.stream().distinct().toList();
+    }
+
+    /** The people of each set of newly closed triangles that hang together by their edges. */
+    private List<BitSet> clusters(BitSet within) {
+        List<BitSet> clusters = new ArrayList<>();
+        BitSet[] seen = Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);
+        within.stream()
+                .forEach(a -> both(linked[a], within).stream()
+                        .filter(b -> b > a)
+                        .forEach(b -> {
+                            BitSet cluster = new BitSet();
+                            Deque<int[]> edges = new ArrayDeque<>();
+                            visit(a, b, seen, edges);
+                            while (!edges.isEmpty()) {
+                                int[] edge = edges.pop();
+                                cluster.set(edge[0]);
+                                cluster.set(edge[1]);
+                                apexes(edge[0], edge[1], within).stream().forEach(apex -> {
+                                    visit(edge[0], apex, seen, edges);
+                                    visit(edge[1], apex, seen, edges);
+                                });
+                            }
+                            if (cluster.cardinality() >= MIN_MEMBERS) {
+                                clusters.add(cluster);
+                            }
+                        }));
+        return clusters;
+    }
+
+    private static void visit(int a, int b, BitSet[] seen, Deque<int[]> edges) {
+        if (!seen[Math.min(a, b)].get(Math.max(a, b))) {
+            seen[Math.min(a, b)].set(Math.max(a, b));
+            edges.push(new int[] {a, b});
+        }
+    }
+
+    private BitSet core(BitSet cluster) {
+        BitSet core = (BitSet) cluster.clone();
+        int[] ties = new int[numbers.length];
+        core.stream()
+                .forEach(member -> ties[member] = both(linked[member], core).cardinality());
+        while (!core.isEmpty()) {
+            int loosest = core.stream()
+                    .filter(member -> ties[member] < MIN_SHARE_OF_CONTACTS * contacts[member])
+                    .findFirst()
+                    .orElseGet(() -> core.stream()
+                            .reduce((a, b) -> ties[b] < ties[a] ? b : a)
+                            .orElseThrow());
+            if (ties[loosest]
+                    >= Math.max(
+                            MIN_SHARE_OF_GROUP * (core.cardinality() - 1), MIN_SHARE_OF_CONTACTS * contacts[loosest])) {
+                break;
+            }
+            core.clear(loosest);
+            linked[loosest].stream().forEach(other -> ties[other]--);
+        }
+        return core;
+    }
+
+    /** The triangles of the group, given their third members on each of its edges. */
+    private long count(BitSet group, BiFunction<Integer, Integer, BitSet> thirds) {
+        return group.stream()
+                        .mapToLong(a -> both(linked[a], group).stream()
+                                .mapToLong(b -> thirds.apply(a, b).cardinality())
+                                .sum())
+                        .sum()
+                / 6;
+    }
+
+    /** The third members of the triangles on this edge that closed in the window. */
+    private BitSet apexes(int a, int b, BitSet within) {
+        BitSet apexes = both(linked[a], linked[b]);
+        apexes.and(within);
+        if (!recent[a].get(b)) {
+            BitSet newlyTied = (BitSet) recent[a].clone();
+            newlyTied.or(recent[b]);
+            apexes.and(newlyTied);
+        }
+        return apexes;
+    }
+
+    private static BitSet both(BitSet a, BitSet b) {
+        BitSet both = (BitSet) a.clone();
+        both.and(b);
+        return both;
+    }
+}

@@ -1,0 +1,155 @@
+package dev.tercet.query;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.cluster.Membership;
+import dev.tercet.model.Generation;
+import dev.tercet.model.Part;
+import dev.tercet.platform.Platform;
+import dev.tercet.slice.SiteGraph;
+import dev.tercet.tally.Counts;
+import dev.tercet.tally.Rank;
+import dev.tercet.tally.TallyCalls;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Looks for rings among those who surged. Each tally names two sorts of suspects: those who closed the most triangles,
+ * and those whose contacts were most knit together, whom no crowd of hubs' neighbours can push off the list.
+ */
+final class RingFinder {
+    private static final int SURGERS_PER_TALLY = 1_000;
+    private static final int SURGERS = 5_000;
+    private static final int KNITTERS_PER_TALLY = 200;
+    private static final int KNITTERS = 1_000;
+    private static final int MAX_CONTACTS = 4_096;
+    private static final int SEARCHES_KEPT = 16;
+
+    private record Window(long since, long epoch) {}
+
+    private record Suspect(long number, long contacts, double score) {}
+
+    private record Named(List<Suspect> surgers, List<Suspect> knitters) {}
+
+    private final Platform platform;
+    private final Membership membership;
+    private final Watermarks watermarks;
+    private final Gather gather;
+    private final TallyClient tallies;
+    private final GraphClient graphs;
+    /** Consoles ask at round stamps, so that all those open at one node share a search. */
+    private final SequencedMap<Window, CompletableFuture<List<Answers.Ring>>> searches = new LinkedHashMap<>();
+
+    RingFinder(
+            Platform platform,
+            Membership membership,
+            Watermarks watermarks,
+            Gather gather,
+            TallyClient tallies,
+            GraphClient graphs) {
+        this.platform = platform;
+        this.membership = membership;
+        this.watermarks = watermarks;
+        this.gather = gather;
+        this.tallies = tallies;
+        this.graphs = graphs;
+    }
+
+    Answers.Rings find(long windowEpochs, int limit, Moment moment) {
+        Watermarks.Mark mark = watermarks.resolve(moment);
+        watermarks.requireHistory(mark.stamp());
+        long since = mark.epoch() - windowEpochs;
+        List<Answers.Ring> rings = platform.scheduler().await(shared(new Window(since, mark.epoch())));
+        return new Answers.Rings(
+                mark.stamp(),
+                membership.record().settings().stampOf(since),
+                rings.stream().limit(limit).toList());
+    }
+
+    private CompletableFuture<List<Answers.Ring>> shared(Window window) {
+        searches.values().removeIf(CompletableFuture::isCompletedExceptionally);
+        CompletableFuture<List<Answers.Ring>> search =
+                searches.computeIfAbsent(window, _ -> platform.scope().async(() -> search(window)));
+        if (searches.size() > SEARCHES_KEPT) {
+            searches.pollFirstEntry();
+        }
+        return search;
+    }
+
+    private List<Answers.Ring> search(Window window) {
+        return gather.inCurrentGeneration(generation -> {
+            List<Suspect> suspects = suspects(generation, window.epoch, window.epoch - window.since);
+            long[] numbers = suspects.stream().mapToLong(Suspect::number).toArray();
+            long[] contacts = suspects.stream().mapToLong(Suspect::contacts).toArray();
+            List<SiteGraph.Edge> edges = graphs
+                    .ask(
+                            generation,
+                            generation.allParts().stream().mapToInt(Part::site),
+                            SiteGraph.EDGES,
+                            new SiteGraph.ListEdges(generation.id(), Math.max(0, window.since), window.epoch, numbers))
+                    .stream()
+                    .flatMap(list -> list.edges().stream())
+                    .toList();
+            return platform.scheduler().offload(() -> new Knots(numbers, contacts, edges).rings());
+        });
+    }
+
+    private List<Suspect> suspects(Generation generation, long epoch, long windowEpochs) {
+        List<CompletableFuture<Named>> asked = generation.allParts().stream()
+                .map(part -> platform.scope().async(() -> namedBy(generation, part, epoch, windowEpochs)))
+                .toList();
+        List<Named> named = asked.stream().map(platform.scheduler()::await).toList();
+        SortedMap<Long, Suspect> byNumber = new TreeMap<>();
+        Stream.concat(best(named, Named::surgers, SURGERS), best(named, Named::knitters, KNITTERS))
+                .forEach(suspect -> byNumber.put(suspect.number, suspect));
+        return List.copyOf(byNumber.values());
+    }
+
+    private static Stream<Suspect> best(List<Named> named, Function<Named, List<Suspect>> sort, int limit) {
+        return named.stream()
+                .flatMap(sort.andThen(List::stream))
+                .filter(suspect -> suspect.contacts <= MAX_CONTACTS)
+                .sorted(Comparator.comparingDouble(Suspect::score).reversed().thenComparingLong(Suspect::number))
+                .limit(limit);
+    }
+
+    private Named namedBy(Generation generation, Part part, long epoch, long windowEpochs) {
+        TallyCalls.Epochs at = TallyCalls.Epochs.all(List.of(epoch));
+        CompletableFuture<List<Suspect>> knitters = platform.scope()
+                .async(() -> lookUp(
+                        generation,
+                        part,
+                        at,
+                        tallies.knitters(generation, part, at, windowEpochs, KNITTERS_PER_TALLY)));
+        List<Rank> top = tallies.surges(generation, part, at, windowEpochs, SURGERS_PER_TALLY)
+                .getFirst();
+        // Chance moves a count by about its root. Dividing by all contacts would hide a ring's busier members.
+        List<Suspect> surgers = lookUp(generation, part, at, top).stream()
+                .map(surger -> new Suspect(surger.number, surger.contacts, surger.score / Math.sqrt(surger.contacts)))
+                .toList();
+        return new Named(surgers, platform.scheduler().await(knitters));
+    }
+
+    private List<Suspect> lookUp(Generation generation, Part part, TallyCalls.Epochs at, List<Rank> ranks) {
+        List<Counts> counts = tallies.subscribers(
+                        generation,
+                        part,
+                        at,
+                        ranks.stream().map(Rank::subscriber).toList())
+                .getFirst();
+        return IntStream.range(0, ranks.size())
+                .mapToObj(i -> new Suspect(
+                        ranks.get(i).subscriber(),
+                        counts.get(i).edges(),
+                        ranks.get(i).closed()))
+                .toList();
+    }
+}

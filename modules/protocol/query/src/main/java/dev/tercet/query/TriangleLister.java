@@ -1,0 +1,111 @@
+package dev.tercet.query;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.cluster.Membership;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Numbers;
+import dev.tercet.model.Plan;
+import dev.tercet.model.TercetException;
+import dev.tercet.slice.SiteGraph;
+import dev.tercet.slice.SiteGraph.Corners;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Pages through a subscriber's triangles in the order of their other two members. The cursor holds the watermark and a
+ * place in that order, so it is good at any node and under any plan.
+ */
+final class TriangleLister {
+    private static final int MAX_ROUNDS = 4;
+
+    private record Cursor(long stamp, Corners after) {
+        static Cursor parse(String text) {
+            try {
+                long[] fields = Arrays.stream(text.split("-", -1))
+                        .mapToLong(field -> Long.parseLong(field, Character.MAX_RADIX))
+                        .toArray();
+                if (fields.length == 3 && Numbers.isValid(fields[1])) {
+                    return new Cursor(fields[0], new Corners(fields[1], fields[2]));
+                }
+            } catch (NumberFormatException notOurs) {
+                // Reported below.
+            }
+            throw new TercetException(ErrorCode.BAD_REQUEST, "the cursor is not one that an earlier page gave");
+        }
+
+        String text() {
+            return LongStream.of(stamp, after.low(), after.high())
+                    .mapToObj(field -> Long.toString(field, Character.MAX_RADIX))
+                    .collect(Collectors.joining("-"));
+        }
+    }
+
+    private final Membership membership;
+    private final Watermarks watermarks;
+    private final Gather gather;
+    private final GraphClient graphs;
+
+    TriangleLister(Membership membership, Watermarks watermarks, Gather gather, GraphClient graphs) {
+        this.membership = membership;
+        this.watermarks = watermarks;
+        this.gather = gather;
+        this.graphs = graphs;
+    }
+
+    /**
+     * A page may be short, or even empty, when many of a hub's neighbours close nothing. Only a null cursor is the end.
+     */
+    Answers.TrianglePage page(long number, int limit, String cursorText, Moment moment) {
+        Cursor cursor = cursorText == null ? null : Cursor.parse(cursorText);
+        Watermarks.Mark mark = watermarks.resolve(
+                cursor == null ? moment : new Moment(moment.local(), 0, cursor.stamp, moment.timeoutMs()));
+        watermarks.requireHistory(mark.stamp());
+        Corners place = cursor == null ? Corners.START : cursor.after;
+        // One more than was asked for is fetched, to tell a full last page from one that has a successor.
+        List<Corners> found = new ArrayList<>();
+        for (int round = 0; round < MAX_ROUNDS && found.size() <= limit && !place.equals(Corners.END); round++) {
+            List<SiteGraph.Triangles> bySite = ask(number, mark.epoch(), place, limit + 1 - found.size());
+            Corners through = Collections.min(
+                    bySite.stream().map(SiteGraph.Triangles::through).toList());
+            bySite.stream()
+                    .flatMap(site -> site.triangles().stream())
+                    .filter(corners -> corners.compareTo(through) <= 0)
+                    .sorted()
+                    .forEach(found::add);
+            place = through;
+        }
+        if (found.size() > limit) {
+            place = found.get(limit - 1);
+        }
+        return new Answers.TrianglePage(
+                mark.stamp(),
+                found.stream()
+                        .limit(limit)
+                        .map(corners -> new Answers.Triangle(Stream.of(number, corners.low(), corners.high())
+                                .sorted()
+                                .toList()))
+                        .toList(),
+                place.equals(Corners.END) ? null : new Cursor(mark.stamp(), place).text());
+    }
+
+    private List<SiteGraph.Triangles> ask(long number, long epoch, Corners after, int limit) {
+        int home = membership.homes().of(number);
+        return gather.inCurrentGeneration(generation -> {
+            Plan plan = generation.plan();
+            IntStream owners = IntStream.range(0, plan.regions())
+                    .flatMap(a -> IntStream.rangeClosed(0, a).map(b -> plan.owner(home, a, b)));
+            return graphs.ask(
+                    generation,
+                    owners,
+                    SiteGraph.TRIANGLES,
+                    new SiteGraph.ListTriangles(generation.id(), epoch, number, after, limit));
+        });
+    }
+}

@@ -1,0 +1,69 @@
+package dev.tercet.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Answers;
+import dev.tercet.slice.SiteGraph;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class KnotsTest {
+    private final List<SiteGraph.Edge> edges = new ArrayList<>();
+    private final long[] contacts = LongStream.generate(() -> 20).limit(40).toArray();
+
+    @Test
+    void aRingComesBackWithoutItsMembersFriendsOrTheHubTheyAllCall() {
+        clique(true, 1, 2, 3, 4, 5, 6, 7, 8);
+        link(true, 9, 1, 2);
+        link(true, 10, 1, 2, 3, 4, 5, 6, 7, 8);
+        contacts[10] = 3_000;
+        assertThat(rings()).containsExactly(new Answers.Ring(List.of(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L), 56));
+    }
+
+    @Test
+    void anOldCircleIsNoRingAndCountsOnlyWhatClosedInTheWindow() {
+        clique(false, 1, 2, 3, 4, 5);
+        assertThat(rings()).isEmpty();
+        link(true, 6, 1, 2, 3, 4, 5);
+        assertThat(rings()).containsExactly(new Answers.Ring(List.of(1L, 2L, 3L, 4L, 5L, 6L), 10));
+    }
+
+    @Test
+    void neitherAHouseholdNorAnOldCircleWithANewcomerIsARing() {
+        clique(true, 1, 2, 3, 4);
+        clique(false, 11, 12, 13, 14, 15, 16, 17, 18);
+        link(true, 19, 11, 12, 13, 14, 15, 16, 17, 18);
+        assertThat(rings()).isEmpty();
+    }
+
+    @Test
+    void aBusyMemberStaysInASmallRing() {
+        clique(true, 1, 2, 3, 4, 5);
+        contacts[3] = 300;
+        assertThat(rings()).containsExactly(new Answers.Ring(List.of(1L, 2L, 3L, 4L, 5L), 10));
+    }
+
+    @Test
+    void ringsThatShareAMemberStayApart() {
+        clique(true, 1, 2, 3, 4, 5);
+        clique(true, 5, 6, 7, 8, 9, 10);
+        assertThat(rings()).extracting(Answers.Ring::closed).containsExactly(20L, 10L);
+    }
+
+    private void clique(boolean recent, long... members) {
+        for (int i = 0; i < members.length; i++) {
+            link(recent, members[i], Arrays.copyOf(members, i));
+        }
+    }
+
+    private void link(boolean recent, long number, long... smaller) {
+        Arrays.stream(smaller).forEach(other -> edges.add(new SiteGraph.Edge(other, number, recent)));
+    }
+
+    private List<Answers.Ring> rings() {
+        return new Knots(LongStream.range(0, 40).toArray(), contacts, edges).rings();
+    }
+}

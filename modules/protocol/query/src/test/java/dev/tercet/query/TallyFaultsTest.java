@@ -1,0 +1,135 @@
+package dev.tercet.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.cluster.TallyReport;
+import dev.tercet.fakes.Machine;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+/** Tallies under faults, judged by the answers. A replica has recovered when it can answer with the other one dead. */
+class TallyFaultsTest {
+    private static final long BEYOND_THE_LOG_MILLIS = 4_000L * Rig.HISTORY_S;
+
+    enum Fault {
+        KILL,
+        POWER_LOSS,
+        SHORT_OUTAGE,
+        LONG_OUTAGE,
+        EMPTY_DISK,
+        OLD_DISK,
+        FULL_DISK,
+        POWER_LOSS_WHILE_COPYING
+    }
+
+    @Property(tries = 2, shrinking = ShrinkingMode.OFF)
+    void aReplicaRecoversFromEachFault(@ForAll long seed) {
+        for (Fault fault : Fault.values()) {
+            try (Rig rig = new Rig(seed)) {
+                long early = rig.watermark();
+                inflict(rig, fault);
+                rig.checkAnswers("a-1", Moment.LATEST);
+                rig.world.runFor(5_000);
+                rig.world.machine("b-3").kill();
+                rig.checkAnswers("b-1", Moment.atLeast(rig.world.nowMillis()));
+                rig.checkAnswers("b-1", Moment.asOf(rig.watermark() - 1_000L * (Rig.HISTORY_S - 1)));
+                Answers.Count count = rig.ask("b-2", answers -> answers.count(Moment.asOf(early)));
+                assertThat(List.of(count.triangles(), count.edges()))
+                        .as("%s", fault)
+                        .isEqualTo(rig.counts(0, early));
+            }
+        }
+    }
+
+    @Property(tries = 6, shrinking = ShrinkingMode.OFF)
+    void aCorruptDiskNeverGivesAWrongAnswer(@ForAll long seed) {
+        try (Rig rig = new Rig(seed)) {
+            rig.world.runFor(BEYOND_THE_LOG_MILLIS);
+            rig.world.machine("b-2").corrupt();
+            rig.boot("b-2");
+            for (int second = 0; second < Rig.HISTORY_S; second++) {
+                rig.checkAnswers("b-2", Moment.LATEST);
+                rig.checkAnswers("b-2", Moment.asOf(rig.watermark() - 1_000L * (Rig.HISTORY_S - 1)));
+            }
+            rig.world.runFor(5_000);
+            assertThat(rig.reports("b-2"))
+                    .allMatch(report -> report.applied() >= rig.progress().watermark());
+        }
+    }
+
+    @Property(tries = 4, shrinking = ShrinkingMode.OFF)
+    void powerLossEverywhereLosesNothing(@ForAll long seed) {
+        try (Rig rig = new Rig(seed)) {
+            rig.world.runFor(rig.world.random().nextLong(BEYOND_THE_LOG_MILLIS));
+            long before = rig.watermark();
+            rig.world.machines().forEach(Machine::losePower);
+            rig.world.machines().forEach(machine -> rig.boot(machine.name()));
+            rig.world.runFor(6_000);
+            rig.checkAnswers("c-2", Moment.atLeast(rig.world.nowMillis()));
+            rig.checkAnswers("c-2", Moment.asOf(before));
+        }
+    }
+
+    @Test
+    void replicasThatBothLoseTheirDisksSayTheyAreStuck() {
+        try (Rig rig = new Rig(3)) {
+            rig.world.runFor(5_000);
+            List.of("b-2", "b-3").forEach(node -> rig.world.machine(node).wipe());
+            List.of("b-2", "b-3").forEach(rig::boot);
+            rig.world.runFor(8_000);
+            assertThat(rig.reports("b-2")).hasSize(2).allMatch(TallyReport::stuck);
+            assertThat(rig.reports("a-2")).hasSize(2).noneMatch(TallyReport::stuck);
+            assertThatThrownBy(() -> rig.ask("a-1", answers -> answers.subscribers(Traffic.NUMBERS, Moment.LATEST)))
+                    .hasMessageContaining("site b");
+        }
+    }
+
+    @Test
+    void theDiskHoldsLittleMoreThanTheHistory() {
+        try (Rig rig = new Rig(4)) {
+            rig.world.runFor(BEYOND_THE_LOG_MILLIS);
+            long settled = rig.world.machine("a-2").fileBytes();
+            rig.world.runFor(3 * BEYOND_THE_LOG_MILLIS);
+            assertThat(rig.world.machine("a-2").fileBytes()).isLessThan(2 * settled);
+        }
+    }
+
+    private static void inflict(Rig rig, Fault fault) {
+        Machine machine = rig.world.machine("b-2");
+        Machine.Backup backup = machine.backUp();
+        rig.world.runFor(fault == Fault.SHORT_OUTAGE ? 1_000 : BEYOND_THE_LOG_MILLIS);
+        switch (fault) {
+            case KILL -> machine.kill();
+            case POWER_LOSS -> {
+                machine.losePowerAtWrite(1 + rig.world.random().nextInt(100));
+                assertThat(rig.world.runUntil(() -> !machine.isUp(), 10_000)).isTrue();
+            }
+            case SHORT_OUTAGE, LONG_OUTAGE -> {
+                machine.losePower();
+                rig.world.runFor(fault == Fault.SHORT_OUTAGE ? 8_000 : BEYOND_THE_LOG_MILLIS);
+            }
+            case EMPTY_DISK -> machine.wipe();
+            case OLD_DISK -> machine.rollBack(backup);
+            case FULL_DISK -> {
+                machine.fillDisk(100);
+                rig.world.runFor(8_000);
+                machine.freeDisk();
+            }
+            case POWER_LOSS_WHILE_COPYING -> {
+                machine.wipe();
+                rig.boot("b-2");
+                machine.losePowerAtWrite(1 + rig.world.random().nextInt(600));
+                assertThat(rig.world.runUntil(() -> !machine.isUp(), 30_000)).isTrue();
+            }
+        }
+        if (!machine.isUp()) {
+            rig.boot("b-2");
+        }
+    }
+}

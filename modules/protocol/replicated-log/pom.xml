@@ -1,0 +1,24 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tercet</groupId>
+    <artifactId>tercet</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tercet-replicated-log</artifactId>
+  <description>A fenced, single-writer log with copies at two sites</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-cluster</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,162 @@
+package dev.tercet.log;
+
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Ledgers;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Scope;
+import dev.tercet.platform.Signal;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The pipeline into the open ledger. Entries wait, are sent as the window allows, and are confirmed in order. Those
+ * that a ledger leaves unconfirmed are sent again to the next.
+ */
+final class Appender {
+    /** @param done null for all but a record's last entry */
+    private record Pending(Entry entry, byte[] record, CompletableFuture<LogRecord> done) {}
+
+    private record Sent(Pending pending, long entryId, long atMillis, CompletableFuture<Void> confirmed) {}
+
+    private final Scheduler scheduler;
+    private final Scope scope;
+    private final Signal sent;
+    private final Deque<Pending> waiting = new ArrayDeque<>();
+    private final Deque<Sent> inFlight = new ArrayDeque<>();
+    private Scope ledgerScope;
+    private Ledgers.Writer writer;
+    private Segment confirmed;
+    private long windowBytes;
+    private long inFlightBytes;
+    private long nextEntryId;
+    private long offsetBytes;
+    private long mark;
+    private boolean broken;
+
+    /** Continues a ledger that holds exactly the given segment. */
+    Appender(Scheduler scheduler, Scope scope, Ledgers.Writer writer, Segment segment, long windowBytes) {
+        this.scheduler = scheduler;
+        this.scope = scope;
+        this.sent = new Signal(scheduler);
+        offsetBytes = segment.offsetBytes();
+        mark = segment.mark();
+        use(writer, segment, segment.last() + 1, windowBytes);
+    }
+
+    CompletableFuture<LogRecord> append(long recordMark, byte[] record) {
+        if (recordMark < mark) {
+            throw new IllegalArgumentException("mark " + recordMark + " would follow " + mark);
+        }
+        mark = recordMark;
+        CompletableFuture<LogRecord> done = new CompletableFuture<>();
+        for (Entry entry : Entry.split(record, mark, offsetBytes)) {
+            offsetBytes = entry.offsetBytes();
+            waiting.add(new Pending(entry, record, entry.endsRecord() ? done : null));
+        }
+        fillWindow();
+        return done;
+    }
+
+    /** Ends the present segment at its last confirmed entry, returns it, and goes on in an empty ledger. */
+    Segment switchTo(Ledgers.Writer next, List<Copy> copies, long nextWindowBytes) {
+        Segment ended = confirmed;
+        leaveLedger();
+        use(next, ended.next(next.id(), copies), 0, nextWindowBytes);
+        send(new Pending(Entry.opening(ended), null, null));
+        fillWindow();
+        return ended;
+    }
+
+    /** The open segment, as far as it is confirmed. */
+    Segment confirmed() {
+        return confirmed;
+    }
+
+    long unconfirmedBytes() {
+        return offsetBytes - confirmed.offsetBytes();
+    }
+
+    boolean isBroken() {
+        return broken;
+    }
+
+    /** How long the oldest entry in flight has waited for its bookies. */
+    long delayMillis() {
+        return inFlight.isEmpty() || inFlight.getFirst().confirmed().isDone()
+                ? 0
+                : scheduler.monotonicMillis() - inFlight.getFirst().atMillis();
+    }
+
+    void close(TercetException reason) {
+        leaveLedger();
+        broken = true;
+        waiting.stream()
+                .filter(pending -> pending.done() != null)
+                .forEach(pending -> pending.done().completeExceptionally(reason));
+        waiting.clear();
+    }
+
+    private void use(Ledgers.Writer next, Segment segment, long entryId, long nextWindowBytes) {
+        writer = next;
+        confirmed = segment;
+        nextEntryId = entryId;
+        windowBytes = nextWindowBytes;
+        broken = false;
+        Scope own = scope.child();
+        ledgerScope = own;
+        own.spawn("log-confirm", () -> confirmInOrder(own));
+    }
+
+    private void leaveLedger() {
+        ledgerScope.close();
+        writer.abandon();
+        while (!inFlight.isEmpty()) {
+            Pending pending = inFlight.removeLast().pending();
+            if (!pending.entry().isOpening()) {
+                waiting.addFirst(pending);
+            }
+        }
+        inFlightBytes = 0;
+    }
+
+    private void fillWindow() {
+        while (!broken && !waiting.isEmpty() && inFlightBytes < windowBytes) {
+            send(waiting.removeFirst());
+        }
+    }
+
+    private void send(Pending pending) {
+        byte[] bytes = pending.entry().encoded();
+        inFlightBytes += bytes.length;
+        inFlight.add(new Sent(pending, nextEntryId++, scheduler.monotonicMillis(), writer.append(bytes)));
+        sent.fire();
+    }
+
+    private void confirmInOrder(Scope own) {
+        while (!own.isClosed()) {
+            sent.await(() -> !inFlight.isEmpty());
+            Sent oldest = inFlight.getFirst();
+            boolean saved = Futures.succeeds(scheduler, oldest.confirmed(), Scheduler.FOREVER);
+            if (own.isClosed()) {
+                return;
+            }
+            if (!saved) {
+                broken = true;
+                return;
+            }
+            inFlight.removeFirst();
+            Entry entry = oldest.pending().entry();
+            inFlightBytes -= entry.encoded().length;
+            confirmed = confirmed.through(oldest.entryId(), entry);
+            if (oldest.pending().done() != null) {
+                LogRecord.Place place = LogRecord.Place.of(confirmed, oldest.entryId(), entry.parts());
+                oldest.pending()
+                        .done()
+                        .complete(new LogRecord(entry.mark(), oldest.pending().record(), place));
+            }
+            fillWindow();
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tercet.log;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** Reads confirmed records in order. A record that a crash left without its last parts is passed over. */
+public final class LogReader {
+    private final Platform platform;
+    private final Bookies bookies;
+    private final Catalog catalog;
+    private final Appender appender;
+    private final long fromMark;
+    private final List<Entry> parts = new ArrayList<>();
+    private SegmentReader reader;
+    private long number;
+    private long entryId;
+
+    LogReader(Platform platform, Bookies bookies, Catalog catalog, Appender appender, long fromMark) {
+        this.platform = platform;
+        this.bookies = bookies;
+        this.catalog = catalog;
+        this.appender = appender;
+        this.fromMark = fromMark;
+        number = catalog.closed().values().stream()
+                .filter(segment -> segment.mark() >= fromMark)
+                .findFirst()
+                .orElse(appender.confirmed())
+                .number();
+    }
+
+    /**
+     * The next record, or null if none is confirmed yet. Fails with TRIMMED if trimming has overtaken the reader, with NOT_FOUND if both
+     * bookies have lost the record, and otherwise if neither copy can be read just now; it may then be called again.
+     */
+    public LogRecord next() {
+        for (Segment segment = locate(); segment != null; segment = locate()) {
+            if (reader == null || reader.ledger() != segment.ledger()) {
+                if (segment.nodes().stream().allMatch(bookies::isDown)) {
+                    throw new TercetException(ErrorCode.NOT_READY, segment.nodes() + " hold the records, and are down");
+                }
+                reader = new SegmentReader(platform, catalog, segment, bookies.nearestFirst(segment.nodes()));
+            }
+            if (entryId == 0) {
+                entryId = fromMark > catalog.trimmed().mark() ? reader.seek(fromMark, segment.last()) : 1;
+            }
+            Entry entry = reader.read(entryId, segment.last());
+            entryId++;
+            if (entry.part() != parts.size()) {
+                parts.clear();
+            }
+            if (entry.part() == parts.size() && entry.mark() >= fromMark) {
+                parts.add(entry);
+                if (entry.endsRecord()) {
+                    byte[] record = Entry.join(parts);
+                    parts.clear();
+                    return new LogRecord(entry.mark(), record, LogRecord.Place.of(segment, entryId - 1, entry.parts()));
+                }
+            }
+        }
+        return null;
+    }
+
+    /** Gives up the rest of the segment whose next record is lost, and returns the last mark in it. */
+    public long skipSegment() {
+        parts.clear();
+        entryId = current().last() + 1;
+        return current().mark();
+    }
+
+    /** Those that are down, of the nodes that hold the next record. */
+    public List<String> absentNodes() {
+        return current().nodes().stream().filter(bookies::isDown).toList();
+    }
+
+    private Segment current() {
+        return catalog.closed().getOrDefault(number, appender.confirmed());
+    }
+
+    /** The segment that holds the next entry, or null at the end of the log. */
+    private Segment locate() {
+        while (true) {
+            if (number <= catalog.trimmed().number()) {
+                throw new TercetException(
+                        ErrorCode.TRIMMED,
+                        "the log is trimmed through mark " + catalog.trimmed().mark());
+            }
+            Map.Entry<Long, Segment> closed = catalog.closed().ceilingEntry(number);
+            Segment segment = closed == null ? appender.confirmed() : closed.getValue();
+            if (segment.number() != number) {
+                number = segment.number();
+                entryId = 1;
+            }
+            if (Math.max(entryId, 1) <= segment.last()) {
+                return segment;
+            } else if (closed == null) {
+                return null;
+            }
+            number++;
+            entryId = 1;
+        }
+    }
+}

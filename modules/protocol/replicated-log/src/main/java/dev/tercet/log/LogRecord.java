@@ -1,0 +1,32 @@
+package dev.tercet.log;
+
+import dev.tercet.platform.Ledgers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A confirmed record.
+ *
+ * @param place null for the rare record whose parts lie in two ledgers
+ */
+public record LogRecord(long mark, byte[] bytes, Place place) {
+    /** Where a record can be read without asking the log's writer, for as long as the ledger exists. */
+    public record Place(long ledger, List<String> nodes, long firstEntry, int entries) {
+        static Place of(Segment segment, long lastEntry, int entries) {
+            long firstEntry = lastEntry - entries + 1;
+            return firstEntry < 1 ? null : new Place(segment.ledger(), segment.nodes(), firstEntry, entries);
+        }
+
+        /** Starts reading from one bookie. The future fails if that bookie cannot give the whole record. */
+        public CompletableFuture<byte[]> read(Ledgers ledgers, String node) {
+            List<CompletableFuture<Entry>> parts = new ArrayList<>();
+            for (int part = 0; part < entries; part++) {
+                parts.add(SegmentReader.read(ledgers, node, ledger, firstEntry + part));
+            }
+            return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+                    .thenApply(_ -> Entry.join(
+                            parts.stream().map(CompletableFuture::join).toList()));
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package dev.tercet.log;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Cancelled;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Platform;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives closed segments their two copies back, one segment at a time. A segment is copied to a new ledger, entry by entry
+ * from whichever bookie has that entry, and the old ledger is deleted only once the new one is complete and listed.
+ */
+final class Repair {
+    private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+
+    private final Platform platform;
+    private final Bookies bookies;
+    private final Catalog catalog;
+    /** The ledgers in which a scrub has found a damaged copy. */
+    private final Set<Long> damaged = new TreeSet<>();
+
+    Repair(Platform platform, Bookies bookies, Catalog catalog) {
+        this.platform = platform;
+        this.bookies = bookies;
+        this.catalog = catalog;
+    }
+
+    boolean isWhole() {
+        return catalog.closed().values().stream()
+                .allMatch(segment -> bookies.areSound(segment.copies()) && !isDamaged(segment));
+    }
+
+    boolean isDamaged(Segment segment) {
+        return damaged.contains(segment.ledger());
+    }
+
+    /**
+     * Has each bookie that can be reached verify its copies. Fails with CORRUPT until every damaged one is replaced.
+     *
+     * @param open the confirmed part of the segment that is being written
+     */
+    void scrub(Segment open, LongConsumer throttle) {
+        List<Segment> segments = new ArrayList<>(catalog.closed().values());
+        if (open.last() > 0) {
+            segments.add(open);
+        }
+        damaged.retainAll(segments.stream().map(Segment::ledger).toList());
+        for (Segment segment : segments) {
+            for (String node : segment.nodes()) {
+                if (!isDamaged(segment) && bookies.isReachable(node) && !holdsAll(node, segment, throttle)) {
+                    LOG.warn("The copy of ledger {} on {} is damaged, and will be replaced", segment.ledger(), node);
+                    damaged.add(segment.ledger());
+                }
+            }
+        }
+        if (!damaged.isEmpty()) {
+            throw new TercetException(ErrorCode.CORRUPT, "a copy of each of the ledgers " + damaged + " is damaged");
+        }
+    }
+
+    /**
+     * Newest first, since the oldest are the first to be trimmed. A segment that cannot be mended now is left for
+     * later.
+     */
+    void mendAll() {
+        for (Segment segment : List.copyOf(catalog.closed().values()).reversed()) {
+            try {
+                if (catalog.closed().containsKey(segment.number())) {
+                    mend(segment);
+                }
+            } catch (TercetException failed) {
+                if (failed.code() == ErrorCode.FENCED) {
+                    throw failed;
+                }
+            }
+        }
+    }
+
+    private void mend(Segment segment) {
+        List<Copy> checked = new ArrayList<>();
+        for (Copy copy : segment.copies()) {
+            Copy present = bookies.restarted(copy).orElse(copy);
+            if (isDamaged(segment)
+                    || bookies.isGivenUp(copy.node())
+                    || (!present.equals(copy) && !holdsAll(copy.node(), segment, _ -> {}))) {
+                copyElsewhere(segment);
+                return;
+            }
+            checked.add(present);
+        }
+        if (!checked.equals(segment.copies())) {
+            catalog.replace(segment, segment.movedTo(segment.ledger(), checked));
+        }
+    }
+
+    /** Also true if the segment is trimmed or replaced meanwhile, since its ledger may then be deleted. */
+    private boolean holdsAll(String node, Segment segment, LongConsumer throttle) {
+        long entryBytes = Math.max(1, catalog.bytesOf(segment) / segment.last());
+        for (long next = 0; next <= segment.last() && catalog.lists(segment.ledger()); ) {
+            long intact = platform.scheduler().await(platform.ledgers().countIntact(node, segment.ledger(), next));
+            if (intact == 0) {
+                return !catalog.lists(segment.ledger());
+            }
+            next += intact;
+            throttle.accept(intact * entryBytes);
+        }
+        return true;
+    }
+
+    private void copyElsewhere(Segment segment) {
+        SegmentReader reader = new SegmentReader(platform, catalog, segment, bookies.nearestFirst(segment.nodes()));
+        Entry opening = reader.read(0, segment.last());
+        Draft draft = new Draft(platform, bookies, catalog.author());
+        try {
+            draft.append(opening);
+            for (long entryId = 1; entryId <= segment.last(); entryId++) {
+                draft.append(reader.read(entryId, segment.last()));
+            }
+            draft.awaitConfirmed();
+        } catch (TercetException | Cancelled failure) {
+            draft.discard();
+            throw failure;
+        }
+        draft.writer().abandon();
+        catalog.replace(segment, segment.movedTo(draft.writer().id(), draft.copies()));
+        platform.counters().increment(Counter.SEGMENT_REPAIRS);
+        catalog.save();
+    }
+}

@@ -1,0 +1,254 @@
+package dev.tercet.log;
+
+import dev.tercet.cluster.Membership;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Cancelled;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Scope;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A log with one writer, whose records are confirmed once they are fsynced at two sites. It is a list of ledgers in a
+ * registry document. Any node may take it over at any time; the writer before it can then confirm nothing more.
+ *
+ * <p>Every record carries a <i>mark</i> of the caller's choice, which never decreases. Reading and trimming go by mark.
+ *
+ * <p>The writer <i>moves</i> to a new ledger when the present one is old, large, failed or slow. It lists the new
+ * ledger beside the present one, which goes on working however long that takes, and then switches at once: the new
+ * ledger's first entry says where the old one ends.
+ */
+public final class ReplicatedLog implements AutoCloseable {
+    /** The mark of a log that has never held a record. */
+    public static final long NO_MARK = -1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
+    private static final long CHECK_MILLIS = 100;
+    private static final long UPKEEP_MILLIS = 1_000;
+    private static final long SWEEP_AFTER_MILLIS = 20_000;
+    private static final int SEGMENTS_PER_DOUBLING = 16;
+
+    /** When a healthy ledger is closed, so that it can be trimmed. */
+    public record Rolling(long afterMillis, long afterBytes) {}
+
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final Scope scope;
+    private final String key;
+    private final Rolling rolling;
+    private final Bookies bookies;
+    private final Catalog catalog;
+    private final Appender appender;
+    private final Repair repair;
+    private long openedMillis;
+    private long blamedLedger = -1;
+    private long sweepAtMillis;
+
+    private ReplicatedLog(
+            Platform platform, Scope scope, String key, Rolling rolling, Bookies bookies, Takeover.Result taken) {
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.scope = scope;
+        this.key = key;
+        this.rolling = rolling;
+        this.bookies = bookies;
+        catalog = taken.catalog();
+        appender = new Appender(
+                scheduler,
+                scope,
+                taken.writer(),
+                taken.segment(),
+                bookies.windowBytes(taken.segment().copies()));
+        repair = new Repair(platform, bookies, catalog);
+        openedMillis = scheduler.monotonicMillis();
+        sweepAtMillis = openedMillis + SWEEP_AFTER_MILLIS;
+        repeat("log-move", CHECK_MILLIS, this::moveIfDue);
+        repeat("log-repair", UPKEEP_MILLIS, repair::mendAll);
+        repeat("log-collect", UPKEEP_MILLIS, this::collectGarbage);
+    }
+
+    /**
+     * Becomes the log's writer, creating the log if need be. Waits for as long as the end of the log cannot be known.
+     * Fails with FENCED if another node does the same, and with NO_QUORUM if the document cannot be read.
+     *
+     * @param scope the log's tasks run in it, and the log is closed with it
+     * @param waitingFor is told which absent nodes the takeover cannot end without, and when there are none
+     */
+    public static ReplicatedLog takeOver(
+            Platform platform,
+            Membership membership,
+            Scope scope,
+            String key,
+            Rolling rolling,
+            Consumer<List<String>> waitingFor) {
+        Bookies bookies = new Bookies(platform, membership);
+        Takeover.Result taken = new Takeover(platform, bookies, waitingFor).run(scope, key);
+        ReplicatedLog log = new ReplicatedLog(platform, scope.child(), key, rolling, bookies, taken);
+        membership.scrubber().register(log.scope, key, log::scrub);
+        return log;
+    }
+
+    /**
+     * Never waits, so the caller must bound {@link #unconfirmedBytes}. Futures are done in order. One fails only when
+     * the log is closed, and its record may then be in the log or not, but never in part.
+     */
+    public CompletableFuture<LogRecord> append(long mark, byte[] record) {
+        return isClosed() ? CompletableFuture.failedFuture(closed()) : appender.append(mark, record);
+    }
+
+    /** Reads the records with at least the given mark, or those of them that are not trimmed yet. */
+    public LogReader read(long fromMark) {
+        return new LogReader(platform, bookies, catalog, appender, fromMark);
+    }
+
+    /** Lets the records with lower marks go, a whole segment at a time. */
+    public void trimBelow(long mark) {
+        catalog.trimBelow(mark);
+    }
+
+    /** Every record with a higher mark than this is still there. */
+    public long trimmedMark() {
+        return catalog.trimmed().mark();
+    }
+
+    /** The last confirmed mark. After a crash it may be that of a record that was left incomplete. */
+    public long mark() {
+        return appender.confirmed().mark();
+    }
+
+    /** Higher than that of every earlier writer. */
+    public long term() {
+        return catalog.term();
+    }
+
+    public long storedBytes() {
+        return appender.confirmed().offsetBytes() - catalog.trimmed().offsetBytes();
+    }
+
+    public long unconfirmedBytes() {
+        return appender.unconfirmedBytes();
+    }
+
+    /** The node that takes the second copy of what is appended now. */
+    public String partner() {
+        return appender.confirmed().nodes().getLast();
+    }
+
+    /** Whether, as far as this node has heard, every record has two copies. */
+    public boolean isRedundant() {
+        Segment open = appender.confirmed();
+        return bookies.areSound(open.copies()) && !repair.isDamaged(open) && repair.isWhole();
+    }
+
+    /** Also true once this writer has learnt that another has taken over. */
+    public boolean isClosed() {
+        return scope.isClosed();
+    }
+
+    @Override
+    public void close() {
+        appender.close(closed());
+        scope.close();
+    }
+
+    private TercetException closed() {
+        return new TercetException(ErrorCode.FENCED, "this node no longer writes " + key);
+    }
+
+    private void repeat(String name, long periodMillis, Runnable step) {
+        scope.spawn(name, () -> {
+            try {
+                while (true) {
+                    scheduler.sleep(periodMillis);
+                    try {
+                        step.run();
+                    } catch (TercetException failed) {
+                        LOG.debug("{} of {}: {}", name, key, failed.getMessage());
+                        if (failed.code() == ErrorCode.FENCED) {
+                            return;
+                        }
+                    }
+                }
+            } finally {
+                close();
+            }
+        });
+    }
+
+    private void scrub(LongConsumer throttle) {
+        repair.scrub(appender.confirmed(), throttle);
+    }
+
+    private void collectGarbage() {
+        if (scheduler.monotonicMillis() >= sweepAtMillis) {
+            catalog.discardStrays();
+            sweepAtMillis = Long.MAX_VALUE;
+        }
+        if (catalog.hasGarbage()) {
+            catalog.collectGarbage();
+        }
+    }
+
+    private void moveIfDue() {
+        Segment present = appender.confirmed();
+        boolean failing = appender.isBroken() || appender.delayMillis() > bookies.patienceMillis();
+        if (failing && blamedLedger != present.ledger()) {
+            blamedLedger = present.ledger();
+            bookies.blame(present.copies());
+        }
+        boolean old = scheduler.monotonicMillis() - openedMillis >= rollMillis();
+        boolean large = present.offsetBytes() - catalog.open().getFirst().offsetBytes() >= rolling.afterBytes();
+        boolean suspect = blamedLedger == present.ledger() || !bookies.areSound(present.copies());
+        if (appender.isBroken()
+                || repair.isDamaged(present)
+                || old
+                || large
+                || (suspect && !bookies.best().orElse(present.copies()).equals(present.copies()))) {
+            move();
+        }
+    }
+
+    /** Segments grow longer while trimming stands still, so that the document stays small through any outage. */
+    private long rollMillis() {
+        return rolling.afterMillis() << Math.min(catalog.closed().size() / SEGMENTS_PER_DOUBLING, 16);
+    }
+
+    private void move() {
+        Draft next = new Draft(platform, bookies, catalog.author());
+        Segment present = catalog.open().getFirst();
+        catalog.setOpen(List.of(present, present.next(next.writer().id(), next.copies())));
+        try {
+            catalog.save();
+        } catch (TercetException | Cancelled failure) {
+            next.writer().abandon();
+            throw failure;
+        }
+        Segment ended = appender.switchTo(next.writer(), next.copies(), bookies.windowBytes(next.copies()));
+        catalog.close(ended);
+        catalog.setOpen(List.of(appender.confirmed()));
+        openedMillis = scheduler.monotonicMillis();
+        if (!ended.nodes().equals(appender.confirmed().nodes())) {
+            LOG.info(
+                    "{} moved from {} to {}",
+                    key,
+                    ended.nodes(),
+                    appender.confirmed().nodes());
+        }
+        scope.spawn("log-save", this::saveOrClose);
+    }
+
+    /** Until the move is saved, a takeover would have to ask the old bookies too. */
+    private void saveOrClose() {
+        try {
+            catalog.save();
+        } catch (TercetException fenced) {
+            close();
+        }
+    }
+}

@@ -1,0 +1,99 @@
+package dev.tercet.log;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Ledgers;
+import dev.tercet.platform.Platform;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads a segment's entries, ahead of the caller, from the nearer copy, and from the other when that one fails. */
+final class SegmentReader {
+    private static final long READ_AHEAD_BYTES = 8 << 20;
+    private static final int MAX_READ_AHEAD = 1_024;
+    private static final int SCAN_ENTRIES = 48;
+    private static final int PROBES = 16;
+    private static final long FIRST_PATIENCE_MILLIS = 1_500;
+    private static final int ATTEMPTS = 4;
+
+    private final Platform platform;
+    private final long ledger;
+    private final List<String> nodes;
+    private final int readAhead;
+    private final TreeMap<Long, CompletableFuture<Entry>> reads = new TreeMap<>();
+
+    /** @param nodes the bookies to ask, in order of preference */
+    SegmentReader(Platform platform, Catalog catalog, Segment segment, List<String> nodes) {
+        this.platform = platform;
+        this.ledger = segment.ledger();
+        long entryBytes = Math.max(1, catalog.bytesOf(segment) / Math.max(1, segment.last()));
+        readAhead = (int) Math.min(READ_AHEAD_BYTES / entryBytes, MAX_READ_AHEAD);
+        this.nodes = new ArrayList<>(nodes);
+    }
+
+    static CompletableFuture<Entry> read(Ledgers ledgers, String node, long ledger, long entryId) {
+        return ledgers.read(node, ledger, entryId).thenApply(entry -> {
+            if (entry.presence() != Ledgers.Presence.FOUND) {
+                throw new TercetException(
+                        ErrorCode.NOT_FOUND, node + " lacks entry " + entryId + " of ledger " + ledger);
+            }
+            return Entry.decode(entry.bytes());
+        });
+    }
+
+    long ledger() {
+        return ledger;
+    }
+
+    /** Entries must be asked for in order. Those after this one, up to {@code last}, are read ahead. */
+    Entry read(long entryId, long last) {
+        return readFirstOf(entryId, 1, Math.min(last, entryId + readAhead));
+    }
+
+    /**
+     * An entry shortly before the first that has at least the given mark. Many are probed at once to save round trips.
+     */
+    long seek(long mark, long last) {
+        long low = 1;
+        long high = last;
+        while (high - low > SCAN_ENTRIES) {
+            long step = Math.ceilDiv(high - low, PROBES);
+            while (low + step < high && readFirstOf(low + step, step, high - 1).mark() < mark) {
+                low += step;
+            }
+            high = Math.min(high, low + step);
+            reads.clear();
+        }
+        return low;
+    }
+
+    /** Fails with NOT_FOUND only if every bookie has said that it lacks the entry. */
+    private Entry readFirstOf(long entryId, long step, long last) {
+        Set<String> lacking = new HashSet<>();
+        for (int attempt = 0; ; attempt++) {
+            for (long id = reads.isEmpty() ? entryId : reads.lastKey() + step; id <= last; id += step) {
+                reads.put(id, read(platform.ledgers(), nodes.getFirst(), ledger, id));
+            }
+            try {
+                Entry entry = platform.scheduler().await(reads.get(entryId), FIRST_PATIENCE_MILLIS << attempt);
+                reads.remove(entryId);
+                return entry;
+            } catch (TercetException failed) {
+                reads.clear();
+                boolean lacks = failed.code() == ErrorCode.NOT_FOUND;
+                if (lacks && lacking.add(nodes.getFirst()) && lacking.size() == nodes.size()) {
+                    throw failed;
+                }
+                Collections.rotate(nodes, 1);
+                if (attempt + 1 == ATTEMPTS) {
+                    throw lacks ? new TercetException(ErrorCode.NO_REPLY, failed.getMessage()) : failed;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package dev.tercet.log;
+
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Ledgers;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Scope;
+import dev.tercet.platform.Signal;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fences a ledger that was left open, and finds where it ends. Each bookie is asked by a task of its own, so one that
+ * is dead costs nothing when the other can settle the matter.
+ *
+ * <p>The end is the first entry that neither bookie has shown and that cannot have been confirmed, because:
+ *
+ * <ul>
+ *   <li>a fenced bookie never had it, and now never will; or
+ *   <li>both bookies have restarted and lack it, and only one of them may have lost data; or
+ *   <li>one lacks it, and the other's site is retired, so there is nobody left to ask.
+ * </ul>
+ */
+final class Tail {
+    private static final Logger LOG = LoggerFactory.getLogger(Tail.class);
+    private static final int TRIES_BEFORE_WARNING = 50;
+    private static final int READ_AHEAD = 48;
+    private static final long RETRY_MILLIS = 200;
+
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final Bookies bookies;
+    private final Segment segment;
+    private final Signal learnt;
+    private final TreeMap<Long, Entry> found = new TreeMap<>();
+    private final Map<String, Map<Long, Ledgers.Presence>> missing = new TreeMap<>();
+    private final Set<String> lost = new TreeSet<>();
+    private long hint = -1;
+    private long gap;
+
+    /** Works until the scope is closed. */
+    Tail(Platform platform, Scope scope, Bookies bookies, Segment segment) {
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.bookies = bookies;
+        this.segment = segment;
+        this.learnt = new Signal(scheduler);
+        for (String node : segment.nodes()) {
+            missing.put(node, new TreeMap<>());
+            scope.spawn("log-fence", () -> interrogate(node));
+        }
+    }
+
+    /**
+     * @param confirmed the part of the ledger that both bookies have taken
+     * @param rest the entries after it, which may have one copy only
+     */
+    record End(Segment confirmed, List<Entry> rest) {}
+
+    /**
+     * Waits for as long as it takes. Returns null if the writer never used the ledger.
+     *
+     * @param waitingFor is told, again and again, which absent nodes the wait cannot end without
+     */
+    End awaitEnd(Consumer<List<String>> waitingFor) {
+        for (int tries = 1; !learnt.await(this::hasEnded, RETRY_MILLIS); tries++) {
+            if (tries == TRIES_BEFORE_WARNING) {
+                LOG.warn(
+                        "Only {} know where ledger {} ends; its lane waits until both are running",
+                        segment.nodes(),
+                        segment.ledger());
+            }
+            segment.nodes().stream().filter(bookies::isLostForGood).forEach(lost::add);
+            waitingFor.accept(neededNodes());
+        }
+        waitingFor.accept(List.of());
+        if (gap == 0) {
+            return null;
+        }
+        long last = Math.max(hint, 0);
+        return new End(
+                segment.through(last, found.get(last)),
+                List.copyOf(found.subMap(last + 1, gap).values()));
+    }
+
+    /** Only for a ledger that was used. */
+    Entry awaitOpening() {
+        learnt.await(() -> found.containsKey(0L));
+        return found.get(0L);
+    }
+
+    /** The nodes that are down, once no running bookie has anything left to say. */
+    private List<String> neededNodes() {
+        List<String> silent = segment.nodes().stream()
+                .filter(node -> !missing.get(node).containsKey(gap) && !lost.contains(node))
+                .toList();
+        return silent.stream().allMatch(bookies::isDown) ? silent : List.of();
+    }
+
+    private boolean hasEnded() {
+        int unsure = 0;
+        int silentForGood = 0;
+        for (String node : segment.nodes()) {
+            Ledgers.Presence presence = missing.get(node).get(gap);
+            if (presence == Ledgers.Presence.ABSENT) {
+                return gap > hint;
+            } else if (presence == Ledgers.Presence.UNSURE) {
+                unsure++;
+            } else if (lost.contains(node)) {
+                silentForGood++;
+            }
+        }
+        return gap > hint && unsure > 0 && unsure + silentForGood == 2;
+    }
+
+    private void interrogate(String node) {
+        while (true) {
+            try {
+                long confirmed = scheduler.await(platform.ledgers().fence(node, segment.ledger()));
+                hint = Math.max(hint, confirmed);
+                advance();
+                while (true) {
+                    readOn(node);
+                    learnt.await(() -> !missing.get(node).containsKey(gap));
+                }
+            } catch (TercetException unreachable) {
+                scheduler.sleep(RETRY_MILLIS);
+            }
+        }
+    }
+
+    private void readOn(String node) {
+        TreeMap<Long, CompletableFuture<Ledgers.Entry>> reads = new TreeMap<>();
+        LongStream.concat(LongStream.of(0), LongStream.range(gap, gap + READ_AHEAD))
+                .distinct()
+                .filter(id -> !found.containsKey(id))
+                .forEach(id -> reads.put(id, platform.ledgers().read(node, segment.ledger(), id)));
+        reads.forEach((id, read) -> {
+            Ledgers.Entry entry = scheduler.await(read);
+            if (entry.presence() == Ledgers.Presence.FOUND) {
+                found.put(id, Entry.decode(entry.bytes()));
+            } else {
+                missing.get(node).put(id, entry.presence());
+            }
+            advance();
+        });
+    }
+
+    private void advance() {
+        gap = Math.max(gap, hint);
+        while (found.containsKey(gap)) {
+            gap++;
+        }
+        learnt.fire();
+    }
+}

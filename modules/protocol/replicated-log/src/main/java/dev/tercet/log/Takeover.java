@@ -1,0 +1,129 @@
+package dev.tercet.log;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Cancelled;
+import dev.tercet.platform.Ledgers;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Scope;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Makes this node a log's writer, in five round trips: read the document; claim it and fence its open ledgers; read
+ * their tails; copy the tail to a new ledger, which was created meanwhile; list that ledger.
+ *
+ * <p>Fencing stops the old writer's appends, and the claim stops it from moving to a ledger that is not fenced.
+ */
+final class Takeover {
+    private static final long RETRY_MILLIS = 200;
+
+    record Result(Catalog catalog, Ledgers.Writer writer, Segment segment) {}
+
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final Bookies bookies;
+    private final Consumer<List<String>> waitingFor;
+    private Draft unlisted;
+
+    Takeover(Platform platform, Bookies bookies, Consumer<List<String>> waitingFor) {
+        this.waitingFor = waitingFor;
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.bookies = bookies;
+    }
+
+    /** An old writer that is still alive may be moving to a new ledger. Unlike a rival, it is not given way to. */
+    Result run(Scope parent, String key) {
+        Catalog catalog = new Catalog(platform, key);
+        while (true) {
+            try {
+                return attempt(parent, catalog);
+            } catch (TercetException failure) {
+                if (failure.code() != ErrorCode.FENCED) {
+                    throw failure;
+                }
+                long term = catalog.term();
+                catalog = new Catalog(platform, key);
+                if (catalog.term() != term) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
+    private Result attempt(Scope parent, Catalog catalog) {
+        try (Scope scope = parent.child()) {
+            CompletableFuture<Draft> early =
+                    scope.async(() -> unlisted = new Draft(platform, bookies, catalog.author()));
+            List<Tail> tails = catalog.open().stream()
+                    .map(open -> new Tail(platform, scope, bookies, open))
+                    .toList();
+            catalog.save();
+            Tail.End end = settle(catalog, tails);
+            Futures.succeeds(scheduler, early, Scheduler.FOREVER);
+            Segment segment = copy(end, catalog);
+            Ledgers.Writer writer = unlisted.writer();
+            catalog.setOpen(List.of(end.confirmed().next(segment.ledger(), segment.copies())));
+            unlisted = null;
+            try {
+                catalog.save();
+            } catch (TercetException | Cancelled failure) {
+                writer.abandon();
+                throw failure;
+            }
+            return new Result(catalog, writer, segment);
+        } finally {
+            discardDraft();
+        }
+    }
+
+    /** Closes the open segments in the catalog. Only the last one that was used has a tail. */
+    private Tail.End settle(Catalog catalog, List<Tail> tails) {
+        List<Segment> open = catalog.open();
+        for (int index = open.size() - 1; index >= 0; index--) {
+            Tail.End end = tails.get(index).awaitEnd(waitingFor);
+            if (end == null) {
+                catalog.discard(open.get(index).ledger());
+                continue;
+            }
+            if (index > 0) {
+                Entry opening = tails.get(index).awaitOpening();
+                catalog.close(open.get(index - 1).through(opening.previousLast(), opening));
+            }
+            catalog.close(end.confirmed());
+            return end;
+        }
+        return new Tail.End(open.isEmpty() ? Segment.ORIGIN : open.getFirst(), List.of());
+    }
+
+    private Segment copy(Tail.End end, Catalog catalog) {
+        while (true) {
+            try {
+                if (unlisted == null) {
+                    unlisted = new Draft(platform, bookies, catalog.author());
+                }
+                Segment segment = end.confirmed().next(unlisted.writer().id(), unlisted.copies());
+                unlisted.append(Entry.opening(end.confirmed()));
+                for (Entry entry : end.rest()) {
+                    unlisted.append(entry);
+                    segment = segment.through(segment.last() + 1, entry);
+                }
+                unlisted.awaitConfirmed();
+                return segment;
+            } catch (TercetException failed) {
+                discardDraft();
+                scheduler.sleep(RETRY_MILLIS);
+            }
+        }
+    }
+
+    private void discardDraft() {
+        if (unlisted != null) {
+            unlisted.discard();
+            unlisted = null;
+        }
+    }
+}

@@ -1,0 +1,224 @@
+package dev.tercet.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Ledgers;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ReplicatedLogTest {
+    private static Topology farApart() {
+        Topology near = Topologies.of(3, 2);
+        return new Topology(
+                near.sites(),
+                near.links().stream()
+                        .map(link -> new Topology.Link(link.between(), 250, 300))
+                        .toList(),
+                null);
+    }
+
+    @Test
+    void aLedgerThatItsWriterNeverListedIsCollectedByTheNext() {
+        try (Writers writers = new Writers(1, Topologies.of(3, 2))) {
+            Writers.Writer first = writers.takeOver("a-1");
+            writers.write(first, 0, 20);
+            Ledgers ledgers = writers.world.machine("a-2").platform().ledgers();
+            Ledgers.Author successor = new Ledgers.Author(Writers.KEY, 2);
+            long stray = writers.world
+                    .await(ledgers.create(new Ledgers.Author(Writers.KEY, 1), "a-1", "b-1"))
+                    .id();
+            Writers.Writer second = writers.takeOver("a-2");
+            assertThat(writers.world.await(ledgers.leftBefore(successor))).contains(stray);
+
+            writers.world.runFor(25_000);
+
+            assertThat(writers.world.await(ledgers.leftBefore(successor)))
+                    .isNotEmpty()
+                    .doesNotContain(stray);
+            assertThat(writers.marks(second, 0)).isEqualTo(Writers.range(0, 20));
+        }
+    }
+
+    @Test
+    void aTakeoverFencesTheOldWriterAndKeepsWhatItConfirmed() {
+        try (Writers writers = new Writers(1, Topologies.of(3, 2))) {
+            Writers.Writer old = writers.takeOver("a-1");
+            writers.write(old, 0, 700);
+            Writers.Writer heir = writers.takeOver("a-2");
+            assertThat(heir.log().term()).isGreaterThan(old.log().term());
+            assertThat(heir.log().mark()).isEqualTo(699);
+            assertThatThrownBy(() -> writers.world.await(old.append(700))).hasMessageContaining("no longer writes");
+            for (long from : new long[] {0, 49, 333, 650, 699, 700}) {
+                assertThat(writers.marks(heir, from)).isEqualTo(Writers.range(from, 700));
+            }
+        }
+    }
+
+    @Test
+    void aTakeoverDoesNotWaitForTheDeadBookie() {
+        try (Writers writers = new Writers(2, farApart())) {
+            Writers.Writer old = writers.takeOver("a-2");
+            writers.write(old, 0, 100);
+            old.machine().losePower();
+            long startMillis = writers.world.nowMillis();
+            Writers.Writer heir = writers.takeOver("a-1");
+            assertThat(writers.world.nowMillis() - startMillis)
+                    .as("virtual milliseconds")
+                    .isLessThan(3_000);
+            assertThat(writers.marks(heir, 0)).isEqualTo(Writers.range(0, 100));
+        }
+    }
+
+    @Test
+    void tenMinutesAreReadFromTheFarCopyInUnderOne() {
+        try (Writers writers = new Writers(8, farApart())) {
+            Writers.Writer old = writers.takeOver("a-2");
+            writers.write(old, 0, 12_000);
+            old.machine().wipe();
+            Writers.Writer heir = writers.takeOver("a-1");
+            long startMillis = writers.world.nowMillis();
+            assertThat(writers.marks(heir, 0)).isEqualTo(Writers.range(0, 12_000));
+            assertThat(writers.world.nowMillis() - startMillis)
+                    .as("virtual milliseconds")
+                    .isLessThan(60_000);
+        }
+    }
+
+    @Test
+    void anOldDiskAloneCannotEndTheLog() {
+        try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+            Writers.Writer old = writers.takeOver("a-2");
+            writers.write(old, 0, 100);
+            Machine.Backup backup = old.machine().backUp();
+            writers.write(old, 100, 200);
+            Machine partner = writers.world.machine(old.log().partner());
+            partner.pause();
+            old.machine().rollBack(backup);
+            writers.boot(old.machine());
+            CompletableFuture<Writers.Writer> heir = writers.startTakeover("a-1");
+            writers.world.runFor(20_000);
+            assertThat(heir).isNotDone();
+            writers.boot(partner);
+            assertThat(writers.marks(writers.world.await(heir), 0)).isEqualTo(Writers.range(0, 200));
+        }
+    }
+
+    @Test
+    void repairLetsTheLogOutliveBothOfItsFirstDisks() {
+        try (Writers writers = new Writers(4, Topologies.of(3, 2))) {
+            Writers.Writer writer = writers.takeOver("a-2");
+            writers.write(writer, 0, 700);
+            Machine partner = writers.world.machine(writer.log().partner());
+            partner.wipe();
+            writers.boot(partner);
+            writers.awaitRedundant(writer);
+            writer.machine().wipe();
+            Writers.Writer heir = writers.takeOver("a-1");
+            assertThat(heir.log().isRedundant()
+                            && writers.world.runUntil(() -> !heir.log().isRedundant(), 3_000))
+                    .isTrue();
+            writers.awaitRedundant(heir);
+            partner.wipe();
+            assertThat(writers.marks(heir, 0)).isEqualTo(Writers.range(0, 700));
+        }
+    }
+
+    /** Neither copy is whole, in the closed segment or the open one, and no node restarts. */
+    @Test
+    void aScrubMendsEachCopyFromTheOther() {
+        try (Writers writers = new Writers(9, Topologies.of(3, 2))) {
+            writers.rolling = new ReplicatedLog.Rolling(3_600_000, 4L * Entry.MAX_BODY_BYTES);
+            Writers.Writer writer = writers.takeOver("a-2");
+            writers.write(writer, 0, 140);
+            Machine partner = writers.world.machine(writer.log().partner());
+            writer.machine().disk().damageLedgers(entry -> entry % 10 == 1);
+            partner.disk().damageLedgers(entry -> entry % 10 == 2);
+
+            assertThat(writers.world.runUntil(() -> !writer.log().isRedundant(), 40_000))
+                    .as("the damage is noticed")
+                    .isTrue();
+            writers.awaitRedundant(writer);
+            writer.machine().wipe();
+            assertThat(writers.marks(writers.takeOver("a-1"), 0)).isEqualTo(Writers.range(0, 140));
+        }
+    }
+
+    @Test
+    void theWriterLeavesAPausedOrStarvedPartnerAndComesBack() {
+        try (Writers writers = new Writers(5, Topologies.of(3, 2))) {
+            Writers.Writer writer = writers.takeOver("a-2");
+            assertThat(writers.write(writer, 0, 1_400))
+                    .as("a roll costs one more round trip at most")
+                    .isLessThan(100);
+            Machine partner = writers.world.machine(writer.log().partner());
+            partner.pause();
+            long pausedMillis = writers.write(writer, 1_400, 1_500);
+            partner.resume();
+            writers.write(writer, 1_500, 2_900);
+            assertThat(writer.log().partner()).isEqualTo(partner.name());
+            writers.world.starveLink(0, 1, 0.5);
+            long starvedMillis = writers.write(writer, 2_900, 3_100);
+            assertThat(List.of(pausedMillis, starvedMillis))
+                    .as("virtual milliseconds")
+                    .allMatch(millis -> millis < 3_000);
+            assertThat(writer.log().partner()).startsWith("c");
+            assertThat(writers.marks(writer, 0)).isEqualTo(Writers.range(0, 3_100));
+        }
+    }
+
+    @Test
+    void thePresentLedgerGoesOnWhileTheRegistryIsAway() {
+        try (Writers writers = new Writers(6, Topologies.of(3, 2))) {
+            Writers.Writer writer = writers.takeOver("a-2");
+            writers.world.machine("a-1").kill();
+            writers.world.machine("c-1").kill();
+            assertThat(writers.write(writer, 0, 1_400))
+                    .as("virtual milliseconds")
+                    .isLessThan(100);
+        }
+    }
+
+    @Test
+    void trimmingDeletesLedgersAndTheDocumentStaysSmallWithout() {
+        try (Writers writers = new Writers(7, Topologies.of(2, 1))) {
+            writers.rolling = new ReplicatedLog.Rolling(100, 64 << 20);
+            Writers.Writer writer = writers.takeOver("a-1");
+            writers.write(writer, 0, 3_000);
+            assertThat(writers.world.document(Writers.KEY).bytes().length).isLessThan(20_000);
+            LogReader overtaken = writer.log().read(0);
+            long bytesBefore = writer.machine().ledgerBytes();
+            writer.log().trimBelow(2_000);
+            writers.world.runFor(3_000);
+            assertThat(writer.log().trimmedMark()).isBetween(1_500L, 1_999L);
+            assertThat(writer.machine().ledgerBytes()).isLessThan(bytesBefore / 2);
+            assertThatThrownBy(() -> writer.machine().call(overtaken::next)).hasMessageContaining("trimmed");
+            assertThat(writers.marks(writer, 2_000)).isEqualTo(Writers.range(2_000, 3_000));
+        }
+    }
+
+    @Test
+    void noiseIsAnEntryOrCorrupt() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (int round = 0; round < 50_000; round++) {
+            byte[] noise = new byte[random.nextInt(40)];
+            for (int i = 0; i < noise.length; i++) {
+                noise[i] = (byte) random.nextInt(-1, 2);
+            }
+            try {
+                Entry entry = Entry.decode(noise);
+                assertThat(entry.isOpening() ? noise.length == Entry.HEADER_BYTES + 8 : entry.part() < entry.parts())
+                        .isTrue();
+            } catch (TercetException rejected) {
+                assertThat(rejected.code()).isEqualTo(ErrorCode.CORRUPT);
+            }
+        }
+    }
+}

@@ -1,0 +1,33 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.tercet</groupId>
+    <artifactId>tercet</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tercet-tally</artifactId>
+  <description>Totals, history and surges per subscriber</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-kernel</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-feed</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-jvm</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>

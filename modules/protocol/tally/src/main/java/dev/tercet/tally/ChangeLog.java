@@ -1,0 +1,190 @@
+package dev.tercet.tally;
+
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+
+/**
+ * A tally's recent entries, on disk, with their headers in memory. It is at once the redo log, the history of every
+ * subscriber and the input of surges. The operating system's cache keeps the newest part warm.
+ *
+ * <p>{@link #scan} and {@link #cut} are for recovery, inside an offload. The rest is called by tasks, and only one
+ * appends.
+ */
+final class ChangeLog implements AutoCloseable {
+    private static final long SEGMENT_BYTES = 64 << 20;
+    private static final String DRAFT = ".new";
+
+    private final Scheduler scheduler;
+    private final Disk disk;
+    private final String folder;
+    private final long segmentEpochs;
+    private final List<Segment> segments = new ArrayList<>();
+    private Span span;
+
+    /** @param origin every entry is after this epoch */
+    ChangeLog(Scheduler scheduler, Disk disk, String folder, long origin, long segmentEpochs) {
+        this.scheduler = scheduler;
+        this.disk = disk;
+        this.folder = folder;
+        this.segmentEpochs = segmentEpochs;
+        this.span = new Span(origin);
+    }
+
+    /** Reads the headers up to the first that is torn or out of sequence. Must be followed by {@link #cut}. */
+    void scan() {
+        for (String name : disk.list(folder)) {
+            if (name.matches("[0-8][0-9]{18}")) {
+                segments.add(new Segment(disk, folder, Long.parseLong(name)));
+            } else if (name.endsWith(DRAFT)) {
+                disk.delete(folder + "/" + name);
+            }
+        }
+        for (Segment segment : segments) {
+            for (long offset = 0, size = segment.file().size(); offset < size; ) {
+                Entry entry = headerAt(segment, offset);
+                if (entry != null && span.all().isEmpty()) {
+                    span = new Span(entry.previous());
+                }
+                if (entry == null || entry.previous() != span.lastEpoch() || offset + entry.bytes() > size) {
+                    return;
+                }
+                span = span.plus(new Stored(entry, segment, offset));
+                offset += entry.bytes();
+            }
+        }
+    }
+
+    /** Removes all that lies after the epoch's entry, and makes the rest durable. */
+    void cut(long epoch) {
+        Span kept = new Span(span.floor());
+        for (Stored stored : span.between(span.floor(), epoch)) {
+            kept = kept.plus(stored);
+            stored.segment().bytes = stored.offset() + stored.entry().bytes();
+        }
+        span = kept;
+        while (!segments.isEmpty() && segments.getLast().bytes == 0) {
+            drop(segments.removeLast());
+        }
+        if (!segments.isEmpty()) {
+            segments.getLast().file().truncate(segments.getLast().bytes);
+            segments.getLast().file().sync();
+        }
+    }
+
+    Span span() {
+        return span;
+    }
+
+    /** Writes the next entry, which stays hidden until it is published. After DISK_FULL it may be written again. */
+    Stored write(Entry entry, byte[] bytes) {
+        Segment last = segments.isEmpty() ? null : segments.getLast();
+        if (last == null || last.bytes >= SEGMENT_BYTES || entry.epoch() - last.firstEpoch >= segmentEpochs) {
+            segments.add(scheduler.offload(() -> {
+                if (last != null) {
+                    last.file().sync();
+                }
+                return new Segment(disk, folder, entry.epoch());
+            }));
+        }
+        Segment segment = segments.getLast();
+        long offset = segment.bytes;
+        scheduler.offload(() -> segment.write(offset, bytes));
+        return new Stored(entry, segment, offset);
+    }
+
+    void publish(Stored stored) {
+        stored.segment().bytes += stored.entry().bytes();
+        span = span.plus(stored);
+    }
+
+    /**
+     * Replaces a pinned segment's file with one that has good copies of the damaged entries. No entry may be written
+     * meanwhile.
+     *
+     * @param replacements by epoch
+     */
+    void rewrite(Segment segment, Map<Long, byte[]> replacements) {
+        List<Stored> entries = span.inNextSegment(segment.firstEpoch - 1);
+        scheduler.offload(() -> {
+            try (Disk.File draft = disk.open(segment.path + DRAFT)) {
+                draft.truncate(0);
+                for (Stored stored : entries) {
+                    byte[] bytes = Objects.requireNonNullElseGet(replacements.get(stored.epoch()), stored::copy);
+                    draft.append(bytes, 0, bytes.length);
+                }
+                disk.rename(segment.path + DRAFT, segment.path);
+            } catch (TercetException e) {
+                disk.delete(segment.path + DRAFT);
+                throw e;
+            }
+            segment.reopen();
+        });
+    }
+
+    /** Returns the epoch through which the entries are now durable. */
+    long sync() {
+        return reading(span.lastEpoch() - 1, pinned -> {
+            if (!pinned.all().isEmpty()) {
+                scheduler.offload(pinned.all().getLast().segment().file()::sync);
+            }
+            return pinned.lastEpoch();
+        });
+    }
+
+    /** Keeps the entries after the epoch readable, and any that are added, until the reader returns. */
+    <T> T reading(long after, Function<Span, T> reader) {
+        List<Stored> needed = span.between(Math.min(after, span.lastEpoch() - 1), span.lastEpoch());
+        Segment first = needed.isEmpty() ? null : needed.getFirst().segment();
+        if (first == null) {
+            return reader.apply(span);
+        }
+        first.pins++;
+        try {
+            return reader.apply(span);
+        } finally {
+            first.pins--;
+        }
+    }
+
+    /** The oldest segment's entries, if none is after the epoch and a newer segment has begun. Otherwise none. */
+    List<Stored> expired(long through) {
+        if (segments.size() < 2 || segments.get(1).bytes == 0 || segments.getFirst().pins > 0) {
+            return List.of();
+        }
+        List<Stored> oldest = span.between(span.floor(), segments.get(1).firstEpoch - 1);
+        return oldest.getLast().epoch() <= through ? oldest : List.of();
+    }
+
+    /** Drops what {@link #expired} returned, unless it has been pinned since. */
+    void dropOldest(List<Stored> expired) {
+        if (segments.getFirst().pins == 0) {
+            Segment oldest = segments.removeFirst();
+            span = span.after(expired.getLast().epoch());
+            scheduler.offload(() -> drop(oldest));
+        }
+    }
+
+    @Override
+    public void close() {
+        segments.forEach(Segment::close);
+    }
+
+    private void drop(Segment segment) {
+        segment.close();
+        disk.delete(segment.path);
+    }
+
+    private static Entry headerAt(Segment segment, long offset) {
+        try {
+            return Entry.decode(segment.file().read(offset, Entry.HEADER_BYTES));
+        } catch (TercetException torn) {
+            return null;
+        }
+    }
+}

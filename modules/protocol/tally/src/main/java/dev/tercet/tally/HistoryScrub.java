@@ -1,0 +1,85 @@
+package dev.tercet.tally;
+
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Verifies and thins the {@link GlobalHistory}, and fills its gaps from other tallies. Every tally of every site has
+ * the same history, so any of them can help. This is also how a rebuilt tally gets its history.
+ */
+final class HistoryScrub {
+    private record Gap(long from, long until) {}
+
+    private final Identity identity;
+    private final Store store;
+    private final Peers peers;
+    private final Supplier<Retention> retention;
+    private final Counters counters;
+
+    HistoryScrub(Identity identity, Store store, Peers peers, Supplier<Retention> retention, Counters counters) {
+        this.identity = identity;
+        this.store = store;
+        this.peers = peers;
+        this.retention = retention;
+        this.counters = counters;
+    }
+
+    /** Fails with CORRUPT if a gap remains. */
+    void run(LongConsumer throttle, Consumer<String> onDamage) {
+        List<Gap> gaps = findGaps(throttle, onDamage);
+        if (!gaps.isEmpty()) {
+            gaps.forEach(this::fill);
+            gaps = findGaps(throttle, onDamage);
+        }
+        if (!gaps.isEmpty()) {
+            throw Checksums.corrupt("no tally in reach has the global counts from stamp "
+                    + identity.settings().stampOf(gaps.getFirst().from()) + " on; `tercet replan` recounts them");
+        }
+        store.changeHistory(GlobalHistory::deleteDamagedRecords);
+    }
+
+    private List<Gap> findGaps(LongConsumer throttle, Consumer<String> onDamage) {
+        long end = store.log().span().historyEnd(identity.origin());
+        Retention kept = retention.get();
+        List<Gap> gaps = new ArrayList<>();
+        long covered = identity.origin();
+        for (long period : store.globalHistory().periods()) {
+            GlobalHistory.Tidied file = store.tidyHistory(period, kept);
+            if (file.hadDamage()) {
+                onDamage.accept("the global history had damaged records");
+            }
+            for (Interval interval : file.intervals()) {
+                if (kept.needsAnyOf(covered, Math.min(interval.from(), end))) {
+                    gaps.add(new Gap(covered, Math.min(interval.from(), end)));
+                }
+                covered = interval.until();
+            }
+            throttle.accept((long) file.intervals().size() * Interval.BYTES);
+        }
+        if (kept.needsAnyOf(covered, end)) {
+            gaps.add(new Gap(covered, end));
+        }
+        return gaps;
+    }
+
+    private void fill(Gap gap) {
+        Retention kept = retention.get();
+        long next = gap.from();
+        for (Peers.Peer peer : peers.liveTallies()) {
+            while (kept.needsAnyOf(next, gap.until())) {
+                List<Interval> found = peers.history(peer, next, gap.until());
+                if (found.stream().noneMatch(interval -> kept.needsAnyOf(interval.from(), interval.until()))) {
+                    break;
+                }
+                store.changeHistory(history -> history.add(found, kept));
+                counters.increment(Counter.TALLY_HISTORY_FETCHES);
+                next = found.getLast().until();
+            }
+        }
+    }
+}

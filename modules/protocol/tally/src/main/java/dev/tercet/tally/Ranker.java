@@ -1,0 +1,193 @@
+package dev.tercet.tally;
+
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Signal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Answers surge questions from a few {@link Window}s. A window is built when first asked for, follows T while
+ * it is in use, and is forgotten when nobody asks; so surges cost nothing until someone wants them, and askers share
+ * the work.
+ */
+final class Ranker {
+    private static final long IDLE_MS = 60_000;
+    private static final long BUDGET_BYTES = 128 << 20;
+    private static final int MIN_WINDOWS = 2;
+    private static final int MAX_WINDOWS = 32;
+
+    /** A window takes about this share of the table's memory. */
+    private static final int TABLE_BYTES_PER_WINDOW_BYTE = 16;
+
+    /** Askers differ by about this much in their watermarks, and rankings are kept for as long. */
+    private static final int RECENT_EPOCHS = 32;
+
+    private static final int MIN_DEPTH = 32;
+
+    private record Ranking(int depth, List<Rank> ranks) {}
+
+    private static final class View {
+        private final long length;
+        private final Window window;
+        private final TreeMap<Long, Ranking> rankings = new TreeMap<>();
+        private long since;
+        private long through;
+        private long usedMillis;
+        private boolean busy;
+
+        /** Last asked about the present, rather than pinned to the past. */
+        private boolean live;
+
+        View(long length, Window window) {
+            this.length = length;
+            this.window = window;
+            this.since = window.since();
+        }
+
+        boolean has(long epoch, int limit) {
+            return rankings.containsKey(epoch) && rankings.get(epoch).depth() >= limit;
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final Store store;
+    private final long origin;
+    private final Signal released;
+    private final List<View> views = new ArrayList<>();
+
+    Ranker(Scheduler scheduler, Store store, long origin) {
+        this.scheduler = scheduler;
+        this.store = store;
+        this.origin = origin;
+        this.released = new Signal(scheduler);
+    }
+
+    /**
+     * For each epoch, the top of the window of this many epochs that ends there.
+     *
+     * @param epochs ascending, close together, and all applied
+     */
+    List<List<Rank>> top(long length, int limit, List<Long> epochs) {
+        Lookup.requireHistory(store.log().span(), Math.max(origin, epochs.getFirst() - length));
+        released.await(() -> canServe(nearest(length, epochs.getFirst()), limit, epochs));
+        View view = use(length, epochs);
+        List<Long> missing =
+                epochs.stream().filter(epoch -> !view.has(epoch, limit)).toList();
+        if (!missing.isEmpty()) {
+            rank(view, missing, Math.max(limit, MIN_DEPTH));
+        }
+        List<List<Rank>> tops = epochs.stream()
+                .map(epoch ->
+                        view.rankings.get(epoch).ranks().stream().limit(limit).toList())
+                .toList();
+        view.rankings.keySet().removeIf(epoch -> Math.abs(epoch - view.through) > RECENT_EPOCHS);
+        return tops;
+    }
+
+    /** Like {@link #top}, but by {@link Score#KNIT}, which is what each rank holds in place of the triangles closed. */
+    List<Rank> knitters(long length, int limit, long epoch) {
+        Lookup.requireHistory(store.log().span(), Math.max(origin, epoch - length));
+        released.await(() -> isFree(nearest(length, epoch)));
+        List<Long> epochs = List.of(epoch);
+        return slideAndRank(use(length, epochs), epochs, Score.KNIT, limit)
+                .get(epoch)
+                .ranks();
+    }
+
+    /**
+     * Forgets windows that nobody asks about, and slides the other live ones to T, so that an occasional asker waits
+     * little.
+     */
+    void keepUp(long watermark) {
+        views.removeIf(view -> !view.busy && scheduler.monotonicMillis() - view.usedMillis > IDLE_MS);
+        long epoch = Math.min(watermark, store.applied());
+        for (View view : List.copyOf(views)) {
+            if (view.live && !view.busy && view.through < epoch && view == nearest(view.length, epoch)) {
+                view.rankings.clear();
+                rank(view, List.of(epoch), MIN_DEPTH);
+            }
+        }
+    }
+
+    private boolean canServe(View view, int limit, List<Long> epochs) {
+        return isFree(view) || view != null && epochs.stream().allMatch(epoch -> view.has(epoch, limit));
+    }
+
+    /** @param view null for one that is yet to be opened */
+    private boolean isFree(View view) {
+        return view == null ? views.stream().filter(other -> other.busy).count() < capacity() : !view.busy;
+    }
+
+    private View use(long length, List<Long> epochs) {
+        View view = Objects.requireNonNullElseGet(
+                nearest(length, epochs.getFirst()), () -> open(length, epochs.getFirst()));
+        view.usedMillis = scheduler.monotonicMillis();
+        view.live = store.applied() - epochs.getLast() <= RECENT_EPOCHS;
+        return view;
+    }
+
+    /** A view that is cheaper to slide there than to build anew, or null. */
+    private View nearest(long length, long epoch) {
+        return views.stream()
+                .filter(view -> view.length == length
+                        && view.since >= store.log().span().floor())
+                .filter(view -> Math.abs(view.through - epoch) <= Math.max(length / 2, RECENT_EPOCHS))
+                .min(Comparator.comparingLong(view -> Math.abs(view.through - epoch)))
+                .orElse(null);
+    }
+
+    private View open(long length, long epoch) {
+        while (views.size() >= capacity()) {
+            views.remove(views.stream()
+                    .filter(view -> !view.busy)
+                    .min(Comparator.comparingLong(view -> view.usedMillis))
+                    .orElseThrow());
+        }
+        View view = new View(length, new Window(store.table(), Math.max(origin, epoch - length)));
+        views.add(view);
+        return view;
+    }
+
+    private void rank(View view, List<Long> epochs, int depth) {
+        view.rankings.putAll(slideAndRank(view, epochs, Score.CLOSED, depth));
+    }
+
+    private Map<Long, Ranking> slideAndRank(View view, List<Long> epochs, Score score, int depth) {
+        long oldest = Math.min(view.since, Math.max(origin, epochs.getFirst() - view.length));
+        view.busy = true;
+        view.through = epochs.getLast();
+        try {
+            Map<Long, Ranking> found = store.log().reading(oldest, span -> {
+                Lookup.requireHistory(span, oldest);
+                return scheduler.offload(() -> rankEach(view, span, epochs, score, depth));
+            });
+            view.since = view.window.since();
+            return found;
+        } catch (TercetException e) {
+            views.remove(view);
+            throw e;
+        } finally {
+            view.busy = false;
+            released.fire();
+        }
+    }
+
+    private Map<Long, Ranking> rankEach(View view, Span span, List<Long> epochs, Score score, int depth) {
+        Map<Long, Ranking> found = new TreeMap<>();
+        for (long epoch : epochs) {
+            view.window.slide(span, Math.max(origin, epoch - view.length), Math.max(origin, epoch));
+            found.put(epoch, new Ranking(depth, view.window.top(score, depth)));
+        }
+        return found;
+    }
+
+    private int capacity() {
+        return Math.clamp(
+                BUDGET_BYTES * TABLE_BYTES_PER_WINDOW_BYTE / (1 + store.memoryBytes()), MIN_WINDOWS, MAX_WINDOWS);
+    }
+}

@@ -1,0 +1,284 @@
+package dev.tercet.tally;
+
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * One replica's table and files, and the order in which they change.
+ *
+ * <p>One task applies epochs, one syncs, one snapshots and trims, and any number ask. The table changes only during a
+ * commit, which runs beside them; so they read it through {@link #settled}, and the past from a {@link Span}.
+ */
+final class Store implements AutoCloseable {
+    static final String SNAPSHOT = "snapshot";
+    static final String NEW_SNAPSHOT = "snapshot.new";
+    static final String LOG = "log";
+    private static final String MARK = "quiet";
+    private static final int SEGMENTS_PER_HISTORY = 16;
+
+    private final Scheduler scheduler;
+    private final Disk disk;
+    private final Identity identity;
+    private final Table table;
+    private final ChangeLog log;
+    private final List<Runnable> waitingForCommit = new ArrayList<>();
+    private final GlobalHistory globalHistory;
+    private final Mutex logWriter;
+    private final Mutex snapshotWriter;
+    private final Mutex historyWriter;
+    private boolean hasSnapshot;
+    private boolean committing;
+    private long applied;
+    private long durable;
+    private long snapshotEpoch;
+    private long memoryBytes;
+
+    Store(Platform platform, Identity identity) {
+        this.scheduler = platform.scheduler();
+        this.disk = platform.disk();
+        this.identity = identity;
+        table = new Table(identity.seed(), platform.threads());
+        long segmentEpochs = Math.ceilDiv(identity.historyEpochs(), SEGMENTS_PER_HISTORY);
+        log = new ChangeLog(scheduler, disk, identity.tablePath(LOG), identity.origin(), segmentEpochs);
+        globalHistory = new GlobalHistory(disk, identity);
+        logWriter = new Mutex(scheduler);
+        snapshotWriter = new Mutex(scheduler);
+        historyWriter = new Mutex(scheduler);
+    }
+
+    /**
+     * Comes back at the newest epoch that the files can prove, or fails with CORRUPT. Nobody else may call meanwhile.
+     */
+    void recover() {
+        scheduler.offload(() -> {
+            globalHistory.scan();
+            log.scan();
+            Snapshot snapshot = loadSnapshot();
+            long floor = log.span().floor();
+            if (floor > snapshot.began()) {
+                throw Checksums.corrupt(identity.folder() + " has no snapshot as new as the start of its log");
+            }
+            long reached = replay(snapshot.began());
+            if (reached < snapshot.ended() || (reached == floor && floor != identity.origin())) {
+                throw Checksums.corrupt(identity.folder() + " has a log that ends too early");
+            }
+            log.cut(reached);
+            snapshotEpoch = snapshot.began();
+            applied = QuietMark.read(disk, identity.tablePath(MARK), reached);
+        });
+        durable = applied;
+        memoryBytes = table.bytes();
+    }
+
+    long applied() {
+        return applied;
+    }
+
+    long durable() {
+        return durable;
+    }
+
+    long lastEntryEpoch() {
+        return log.span().lastEpoch();
+    }
+
+    long snapshotEpoch() {
+        return snapshotEpoch;
+    }
+
+    long memoryBytes() {
+        return memoryBytes;
+    }
+
+    Table table() {
+        return table;
+    }
+
+    ChangeLog log() {
+        return log;
+    }
+
+    GlobalHistory globalHistory() {
+        return globalHistory;
+    }
+
+    /** Applies all the credits of the next epoch that has any. After DISK_FULL nothing has changed. */
+    void apply(long epoch, List<byte[]> credits) {
+        if (epoch <= applied) {
+            throw new IllegalStateException("epoch " + epoch + " has already been applied to " + identity.folder());
+        }
+        Entry previous = log.span().entryAt(applied);
+        byte[] entry = scheduler.offload(() -> table.prepare(identity.part(), epoch, credits, previous));
+        if (entry != null) {
+            append(entry);
+        }
+        advance(epoch);
+    }
+
+    /** Applies the next entry, ours or the other replica's. */
+    void append(byte[] bytes) {
+        logWriter.run(() -> writeAndCommit(bytes));
+    }
+
+    /** See {@link ChangeLog#rewrite}. */
+    void rewrite(Segment segment, Map<Long, byte[]> replacements) {
+        logWriter.run(() -> log.rewrite(segment, replacements));
+    }
+
+    private void writeAndCommit(byte[] bytes) {
+        Entry entry = Entry.decode(bytes);
+        if (entry.previous() != lastEntryEpoch() || entry.epoch() <= applied) {
+            throw Checksums.corrupt("the entry for epoch " + entry.epoch() + " does not follow " + identity.folder());
+        }
+        Stored stored = log.write(entry, bytes);
+        committing = true;
+        // A commit that fails leaves the table half changed, so `committing` then stays set for good.
+        scheduler.offload(() -> table.commit(entry, entry.blocks(bytes)));
+        committing = false;
+        log.publish(stored);
+        applied = entry.epoch();
+        memoryBytes = table.bytes();
+        waitingForCommit.forEach(Runnable::run);
+        waitingForCommit.clear();
+    }
+
+    /** Nothing more changed through this epoch. */
+    void advance(long epoch) {
+        applied = Math.max(applied, epoch);
+    }
+
+    /** Runs a short read of the table at a moment when it matches the log. */
+    <T> T settled(Supplier<T> read) {
+        if (!committing) {
+            return read.get();
+        }
+        CompletableFuture<T> result = new CompletableFuture<>();
+        waitingForCommit.add(() -> result.complete(read.get()));
+        return scheduler.await(result);
+    }
+
+    void sync() {
+        long lastEntry = lastEntryEpoch();
+        long through = applied;
+        if (lastEntry > durable) {
+            durable = Math.max(log.sync(), durable);
+        } else if (through > durable) {
+            scheduler.offload(() -> QuietMark.write(disk, identity.tablePath(MARK), lastEntry, through));
+            durable = through;
+        }
+    }
+
+    /** Does nothing if the disk has no room for one: trying would only take the last of it from the logs. */
+    void takeSnapshot() {
+        if (scheduler.offload(disk::freeBytes) >= memoryBytes) {
+            snapshotWriter.run(this::writeSnapshot);
+        }
+    }
+
+    /** Fails with CORRUPT if a restart could not load the snapshot. */
+    void verifySnapshot(LongConsumer throttle) {
+        if (hasSnapshot) {
+            try (Disk.File file = scheduler.offload(() -> disk.open(identity.tablePath(SNAPSHOT)))) {
+                Snapshot.verify(file, scheduler, throttle);
+            }
+        }
+    }
+
+    private void writeSnapshot() {
+        String path = identity.tablePath(NEW_SNAPSHOT);
+        try (Disk.File file = scheduler.offload(() -> disk.open(path))) {
+            scheduler.offload(() -> file.truncate(0));
+            Snapshot taken = Snapshot.take(
+                    this, scheduler, frame -> scheduler.offload(() -> file.append(frame, 0, frame.length)));
+            log.sync();
+            scheduler.offload(() -> {
+                file.sync();
+                disk.rename(path, identity.tablePath(SNAPSHOT));
+            });
+            snapshotEpoch = taken.began();
+            hasSnapshot = true;
+        } catch (TercetException e) {
+            scheduler.offload(() -> disk.delete(path));
+            throw e;
+        }
+    }
+
+    /** Lets go of subscribers' history through this epoch, as far as the snapshot allows. */
+    void trim(long horizon, Retention retention) {
+        long through = Math.min(horizon, snapshotEpoch);
+        for (List<Stored> expired = log.expired(through); !expired.isEmpty(); expired = log.expired(through)) {
+            Span span = log.span();
+            long until = span.after(expired.getLast().epoch()).historyEnd(identity.origin());
+            // Recovery learns the floor from the first entry that remains, so that one must be durable.
+            log.sync();
+            changeHistory(history -> history.add(span.intervals(identity.origin(), until), retention));
+            log.dropOldest(expired);
+        }
+    }
+
+    /** Copies the log's global counts to the history, before the log is deleted. It works after a failed recovery too. */
+    void saveGlobalCounts(Retention retention) {
+        Span span = log.span();
+        if (!span.all().isEmpty()) {
+            changeHistory(history -> history.add(span.intervals(identity.origin(), span.lastEpoch() + 1), retention));
+        }
+    }
+
+    void changeHistory(Consumer<GlobalHistory> change) {
+        historyWriter.run(() -> scheduler.offload(() -> change.accept(globalHistory)));
+    }
+
+    GlobalHistory.Tidied tidyHistory(long period, Retention retention) {
+        return historyWriter.get(() -> scheduler.offload(() -> globalHistory.tidy(period, retention)));
+    }
+
+    /** The first intervals in a range of epochs that the history has, or else those that the log has. */
+    List<Interval> intervals(long from, long until) {
+        Span span = log.span();
+        long known = Math.min(until, applied + 1);
+        return scheduler.offload(() -> {
+            List<Interval> older = globalHistory.firstIn(from, until);
+            return older.isEmpty() ? Interval.clip(span.intervals(identity.origin(), known), from, until) : older;
+        });
+    }
+
+    /** Only once every task that used the store has ended. */
+    @Override
+    public void close() {
+        table.close();
+        log.close();
+    }
+
+    private Snapshot loadSnapshot() {
+        hasSnapshot = disk.list(identity.tableFolder()).contains(SNAPSHOT);
+        if (!hasSnapshot) {
+            return new Snapshot(identity.origin(), identity.origin());
+        }
+        try (Disk.File file = disk.open(identity.tablePath(SNAPSHOT))) {
+            return Snapshot.load(file, table);
+        }
+    }
+
+    /** Returns the epoch of the last entry that is whole. */
+    private long replay(long after) {
+        for (Stored stored : log.span().between(after, lastEntryEpoch())) {
+            Block[] blocks;
+            try {
+                blocks = stored.read(0, Table.SHARDS);
+            } catch (TercetException torn) {
+                return stored.entry().previous();
+            }
+            table.commit(stored.entry(), blocks);
+        }
+        return lastEntryEpoch();
+    }
+}

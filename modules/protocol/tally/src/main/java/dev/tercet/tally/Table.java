@@ -1,0 +1,141 @@
+package dev.tercet.tally;
+
+import dev.tercet.kernel.NativePool;
+import dev.tercet.model.CreditCodec;
+import dev.tercet.model.Numbers;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Every subscriber's present counts. It changes in two steps: {@link #prepare} works out an epoch's {@link Entry} and
+ * only reads; {@link #commit} applies an entry, whether it is new, replayed from the log or copied from the other replica.
+ */
+final class Table implements AutoCloseable {
+    static final int SHARDS = 64;
+
+    /** Neighbouring shards go to one thread, and are fetched from the log by one read. */
+    static final int GROUP_SHARDS = 8;
+
+    private static final int GROUPS = SHARDS / GROUP_SHARDS;
+    private static final int PARALLEL_FROM_BYTES = 64 << 10;
+    private static final int LEAST_USUAL_ROW_BYTES = 3;
+
+    private final Shard[] shards = new Shard[SHARDS];
+    private final NativePool[] memoryByGroup = new NativePool[GROUPS];
+    private final long seed;
+    private final int threads;
+
+    Table(long clusterSeed, int threads) {
+        // The cluster's seed and the next few already choose homes and parts.
+        this.seed = Numbers.hash(SHARDS, clusterSeed);
+        this.threads = threads;
+        Arrays.setAll(memoryByGroup, _ -> new NativePool());
+        Arrays.setAll(shards, shard -> new Shard(memoryByGroup[shard / GROUP_SHARDS], seed, SHARDS + shard));
+    }
+
+    int shardOf(long number) {
+        return (int) (Numbers.hash(number, seed) >>> (Long.SIZE - Integer.numberOfTrailingZeros(SHARDS)));
+    }
+
+    Shard shard(int index) {
+        return shards[index];
+    }
+
+    long bytes() {
+        long bytes = 0;
+        for (Shard shard : shards) {
+            bytes += shard.bytes();
+        }
+        return bytes;
+    }
+
+    /** @return null if the credits hold nothing for this tally */
+    byte[] prepare(Part part, long epoch, List<byte[]> credits, Entry previous) {
+        int creditBytes = credits.stream().mapToInt(payload -> payload.length).sum();
+        Sorter sorter = new Sorter(previous.global(), creditBytes / SHARDS / LEAST_USUAL_ROW_BYTES);
+        credits.forEach(payload -> CreditCodec.decode(payload, part, sorter));
+        Counts global = new Counts(sorter.triangles, sorter.edges);
+        if (global.equals(previous.global()) && Arrays.stream(sorter.byShard).allMatch(Objects::isNull)) {
+            return null;
+        }
+        byte[][] blocks = new byte[SHARDS][];
+        forEachGroup(creditBytes, first -> {
+            for (int shard = first; shard < first + GROUP_SHARDS; shard++) {
+                Rows rows = sorter.byShard[shard];
+                blocks[shard] = rows == null ? new byte[0] : shards[shard].prepare(epoch, rows);
+            }
+        });
+        return Entry.encode(epoch, previous, global, blocks);
+    }
+
+    /** @param blocks as from {@link Entry#blocks} */
+    void commit(Entry entry, Block[] blocks) {
+        forEachGroup(entry.bytes(), first -> {
+            for (int shard = first; shard < first + GROUP_SHARDS; shard++) {
+                if (blocks[shard] != null) {
+                    shards[shard].commit(entry.epoch(), blocks[shard]);
+                }
+            }
+        });
+    }
+
+    /** Gives the work each group's first shard, on several threads if the input is large enough to repay that. */
+    void forEachGroup(long inputBytes, IntConsumer work) {
+        int stripes = inputBytes < PARALLEL_FROM_BYTES ? 1 : Math.clamp(threads, 1, GROUPS);
+        IntStream all = IntStream.range(0, stripes);
+        // A failure waits for the other threads, since whoever catches it may free the memory that they are using.
+        TercetException[] failures = new TercetException[stripes];
+        (stripes == 1 ? all : all.parallel()).forEach(stripe -> {
+            try {
+                for (int group = stripe; group < GROUPS; group += stripes) {
+                    work.accept(group * GROUP_SHARDS);
+                }
+            } catch (TercetException e) {
+                failures[stripe] = e;
+            }
+        });
+        for (TercetException failure : failures) {
+            if (failure != null) {
+                throw failure;
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        Arrays.stream(memoryByGroup).forEach(NativePool::close);
+    }
+
+    private final class Sorter implements CreditCodec.Sink {
+        private final Rows[] byShard = new Rows[SHARDS];
+        private final int rowsGuessed;
+        private long triangles;
+        private long edges;
+
+        Sorter(Counts global, int rowsGuessed) {
+            this.triangles = global.triangles();
+            this.edges = global.edges();
+            this.rowsGuessed = rowsGuessed;
+        }
+
+        @Override
+        public void global(long trianglesMore, long edgesMore) {
+            triangles += trianglesMore;
+            edges += edgesMore;
+        }
+
+        @Override
+        public void row(long subscriber, long closed, long contacts) {
+            int shard = shardOf(subscriber);
+            if (byShard[shard] == null) {
+                byShard[shard] = new Rows(rowsGuessed);
+            }
+            byShard[shard].add(subscriber, closed, contacts);
+        }
+    }
+}

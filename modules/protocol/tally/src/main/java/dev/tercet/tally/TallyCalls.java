@@ -1,0 +1,47 @@
+package dev.tercet.tally;
+
+import dev.tercet.model.Part;
+import dev.tercet.platform.Rpc;
+import java.util.List;
+
+/**
+ * What a tally can be asked. It answers at any epoch that it has applied; which of them is T is the asker's business.
+ */
+public final class TallyCalls {
+    /**
+     * @param ascending the reply has one item for each, up to the last that has been applied
+     * @param required fewer items than this are no use, and give NOT_READY
+     */
+    public record Epochs(List<Long> ascending, int required) {
+        public static Epochs all(List<Long> ascending) {
+            return new Epochs(ascending, ascending.size());
+        }
+
+        public long lastRequired() {
+            return ascending.get(required - 1);
+        }
+    }
+
+    public record AskGlobal(Part part, Epochs epochs) {}
+
+    public record Global(List<Counts> byEpoch) {}
+
+    public record AskSubscribers(Part part, Epochs epochs, List<Long> numbers) {}
+
+    public record Subscribers(List<List<Counts>> byEpoch) {}
+
+    /**
+     * @param length of the window, in epochs
+     * @param knit rank by {@link Score#KNIT}, at the first of the epochs alone
+     */
+    public record AskSurges(Part part, Epochs epochs, long length, int limit, boolean knit) {}
+
+    public record Surges(List<List<Rank>> byEpoch) {}
+
+    public static final Rpc<AskGlobal, Global> GLOBAL = new Rpc<>("tally.global", AskGlobal.class, Global.class);
+    public static final Rpc<AskSubscribers, Subscribers> SUBSCRIBERS =
+            new Rpc<>("tally.subscribers", AskSubscribers.class, Subscribers.class);
+    public static final Rpc<AskSurges, Surges> SURGES = new Rpc<>("tally.surges", AskSurges.class, Surges.class);
+
+    private TallyCalls() {}
+}

@@ -1,0 +1,262 @@
+package dev.tercet.tally;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Credits;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Numbers;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+/** Holds a store to {@link NaiveTally} while it applies, snapshots, trims and is asked, all at once. */
+class StoreTest {
+    private static final Identity IDENTITY = OneTally.identity("tally", 8);
+
+    @Property(tries = 25, shrinking = ShrinkingMode.OFF)
+    void isExactAtEveryEpochThroughPowerLoss(@ForAll long seed) {
+        try (Run run = new Run(seed, 1 + Math.floorMod(seed, 500), 30)) {
+            for (int life = 0; life < 4; life++) {
+                run.boot();
+                assertThat(run.store.applied()).isGreaterThanOrEqualTo(run.durable);
+                run.work(40);
+                run.machine.losePowerAtWrite(1 + run.random.nextInt(150));
+                run.work(40);
+                run.machine.losePower();
+            }
+        }
+    }
+
+    @Property(tries = 60, shrinking = ShrinkingMode.OFF)
+    void damageIsCorruptOrHarmless(@ForAll long seed) {
+        try (Run run = new Run(seed, 50, 10)) {
+            run.boot();
+            run.work(60);
+            run.machine.corrupt();
+            try {
+                run.boot();
+                run.work(10);
+            } catch (TercetException e) {
+                assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT);
+            }
+        }
+    }
+
+    @Test
+    void growsPastItsFirstPagesAndComesBack() {
+        try (Run run = new Run(1, 200_000, 50_000)) {
+            for (int life = 0; life < 2; life++) {
+                run.boot();
+                run.work(2);
+                run.machine.run(run.store::takeSnapshot);
+            }
+            assertThat(run.store.memoryBytes()).isGreaterThan(6 << 20);
+        }
+    }
+
+    @Test
+    void idleTimeIsDurableAndTakesNoRoom() {
+        try (Run run = new Run(1, 50, 10)) {
+            run.boot();
+            run.work(5);
+            run.idle(10);
+            long bytes = run.machine.fileBytes();
+            run.idle(1_000_000);
+            long reached = run.store.applied();
+            run.machine.losePower();
+            run.boot();
+            assertThat(run.store.applied()).isEqualTo(reached);
+            assertThat(run.machine.fileBytes()).isEqualTo(bytes);
+        }
+    }
+
+    @Test
+    void aFullDiskChangesNothing() {
+        try (Run run = new Run(2, 50, 10)) {
+            run.boot();
+            run.work(10);
+            run.machine.fillDisk(100);
+            assertThatThrownBy(() -> run.machine.run(run::applyNext))
+                    .isInstanceOfSatisfying(
+                            TercetException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.DISK_FULL));
+            run.machine.run(run::ask);
+            run.machine.freeDisk();
+            run.work(10);
+            run.boot();
+            run.work(10);
+        }
+    }
+
+    private static final class Run implements AutoCloseable {
+        final World world;
+        final Machine machine;
+        final SplittableRandom random;
+        final NaiveTally naive = new NaiveTally();
+        final long[] numbers;
+        final int rowsPerSlice;
+        Scheduler scheduler;
+        Store store;
+        Lookup lookup;
+        Ranker ranker;
+        long durable;
+
+        Run(long seed, int subscribers, int rowsPerSlice) {
+            world = new World(seed, Topologies.of(2, 1));
+            machine = world.machine("a-1");
+            random = new SplittableRandom(seed);
+            numbers = random.longs(1, Numbers.MAX + 1)
+                    .distinct()
+                    .limit(subscribers)
+                    .toArray();
+            this.rowsPerSlice = rowsPerSlice;
+        }
+
+        void boot() {
+            Platform p = machine.boot();
+            if (store != null) {
+                store.table().close();
+            }
+            scheduler = p.scheduler();
+            store = new Store(
+                    new Platform(
+                            scheduler,
+                            p.scope(),
+                            p.network(),
+                            p.registry(),
+                            p.ledgers(),
+                            p.disk(),
+                            3,
+                            0,
+                            p.bytesSent()),
+                    IDENTITY);
+            lookup = new Lookup(scheduler, store, OneTally.ORIGIN);
+            ranker = new Ranker(scheduler, store, OneTally.ORIGIN);
+            machine.run(store::recover);
+        }
+
+        /** Until so many epochs are applied, or the power fails. */
+        void work(int epochs) {
+            CompletableFuture<Object> applying = machine.start(() -> {
+                IntStream.range(0, epochs).forEach(_ -> applyNext());
+                return null;
+            });
+            List<CompletableFuture<Object>> tasks = new ArrayList<>(List.of(applying));
+            for (Runnable chore : List.<Runnable>of(
+                    this::sync, this::tidy, () -> ranker.keepUp(store.applied() - 3), this::ask, this::ask)) {
+                tasks.add(machine.start(() -> {
+                    while (!applying.isDone()) {
+                        scheduler.sleep(random.nextInt(100));
+                        chore.run();
+                    }
+                    return null;
+                }));
+            }
+            assertThat(world.runUntil(
+                            () -> !machine.isUp() || tasks.stream().allMatch(CompletableFuture::isDone), 600_000))
+                    .isTrue();
+            if (machine.isUp()) {
+                tasks.forEach(world::await);
+            }
+        }
+
+        void idle(long epochs) {
+            machine.run(() -> {
+                store.sync();
+                store.advance(store.applied() + epochs);
+                store.sync();
+            });
+        }
+
+        /** Repeats what a crash has undone before it makes up anything new. */
+        void applyNext() {
+            if (naive.after(store.applied()).isEmpty()) {
+                long gap = random.nextInt(30) == 0 ? Block.MAX_BACK + random.nextInt(-3, 3) : 1 + random.nextInt(2);
+                naive.add(store.applied() + gap, List.of(credits(), credits()));
+            }
+            var next = naive.after(store.applied()).firstEntry();
+            scheduler.sleep(random.nextInt(10));
+            store.apply(
+                    next.getKey(),
+                    next.getValue().stream().map(OneTally::encode).toList());
+        }
+
+        void sync() {
+            store.sync();
+            durable = store.durable();
+        }
+
+        void tidy() {
+            store.takeSnapshot();
+            store.trim(store.applied() - 2 * Block.MAX_BACK, IDENTITY.retention(OneTally.ORIGIN));
+        }
+
+        void ask() {
+            long applied = store.applied();
+            long past = random.nextLong(OneTally.ORIGIN - 5, applied + 1);
+            List<Long> epochs = Stream.of(past, applied - random.nextInt(30), applied)
+                    .sorted()
+                    .toList();
+            assertThat(lookup.global(epochs))
+                    .isEqualTo(epochs.stream().map(naive::global).toList());
+
+            long floor = store.log().span().floor();
+            List<Long> kept = epochs.stream()
+                    .filter(epoch -> epoch >= floor || floor == OneTally.ORIGIN)
+                    .toList();
+            List<Long> asked = LongStream.concat(
+                            LongStream.of(1), Arrays.stream(numbers).limit(300))
+                    .boxed()
+                    .toList();
+            assertThat(lookup.subscribers(asked, kept))
+                    .isEqualTo(kept.stream()
+                            .map(epoch -> naive.subscribers(asked, epoch))
+                            .toList());
+
+            long length = List.of(1L, 10L, 40L, Block.MAX_BACK + 20).get(random.nextInt(4));
+            int limit = 1 << random.nextInt(8);
+            long end = Math.max(OneTally.ORIGIN, store.applied() - random.nextInt(20));
+            assertThat(ranker.top(length, limit, List.of(end - 1, end)))
+                    .containsExactly(naive.top(end - 1 - length, end - 1, limit), naive.top(end - length, end, limit));
+        }
+
+        /** Mostly small counts, which tie; some near the limit of a window's two bytes; a few beyond 32 bits. */
+        private Credits credits() {
+            long[] subscribers = random.ints(rowsPerSlice, 0, numbers.length)
+                    .distinct()
+                    .mapToLong(i -> numbers[i])
+                    .toArray();
+            long[] closed = Arrays.stream(subscribers)
+                    .map(_ -> switch (random.nextInt(60)) {
+                        case 0 -> random.nextLong(1L << 40);
+                        case 1, 2 -> Character.MAX_VALUE - random.nextInt(4);
+                        default -> random.nextInt(3);
+                    })
+                    .toArray();
+            int[] contacts = random.ints(subscribers.length, 0, 5).toArray();
+            return new Credits(
+                    random.nextLong(1L << 40), random.nextInt(100), subscribers.length, subscribers, closed, contacts);
+        }
+
+        @Override
+        public void close() {
+            world.close();
+            store.table().close();
+        }
+    }
+}

@@ -1,4 +1,0 @@
-package dev.tercet.route;
-
-/** Epochs that a log should have and cannot read: those after one epoch, through another. */
-public record Gap(long after, long through) {}

@@ -1,8 +1,0 @@
-package dev.tercet.runtime.tuning;
-
-/** Feeds between sites and between nodes. */
-public final class FeedTuning extends DerivedSection {
-    FeedTuning(Draw draw, Deadlines deadlines) {
-        super(draw, deadlines);
-    }
-}

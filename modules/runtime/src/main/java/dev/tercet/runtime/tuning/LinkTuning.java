@@ -1,8 +1,0 @@
-package dev.tercet.runtime.tuning;
-
-/** The health of links, relays and backoff. */
-public final class LinkTuning extends DerivedSection {
-    LinkTuning(Draw draw, Deadlines deadlines) {
-        super(draw, deadlines);
-    }
-}

@@ -1,8 +1,0 @@
-package dev.tercet.runtime.tuning;
-
-/** The replicated log that holds a lane. */
-public final class LogTuning extends DerivedSection {
-    LogTuning(Draw draw, Deadlines deadlines) {
-        super(draw, deadlines);
-    }
-}

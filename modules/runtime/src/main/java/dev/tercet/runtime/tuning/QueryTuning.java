@@ -1,8 +1,0 @@
-package dev.tercet.runtime.tuning;
-
-/** Answering questions. */
-public final class QueryTuning extends DerivedSection {
-    QueryTuning(Draw draw, Deadlines deadlines) {
-        super(draw, deadlines);
-    }
-}

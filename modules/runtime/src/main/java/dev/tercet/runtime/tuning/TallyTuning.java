@@ -1,8 +1,0 @@
-package dev.tercet.runtime.tuning;
-
-/** Totals, their history and their files. */
-public final class TallyTuning extends DerivedSection {
-    TallyTuning(Draw draw, Deadlines deadlines) {
-        super(draw, deadlines);
-    }
-}

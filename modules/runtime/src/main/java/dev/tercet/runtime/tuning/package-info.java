@@ -1,2 +1,0 @@
-/** Every timeout, period and buffer size of the protocol, each with its reason. */
-package dev.tercet.runtime.tuning;

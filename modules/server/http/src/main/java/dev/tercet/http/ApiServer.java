@@ -1,0 +1,166 @@
+package dev.tercet.http;
+
+import dev.tercet.platform.Counters;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
+
+/** The public contract over HTTP: Jetty, with a thread for each request. */
+public final class ApiServer implements AutoCloseable {
+    /** Room for 1,000 numbers in a query, commas escaped. */
+    private static final int HEAD_BYTES = 32 << 10;
+
+    private static final int ACCEPT_QUEUE = 1_024;
+    private static final long HSTS_S = 31_536_000;
+
+    /**
+     * @param port 0 for any
+     * @param tls null for plain HTTP
+     * @param tokens null to let everybody in
+     */
+    public record Options(String host, int port, SSLContext tls, Tokens tokens, Path auditFolder, Limits limits) {}
+
+    /**
+     * At most one a connection. They are not virtual: those stay on their carriers while they load a class, so a crowd
+     * of first requests could take every carrier, and wait for good for a thread that needs one.
+     */
+    private final ExecutorService requests = Executors.newCachedThreadPool(
+            Thread.ofPlatform().daemon().name("request-", 0).factory());
+
+    private final ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("sweeper").factory());
+    private final List<Route> routes = new ArrayList<>();
+    private final AuditCounts auditCounts;
+    private final Metrics metrics;
+    private final Ticker ticker;
+    private final Server server;
+    private final ServerConnector connector;
+
+    private ApiServer(Options options, Backend backend) throws IOException {
+        Limits limits = options.limits();
+        AuditLog audit = new AuditLog(options.auditFolder(), limits.auditBytesPerDay(), InstantSource.system());
+        auditCounts = new AuditCounts(audit);
+        ticker = new Ticker(backend.answers());
+        Connections connections = new Connections(limits.connections(), limits.timeoutMs());
+        RecentStatus status = new RecentStatus(backend.operations());
+        metrics = new Metrics(status, connections);
+        Gate gate = new Gate(
+                options.tokens(),
+                backend.operations(),
+                requests,
+                metrics.quota("anonymous requests", limits.connections() / 4));
+        IngestQuota quota = new IngestQuota(backend.operations(), requests);
+        routes.addAll(new IngestEndpoints(backend.ingest(), quota, status, auditCounts, metrics, limits).routes());
+        routes.addAll(new AnswerEndpoints(backend.answers(), audit, metrics, limits).routes());
+        routes.add(new WatchEndpoint(backend.answers(), ticker, status, gate, audit, metrics, limits).route());
+        routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());
+        routes.addAll(new TokenEndpoints(backend.operations(), audit, metrics).routes());
+
+        server = new Server(threads());
+        connector = connector(options, connections);
+        server.addConnector(connector);
+        // Connections makes room as each one opens. This bounds those that are accepted before it has had its turn.
+        server.addBean(new NetworkConnectionLimit(limits.connections() + limits.connections() / 8, connector));
+        server.setHandler(new Router(routes, gate, auditCounts, metrics, connections, limits));
+        server.setErrorHandler(Router::reject);
+        sweeper.scheduleWithFixedDelay(
+                connections::sweep, limits.timeoutMs(), limits.timeoutMs(), TimeUnit.MILLISECONDS);
+        sweeper.scheduleWithFixedDelay(
+                auditCounts::flush, AuditCounts.FLUSH_MS, AuditCounts.FLUSH_MS, TimeUnit.MILLISECONDS);
+    }
+
+    public static ApiServer start(Options options, Backend backend) throws IOException {
+        ApiServer api = new ApiServer(options, backend);
+        try {
+            api.server.start();
+        } catch (Exception e) {
+            api.close();
+            throw new IOException(
+                    "cannot serve clients at " + options.host() + ":" + options.port() + ": "
+                            + Objects.requireNonNullElse(e.getCause(), e).getMessage(),
+                    e);
+        }
+        return api;
+    }
+
+    /** Adds the protocol's counters to {@code /metrics}. The server starts first, so it gets them later. */
+    public void expose(Counters counters) {
+        metrics.expose(counters);
+    }
+
+    public int port() {
+        return connector.getLocalPort();
+    }
+
+    List<Route> routes() {
+        return routes;
+    }
+
+    /** Drops the connections. A batch in flight gets no reply, which the contract calls unknown. */
+    @Override
+    public void close() throws IOException {
+        try (ticker) {
+            server.stop();
+        } catch (Exception e) {
+            throw new IOException("the HTTP server did not stop cleanly", e);
+        } finally {
+            sweeper.shutdownNow();
+            requests.shutdownNow();
+            auditCounts.flush();
+        }
+    }
+
+    private QueuedThreadPool threads() {
+        QueuedThreadPool pool = new QueuedThreadPool(16, 2);
+        pool.setName("http");
+        pool.setReservedThreads(0);
+        pool.setStopTimeout(0);
+        pool.setVirtualThreadsExecutor(requests);
+        return pool;
+    }
+
+    private ServerConnector connector(Options options, Connections connections) {
+        HttpConfiguration http = new HttpConfiguration();
+        http.setSendServerVersion(false);
+        http.setRequestHeaderSize(HEAD_BYTES);
+        // Paths are never mapped to files after decoding, so an escaped slash or percent sign is just a character.
+        http.setUriCompliance(UriCompliance.DEFAULT.with(
+                "names",
+                UriCompliance.Violation.AMBIGUOUS_PATH_SEPARATOR,
+                UriCompliance.Violation.AMBIGUOUS_PATH_ENCODING,
+                UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS));
+        HttpConnectionFactory factory = new HttpConnectionFactory(http);
+        factory.setInputBufferSize(64 << 10);
+        factory.addEventListener(connections);
+        SslContextFactory.Server tls = null;
+        if (options.tls() != null) {
+            http.addCustomizer(new SecureRequestCustomizer(false, false, HSTS_S, false));
+            tls = new SslContextFactory.Server();
+            tls.setSslContext(options.tls());
+        }
+        ServerConnector made = new ServerConnector(server, 1, 1, AbstractConnectionFactory.getFactories(tls, factory));
+        made.setHost(options.host());
+        made.setPort(options.port());
+        made.setAcceptQueueSize(ACCEPT_QUEUE);
+        made.setIdleTimeout(Connections.KEEP_ALIVE_MS);
+        return made;
+    }
+}

@@ -1,0 +1,104 @@
+package dev.tercet.http;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.platform.Counters;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+
+/** What Prometheus sees. No label holds a subscriber, a producer or anything else that a client chooses. */
+final class Metrics {
+    static final String MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8";
+    private static final Duration[] BUCKETS = LongStream.of(5, 25, 50, 100, 250, 500, 1_000, 2_000, 5_000, 15_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
+
+    private record Served(String route, int status) {}
+
+    private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    private final Map<Served, Timer> timers = new ConcurrentHashMap<>();
+    private final Counter records = Counter.builder("tercet.records")
+            .description("Records acknowledged through this node")
+            .register(registry);
+    private final StatusGauges gauges = new StatusGauges(registry);
+    private final RecentStatus status;
+
+    Metrics(RecentStatus status, Connections connections) {
+        this.status = status;
+        new JvmMemoryMetrics().bindTo(registry);
+        Gauge.builder("tercet.ready", () -> status.isReady() ? 1 : 0)
+                .description("1 once this node has joined and caught up")
+                .register(registry);
+        Gauge.builder("tercet.http.connections", connections::count)
+                .description("Open client connections")
+                .register(registry);
+        FunctionCounter.builder("tercet.http.connections.displaced", connections, Connections::displaced)
+                .description("Connections that were closed to make room for new ones")
+                .register(registry);
+        // A counter that first appears at 1 shows no increase, and the first refusal would raise no alert.
+        for (ErrorCode code : ErrorCode.values()) {
+            failures(code.id(), code == ErrorCode.IN_DOUBT ? "unknown" : "refused");
+        }
+    }
+
+    /** Each becomes a series such as {@code tercet_disk_retries_total}. */
+    void expose(Counters counters) {
+        for (var counter : dev.tercet.platform.Counter.values()) {
+            String name = "tercet." + counter.name().toLowerCase(Locale.ROOT).replace('_', '.');
+            FunctionCounter.builder(name, counters, all -> all.get(counter))
+                    .description(counter.description())
+                    .register(registry);
+        }
+    }
+
+    Quota quota(String what, long capacity) {
+        Quota quota = new Quota(what, capacity);
+        Gauge.builder("tercet.http.quota.ratio", quota::fullness)
+                .tag("of", what)
+                .description("How much is in use of what clients may hold")
+                .register(registry);
+        return quota;
+    }
+
+    void served(String route, int status, long nanos) {
+        timers.computeIfAbsent(
+                        new Served(route, status),
+                        _ -> Timer.builder("tercet.http.request")
+                                .description("From a request's head to the end of its reply")
+                                .tags("route", route, "status", Integer.toString(status))
+                                .serviceLevelObjectives(BUCKETS)
+                                .register(registry))
+                .record(nanos, TimeUnit.NANOSECONDS);
+    }
+
+    void acknowledged(int count) {
+        records.increment(count);
+    }
+
+    void notAcknowledged(Problem problem) {
+        failures(problem.code(), problem.outcome()).increment();
+    }
+
+    synchronized byte[] scrape() {
+        gauges.show(status.get());
+        return registry.scrape().getBytes(StandardCharsets.UTF_8);
+    }
+
+    private Counter failures(String code, String outcome) {
+        return Counter.builder("tercet.ingest.failures")
+                .description("Batches that were not acknowledged")
+                .tags("code", code, "outcome", outcome)
+                .register(registry);
+    }
+}

@@ -1,0 +1,70 @@
+package dev.tercet.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.platform.Counter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MetricsTest extends Served {
+    private static final Pattern NAME = Pattern.compile("\\b(tercet|jvm)_[a-z_]+");
+
+    @Test
+    void showsStatus() throws IOException {
+        assertThat(metric("tercet_watermark_age_seconds")).isEqualTo(20);
+        assertThat(metric("tercet_held_back{kind=\"site\",name=\"lagos\"}")).isEqualTo(1);
+        assertThat(metric("tercet_link_sent_bytes{from=\"oslo\",to=\"lagos\"}")).isEqualTo(99);
+        assertThat(metric("tercet_redundant")).isZero();
+        assertThat(metric("tercet_scrub_checked_timestamp_seconds{name=\"slices/0-0\"}"))
+                .isEqualTo(1);
+        assertThat(metric("tercet_scrub_verified{name=\"slices/0-0\"}")).isZero();
+    }
+
+    @Test
+    void showsEveryCounterOfTheProtocol() throws IOException {
+        for (Counter counter : Counter.values()) {
+            String series = "tercet_" + counter.name().toLowerCase(Locale.ROOT) + "_total";
+            counters.increment(counter);
+            assertThat(metric(series)).as(series).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void showsNothingThatClientsChose() throws IOException {
+        assertThat(scrapeAfter("/v1/subscribers/4791234567", "/4791234567"))
+                .contains("route=\"/v1/subscribers/{number}\"")
+                .doesNotContain("4791234567");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"prometheus/alerts.yml", "grafana/dashboard.json"})
+    void deployedFilesUseOnlyMetricsThatExist(String file) throws IOException {
+        List<String> served = scrapeAfter("/v1/count")
+                .lines()
+                .map(line -> line.split("[{ ]")[0])
+                .toList();
+        List<String> used = NAME.matcher(Files.readString(Path.of("../../../deploy", file)))
+                .results()
+                .map(MatchResult::group)
+                .toList();
+        assertThat(used).isNotEmpty().isSubsetOf(served);
+    }
+
+    /** On one connection, because a request is timed only after its reply has gone. */
+    private String scrapeAfter(String... paths) throws IOException {
+        try (Wiretap wire = connect()) {
+            for (String path : paths) {
+                wire.send(Wiretap.head("GET " + path, operator)).reply();
+            }
+            return wire.send(Wiretap.head("GET /metrics", null)).reply().text();
+        }
+    }
+}

@@ -1,0 +1,186 @@
+package dev.tercet.node;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.tercet.bookkeeper.Storage;
+import dev.tercet.engine.Engine;
+import dev.tercet.http.ApiServer;
+import dev.tercet.http.Backend;
+import dev.tercet.http.Limits;
+import dev.tercet.jvm.FileDisk;
+import dev.tercet.jvm.GrpcNetwork;
+import dev.tercet.jvm.HostScheduler;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.model.TopologyFile;
+import dev.tercet.platform.FolderCheck;
+import dev.tercet.platform.Platform;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One production process: the engine on real threads, files and storage, behind the HTTP API. */
+public final class Node {
+    private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+    /** Nothing depends on a clean stop, so one that drags is cut short. */
+    private static final long STOP_S = 5;
+
+    private static final long MIB = 1 << 20;
+    /** Ingest is then refused for lack of memory before a tally runs out of ids, which takes over 1.6 TB. */
+    private static final long MAX_MEMORY_BYTES = 1L << 40;
+    /** Held because the JDK forgets the level of a logger that nobody refers to. */
+    private static final java.util.logging.Logger GRPC_LOG = java.util.logging.Logger.getLogger("io.grpc");
+
+    private final NodeOptions options;
+    private final Topology topology;
+    private final Topology.Node self;
+    private final Secrets secrets;
+    private final Bridge bridge;
+
+    private Node(NodeOptions options) throws IOException {
+        this.options = options;
+        this.topology = TopologyFile.read(options.config());
+        this.self = topology.node(options.name())
+                .orElseThrow(() -> new TercetException(
+                        ErrorCode.BAD_REQUEST, options.config() + " has no node named " + options.name()));
+        this.secrets = Secrets.load(options.secrets(), options.name());
+        Secrets.requireOutside(options.secrets(), options.data());
+        this.bridge = new Bridge(
+                options.linkCounters() == null ? UnaryOperator.identity() : new LinkCounters(options.linkCounters()));
+        if (!options.insecure()) {
+            secrets.requireSafeToListenAt(self.host());
+            secrets.requireSafeToListenAt(httpHost());
+        }
+    }
+
+    /**
+     * Returns when the process is told to end. Fails with CONFLICT if the node has no place in the cluster any more.
+     */
+    public static void run(NodeOptions options) throws IOException {
+        GRPC_LOG.setLevel(java.util.logging.Level.SEVERE);
+        Node node = new Node(options);
+        Thread running = Thread.currentThread();
+        CompletableFuture<Void> stopped = new CompletableFuture<>();
+        AtomicBoolean told = new AtomicBoolean();
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+            told.set(true);
+            running.interrupt();
+            stopped.completeOnTimeout(null, STOP_S, TimeUnit.SECONDS).join();
+        }));
+        try (DataFolder data = new DataFolder(options.data())) {
+            node.serve(data);
+        } catch (InterruptedException e) {
+            LOG.info("{} has stopped", options.name());
+        } catch (IOException | RuntimeException e) {
+            // Whatever was still being started fails in its own way when it is interrupted.
+            if (!told.get()) {
+                throw e;
+            }
+        } finally {
+            stopped.complete(null);
+        }
+    }
+
+    private void serve(DataFolder data) throws IOException, InterruptedException {
+        // Before anything votes or serves. Storage checks its own folders in the same way.
+        FolderCheck.ownerOf(new FileDisk(data.files()), self.name());
+        CompletableFuture<Void> warmUp =
+                WarmUp.start(data.scratch(), threads(), Duration.ofSeconds(options.warmUpS()));
+        Optional<Path> tlsFolder = secrets.tls() == null ? Optional.empty() : Optional.of(options.secrets());
+        try (ApiServer server = serveClients(data);
+                ClockOffset offset = new ClockOffset(options.clockOffsetFile());
+                HostScheduler scheduler = new HostScheduler(offset);
+                GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, self.name(), tlsFolder);
+                Storage storage = Storage.start(topology, self.name(), data.storage(), options.secrets(), network);
+                // Closed first, so that no task finds its storage or network gone.
+                HostScheduler _ = scheduler) {
+            storage.failure().thenAccept(scheduler::halt);
+            warmUp.get();
+            Platform platform = new Platform(
+                    scheduler,
+                    scheduler.scope(),
+                    new SharedTopology(network, storage::learn),
+                    storage.registry(),
+                    storage.ledgers(),
+                    new FileDisk(data.files()),
+                    threads(),
+                    memoryBytes(),
+                    () -> sum(network.bytesSent(), storage.bytesSent()));
+            server.expose(platform.counters());
+            Engine engine = new Engine(platform, topology, self.name());
+            platform.scope()
+                    .async(() -> {
+                        engine.start();
+                        engine.scrubber()
+                                .register(
+                                        platform.scope(),
+                                        "storage",
+                                        throttle -> throttle.accept(scheduler.offload(storage::scrub)));
+                        bridge.open(
+                                platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
+                        network.dialAll();
+                        return scheduler.await(engine.retired());
+                    })
+                    .get();
+            throw new TercetException(ErrorCode.CONFLICT, "the site of " + self.name() + " has been retired");
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof TercetException known
+                    ? known
+                    : new IllegalStateException("the engine did not start", e.getCause());
+        }
+    }
+
+    private ApiServer serveClients(DataFolder data) throws IOException {
+        Limits limits = Limits.forHeap(Runtime.getRuntime().maxMemory());
+        ApiServer server = ApiServer.start(
+                new ApiServer.Options(
+                        httpHost(), self.httpPort(), secrets.tls(), secrets.tokens(), data.audit(), limits),
+                bridge.outside());
+        LOG.info(
+                "{} serves {}://{}:{} {}, with {} threads and {} MB for the graph; waiting for a majority of the sites",
+                self.name(),
+                secrets.tls() == null ? "http" : "https",
+                httpHost(),
+                server.port(),
+                secrets.tokens() == null ? "to anybody" : "to holders of tokens",
+                threads(),
+                memoryBytes() / MIB);
+        return server;
+    }
+
+    private String httpHost() {
+        return Objects.requireNonNullElse(options.httpHost(), self.host());
+    }
+
+    private int threads() {
+        return options.threads() > 0 ? options.threads() : Runtime.getRuntime().availableProcessors();
+    }
+
+    /** The graph lies off the heap. A quarter of what the heap leaves goes to network buffers and the page cache. */
+    private long memoryBytes() {
+        if (options.memoryMb() > 0) {
+            return Math.min(options.memoryMb() * MIB, MAX_MEMORY_BYTES);
+        }
+        long machineBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.clamp((machineBytes - Runtime.getRuntime().maxMemory()) / 4 * 3, 256 * MIB, MAX_MEMORY_BYTES);
+    }
+
+    private static Map<String, Long> sum(Map<String, Long> some, Map<String, Long> more) {
+        Map<String, Long> all = new TreeMap<>(some);
+        more.forEach((site, bytes) -> all.merge(site, bytes, Long::sum));
+        return all;
+    }
+}

@@ -1,0 +1,59 @@
+package dev.tercet.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.http.Backend;
+import dev.tercet.jvm.HostScheduler;
+import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+class BridgeTest {
+    private static final Ingest.Batch BATCH = new Ingest.Batch(null, 0, Edges.wrap(1, 2));
+
+    private final Bridge bridge = new Bridge(UnaryOperator.identity());
+    private final Ingest outside = bridge.outside().ingest();
+
+    private record Saving(Supplier<Receipt> save) implements Ingest {
+        @Override
+        public Receipt save(Batch batch) {
+            return save.get();
+        }
+
+        @Override
+        public long stampOf(String site, String producer, long sequence) {
+            throw new TercetException(ErrorCode.NOT_FOUND, "not saved");
+        }
+    }
+
+    @Test
+    void refusesUntilOpenAndThenCallsFromATask() {
+        assertThatThrownBy(() -> outside.save(BATCH)).hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
+        try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
+            bridge.open(
+                    scheduler.scope(),
+                    new Backend(new Saving(() -> scheduler.offload(() -> new Ingest.Receipt(7, 1))), null, null));
+            assertThat(outside.save(BATCH).stamp()).isEqualTo(7);
+            assertThatThrownBy(() -> outside.stampOf("oslo", "p", 1))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
+        }
+    }
+
+    @Test
+    void aSaveCutShortByShutdownIsNotARefusal() {
+        try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
+            Ingest halfway = new Saving(() -> {
+                scheduler.scope().close();
+                return scheduler.await(new CompletableFuture<>());
+            });
+            bridge.open(scheduler.scope(), new Backend(halfway, null, null));
+            assertThatThrownBy(() -> outside.save(BATCH)).hasFieldOrPropertyWithValue("code", ErrorCode.NO_REPLY);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package dev.tercet.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void refusesAnExposedHostOrAnUnknownNameBeforeItTouchesTheDisk() throws IOException {
+        assertThatThrownBy(() -> run("127.0.0.1", "oslo-1", "0.0.0.0"))
+                .hasMessageContaining("refusing to listen at 0.0.0.0");
+        assertThatThrownBy(() -> run("192.0.2.1", "oslo-1", "127.0.0.1"))
+                .hasMessageContaining("refusing to listen at 192.0.2.1");
+        assertThatThrownBy(() -> run("127.0.0.1", "bergen-1", null)).hasMessageContaining("no node named bergen-1");
+        assertThat(folder.resolve("data")).doesNotExist();
+    }
+
+    private void run(String osloHost, String name, String httpHost) throws IOException {
+        String example = Files.readString(Path.of("../../../deploy/five-sites.json"));
+        Path config =
+                Files.writeString(folder.resolve("cluster.json"), example.replace("oslo-1.example.net", osloHost));
+        Node.run(new NodeOptions(config, name, folder.resolve("data"), false, null, httpHost, 0, 0, null, null, 0));
+    }
+}

@@ -1,0 +1,65 @@
+package dev.tercet.cli;
+
+import dev.tercet.client.ClusterFile;
+import dev.tercet.local.ClusterOptions;
+import dev.tercet.local.LocalCluster;
+import dev.tercet.model.Topology;
+import dev.tercet.model.TopologyFile;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** What a new local cluster looks like. */
+final class LocalShape {
+    @Option(
+            names = "--topology",
+            paramLabel = "FILE",
+            description = "Sites and links; nodes may be left out. Default: Halvard's five sites.")
+    private Path topology;
+
+    @Option(names = "--nodes-per-site", paramLabel = "N", description = "Default: 2.")
+    private int nodesPerSite;
+
+    @Option(names = "--slices", paramLabel = "N", description = "How many parts each site's graph is split into.")
+    private int slices;
+
+    @Option(
+            names = "--memory-mb",
+            paramLabel = "MB",
+            description = "Each node's budget for the graph. Default: a share of the machine.")
+    private long memoryMb;
+
+    @Option(names = "--tls", description = "Use HTTPS, and mutual TLS between nodes.")
+    private boolean tls;
+
+    @Option(
+            names = "--isolatable",
+            description = "Emulate the network inside sites too, which 'cluster isolate' needs.")
+    private boolean isolatable;
+
+    @Option(
+            names = "--jvm-warm-up",
+            paramLabel = "SECONDS",
+            description =
+                    "How long a new cluster's nodes warm up on scratch data. Default: 20 with 16 cores or more, otherwise 0.")
+    private int warmUpS = ClusterOptions.defaultWarmUpS();
+
+    Topology topology() {
+        return topology == null ? Topology.halvard() : TopologyFile.read(topology);
+    }
+
+    LocalCluster up(Path directory, boolean owned) {
+        return up(directory, topology(), owned);
+    }
+
+    LocalCluster up(Path directory, Topology sites, boolean owned) {
+        return LocalCluster.up(directory, sites, options(owned));
+    }
+
+    ClusterOptions options(boolean owned) {
+        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned, warmUpS);
+    }
+
+    static String console(ClusterFile cluster) {
+        return cluster.nodes().getFirst().url() + "/#token=" + cluster.token();
+    }
+}

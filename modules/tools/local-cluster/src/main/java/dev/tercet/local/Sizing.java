@@ -1,0 +1,84 @@
+package dev.tercet.local;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.tercet.model.Settings;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Shares one machine among many JVMs, each of which would otherwise size itself as if it had all of it. */
+record Sizing(int cores, long machineMb, int nodes) {
+    /** Two nodes survive the loss of one. More would only compile the same code again, on the same cores. */
+    static final int DEFAULT_NODES_PER_SITE = 2;
+
+    private static final int LARGE_MACHINE_CORES = 16;
+    private static final int WARM_UP_S = 20;
+    private static final int SMALL_MACHINE_CORES = 4;
+
+    private static final int SMALL_MACHINE_EPOCH_MS = 500;
+    /** On a small machine, starting ten JVMs is most of the work. They run only our own jars, which need no verifying. */
+    private static final List<String> SMALL_MACHINE_FLAGS = List.of(
+            "-XX:+UseSerialGC",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:+UnlockDiagnosticVMOptions",
+            "-XX:-BytecodeVerificationRemote");
+
+    static Sizing ofThisMachine(int nodes) {
+        OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+        return new Sizing(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, nodes);
+    }
+
+    /** A smaller machine cannot take the load at which warming up would matter. */
+    static int defaultWarmUpS() {
+        return Runtime.getRuntime().availableProcessors() >= LARGE_MACHINE_CORES ? WARM_UP_S : 0;
+    }
+
+    static boolean isSmallMachine() {
+        return Runtime.getRuntime().availableProcessors() <= SMALL_MACHINE_CORES;
+    }
+
+    /** Even an empty epoch costs messages, so by default a small machine gets fewer lanes and longer epochs. */
+    static Settings affordable(Settings given) {
+        boolean chosen = !given.epochMs().equals(Settings.DEFAULT.epochMs())
+                || !given.lanesPerSite().equals(Settings.DEFAULT.lanesPerSite());
+        return chosen || !isSmallMachine() ? given : given.withEpochs(SMALL_MACHINE_EPOCH_MS, 1);
+    }
+
+    /** Twice a fair share, since nodes work in bursts. */
+    int threads() {
+        return Math.clamp(Math.ceilDiv(2 * cores, nodes), 2, Math.max(2, cores));
+    }
+
+    /** The graph lies off the heap. */
+    long budgetMb() {
+        return Math.max(256, shareMb() / 2);
+    }
+
+    List<String> nodeFlags(long budgetMb) {
+        long heapMb = Math.clamp(shareMb() * 3 / 10, 512, 4096);
+        List<String> flags = new ArrayList<>(List.of(
+                "-Xms" + heapMb / 2 + "m",
+                "-Xmx" + heapMb + "m",
+                "-XX:+UseTransparentHugePages",
+                // Otherwise, loading the libraries would cause several full collections.
+                "-XX:MetaspaceSize=160m",
+                "-XX:MaxDirectMemorySize=" + (budgetMb + 1024) + "m",
+                // Sizes the threads of the collector, the compiler, the common pool and Netty.
+                "-XX:ActiveProcessorCount=" + threads()));
+        flags.addAll(isSmallMachine() ? SMALL_MACHINE_FLAGS : List.of("-XX:+UseG1GC"));
+        return flags;
+    }
+
+    List<String> emulatorFlags() {
+        return List.of(
+                "-Xmx256m",
+                "-XX:MaxDirectMemorySize=2g",
+                "-XX:+UseSerialGC",
+                "-XX:ActiveProcessorCount=" + Math.clamp(cores / 5, 1, 10));
+    }
+
+    /** A fifth of the machine is left for clients and the page cache. */
+    private long shareMb() {
+        return machineMb * 4 / 5 / nodes;
+    }
+}

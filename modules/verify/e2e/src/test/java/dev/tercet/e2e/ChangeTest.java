@@ -1,0 +1,34 @@
+package dev.tercet.e2e;
+
+import dev.tercet.checker.Fault.Kind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Growing and replanning under load, here with TLS on every connection. */
+@Execution(ExecutionMode.CONCURRENT)
+class ChangeTest {
+    @Test
+    void theClusterMayGrowAndReplanWhileANodeFails() throws Exception {
+        Scenario.run("change-with-tls", Clique.threeSites(), Scenario.TWO_NODES_A_SITE.withTls(), scenario -> {
+            scenario.during(Kind.CHANGE, "add", () -> {
+                int before = scenario.status("oslo").orElseThrow().generation();
+                String added = scenario.cluster.add("madrid");
+                scenario.awaitStatus(
+                        "the new node has work",
+                        status -> status.generation() > before
+                                && status.nodes().stream()
+                                        .anyMatch(node -> node.name().equals(added) && node.work() > 0));
+                scenario.awaitWhole();
+            });
+            scenario.during(Kind.CHANGE, "replan-and-kill:madrid-2", () -> {
+                int next = scenario.cluster.client().replan(null);
+                scenario.cluster.kill("madrid-2");
+                scenario.outlast();
+                scenario.cluster.start("madrid-2");
+                scenario.awaitStatus("the new plan answers", status -> status.generation() >= next);
+                scenario.awaitWhole();
+            });
+        });
+    }
+}

@@ -1,0 +1,119 @@
+package dev.tercet.simulation;
+
+import dev.tercet.api.Moment;
+import dev.tercet.fakes.Machine;
+import dev.tercet.platform.Scope;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/** Asks every kind of question, in every way, at every node, and records the answers. Errors are not recorded. */
+final class Analysts {
+    private static final int MAX_GAP_MILLIS = 400;
+    private static final int PULSE_MILLIS = 1_000;
+    private static final int RECENT_BATCHES = 20;
+
+    private final Cluster cluster;
+    private final Traffic traffic;
+    private final History history;
+    private final Scope scope;
+
+    Analysts(Cluster cluster, Traffic traffic, History history) {
+        this.cluster = cluster;
+        this.traffic = traffic;
+        this.history = history;
+        this.scope = cluster.world.scope().child();
+    }
+
+    void start() {
+        scope.spawn("analyst", () -> {
+            while (true) {
+                scope.spawn("question", () -> ask(cluster.pick(cluster.world.machines()), anyQuestion(), anyMoment()));
+                cluster.sleep(cluster.random.nextLong(MAX_GAP_MILLIS));
+            }
+        });
+        scope.spawn("pulse", this::watchCounts);
+    }
+
+    void stop() {
+        scope.close();
+    }
+
+    /** Asks for the count at each site every second, so that the checkers of freshness do not depend on luck. */
+    private void watchCounts() {
+        for (int beat = 0; ; beat++) {
+            Moment moment = beat % 3 == 0 ? new Moment(true, 0, null, Moment.DEFAULT_TIMEOUT_MS) : Moment.LATEST;
+            for (int site = 0; site < cluster.sites(); site++) {
+                List<Machine> running = cluster.world.machines(site).stream()
+                        .filter(Machine::isRunning)
+                        .toList();
+                if (!running.isEmpty()) {
+                    Machine machine = running.get(beat % running.size());
+                    scope.spawn("question", () -> ask(machine, new Question.Count(), moment));
+                }
+            }
+            cluster.sleep(PULSE_MILLIS);
+        }
+    }
+
+    /** Returns the reply, having recorded it if it was an answer. */
+    Cluster.Reply<Question.Result> ask(Machine machine, Question question, Moment moment) {
+        long askedMillis = cluster.now();
+        Cluster.Reply<Question.Result> reply = cluster.ask(machine, engine -> question.ask(engine.answers(), moment));
+        if (reply.isOk()) {
+            history.answers.add(new History.Answer(
+                    machine.name(), machine.site(), question, moment, askedMillis, cluster.now(), reply.get()));
+        }
+        return reply;
+    }
+
+    List<Question> oneOfEachKind() {
+        return IntStream.range(0, 6).mapToObj(this::question).toList();
+    }
+
+    private Question anyQuestion() {
+        return question(cluster.pick(List.of(0, 1, 1, 1, 1, 2, 3, 3, 4, 5)));
+    }
+
+    private Question question(int kind) {
+        int windowS = Math.min(
+                cluster.pick(List.of(1, 5, 20, 60, 900)),
+                cluster.topology().settings().historyS());
+        return switch (kind) {
+            case 0 -> new Question.Count();
+            case 1 ->
+                new Question.Subscribers(LongStream.generate(traffic::anyNumber)
+                        .limit(1 + cluster.random.nextInt(6))
+                        .boxed()
+                        .toList());
+            case 2 -> new Question.Triangles(traffic.anyNumber(), cluster.pick(List.of(7, 50, 1_000)));
+            case 3 -> new Question.Surges(windowS, cluster.pick(List.of(1, 5, 100)));
+            case 4 -> new Question.Rings(windowS, 5);
+            default ->
+                new Question.Past(
+                        cluster.oneIn(2) ? Recount.EVERYONE : traffic.anyNumber(),
+                        windowS,
+                        2 + cluster.random.nextInt(5));
+        };
+    }
+
+    private Moment anyMoment() {
+        boolean local = cluster.oneIn(3);
+        return switch (cluster.random.nextInt(4)) {
+            case 0 -> new Moment(local, recentStamp(), null, Moment.DEFAULT_TIMEOUT_MS);
+            case 1 ->
+                new Moment(local, 0, cluster.now() - cluster.random.nextLong(1 + cluster.world.elapsedMillis()), 1_000);
+            default -> new Moment(local, 0, null, Moment.DEFAULT_TIMEOUT_MS);
+        };
+    }
+
+    private long recentStamp() {
+        List<Batch> batches = history.batches;
+        return batches.isEmpty()
+                ? 0
+                : batches.get(batches.size() - 1 - cluster.random.nextInt(Math.min(RECENT_BATCHES, batches.size())))
+                        .acknowledgement()
+                        .map(Batch.Attempt::stamp)
+                        .orElse(0L);
+    }
+}

@@ -1,0 +1,210 @@
+package dev.tercet.simulation;
+
+import dev.tercet.api.Operations;
+import dev.tercet.engine.Engine;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.World;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Platform;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The production engine on every machine of a world, started and reached as an operator and clients would. */
+final class Cluster {
+    /**
+     * What a client got back.
+     *
+     * @param error null with a value, and null too if nothing came back
+     */
+    record Reply<T>(@Nullable T value, @Nullable ErrorCode error, String detail) {
+        boolean isOk() {
+            return value != null;
+        }
+
+        T get() {
+            return Objects.requireNonNull(value, detail);
+        }
+    }
+
+    static final long OPERATOR_TIMEOUT_MILLIS = 60_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
+    private static final long CLIENT_TIMEOUT_MILLIS = 20_000;
+    private static final int MAX_CLIENT_DELAY_MILLIS = 10;
+
+    final World world;
+    final Scenario scenario;
+    final RandomGenerator random;
+    private final UnaryOperator<Platform> plantedBug;
+    private final Map<String, Engine> engines = new HashMap<>();
+    private final Set<Integer> lostSites = new TreeSet<>();
+    private Topology topology;
+
+    Cluster(World world, Scenario scenario, UnaryOperator<Platform> plantedBug) {
+        this.scenario = scenario;
+        this.world = world;
+        this.random = world.random();
+        this.topology = world.topology();
+        this.plantedBug = plantedBug;
+        if (scenario.hasFallibleVoters()) {
+            world.makeVotersFallible(new ProductVoterRule(this));
+        }
+    }
+
+    Topology topology() {
+        return topology;
+    }
+
+    int sites() {
+        return topology.sites().size();
+    }
+
+    /** Those that have not been given up for lost. */
+    List<Integer> liveSites() {
+        return IntStream.range(0, sites())
+                .filter(site -> !lostSites.contains(site))
+                .boxed()
+                .toList();
+    }
+
+    List<Machine> liveMachines() {
+        return world.machines().stream()
+                .filter(machine -> !lostSites.contains(machine.site()))
+                .toList();
+    }
+
+    /** Whether one more site can go and leave both a quorum and two sites for copies. */
+    boolean canSpareASite() {
+        return 2 * (liveSites().size() - 1) > sites();
+    }
+
+    void giveUp(int site) {
+        lostSites.add(site);
+    }
+
+    void takeBack(int site) {
+        lostSites.remove(site);
+    }
+
+    Machine addNode(int site) {
+        topology = Shapes.withOneMoreNode(topology, site);
+        return world.addMachine(topology.nodeNames(site).getLast(), site);
+    }
+
+    void boot(Machine machine) {
+        if (machine.haltReason().isPresent() && machine.disk().errors() == 0) {
+            throw new Violation(
+                    Simulation.NO_HALT,
+                    machine.name() + " had no I/O error: "
+                            + machine.haltReason().get());
+        }
+        LOG.info("Booting {}", machine.name());
+        Platform platform = machine.boot(scenario.tuning());
+        Engine engine = new Engine(plantedBug.apply(platform), topology, machine.name());
+        engines.put(machine.name(), engine);
+        platform.scope().spawn("main", () -> {
+            try {
+                engine.start();
+                platform.scheduler().await(engine.retired());
+            } catch (TercetException refused) {
+                LOG.warn("Cannot join: {}", refused.getMessage());
+            }
+            // The real process takes a moment to end, and serves meanwhile.
+            platform.scheduler().sleep(random.nextLong(1_000));
+            machine.kill();
+        });
+    }
+
+    /** Ends every fault, and starts whatever is down at the live sites. */
+    void heal() {
+        world.heal();
+        for (Machine machine : liveMachines()) {
+            machine.freeDisk();
+            machine.disk().heal();
+            machine.setClockOffset(0);
+            machine.setSlowness(1);
+            machine.losePowerAtWrite(0);
+            if (machine.isUp()) {
+                machine.resume();
+            } else {
+                boot(machine);
+            }
+        }
+    }
+
+    /** One request from a client beside the node, which it can reach whatever the state of the cluster's network. */
+    <T> Reply<T> ask(Machine machine, Function<Engine, T> request) {
+        sleep(random.nextLong(MAX_CLIENT_DELAY_MILLIS));
+        if (!machine.isUp()) {
+            return new Reply<>(null, ErrorCode.NOT_READY, "connection refused");
+        }
+        Engine engine = Objects.requireNonNull(engines.get(machine.name()));
+        CompletableFuture<Reply<T>> reply = machine.start(() -> {
+            try {
+                return new Reply<>(request.apply(engine), null, "");
+            } catch (TercetException e) {
+                return new Reply<>(null, e.code(), e.getMessage());
+            }
+        });
+        try {
+            return world.scheduler().await(reply, CLIENT_TIMEOUT_MILLIS);
+        } catch (TercetException silence) {
+            return new Reply<>(null, null, "no reply");
+        }
+    }
+
+    /** Asks one live node after another until one answers. Not getting an answer breaks the promise. */
+    <T> T askUntilAnswered(String promise, long timeoutMillis, Function<Engine, T> request) {
+        long deadline = now() + timeoutMillis;
+        while (true) {
+            Machine machine = pick(liveMachines());
+            Reply<T> reply = ask(machine, request);
+            if (reply.isOk()) {
+                return reply.get();
+            }
+            if (now() > deadline) {
+                throw new Violation(promise, machine.name() + " still says " + reply.error() + ": " + reply.detail());
+            }
+            sleep(200);
+        }
+    }
+
+    /** Gives an operator's order, which some node must accept in time. */
+    void order(String promise, Consumer<Operations> order) {
+        askUntilAnswered(promise, OPERATOR_TIMEOUT_MILLIS, engine -> {
+            order.accept(engine.operations());
+            return true;
+        });
+    }
+
+    long now() {
+        return world.nowMillis();
+    }
+
+    void sleep(long millis) {
+        world.scheduler().sleep(millis);
+    }
+
+    <T> T pick(List<T> choices) {
+        return Shapes.pick(random, choices);
+    }
+
+    boolean oneIn(int times) {
+        return random.nextInt(times) == 0;
+    }
+}

@@ -1,0 +1,132 @@
+package dev.tercet.simulation;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.fakes.Machine;
+import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.platform.Scope;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+
+/** Every site's producers. They retry, give up, repeat themselves, reuse sequences, and ask what became of batches. */
+final class Producers {
+    private static final int MAX_GAP_MILLIS = 1_200;
+    private static final int MAX_ATTEMPTS = 6;
+
+    private final Cluster cluster;
+    private final Traffic traffic;
+    private final History history;
+    private final Scope scope;
+    private boolean stopped;
+    private int inFlight;
+
+    Producers(Cluster cluster, Traffic traffic, History history) {
+        this.cluster = cluster;
+        this.traffic = traffic;
+        this.history = history;
+        this.scope = cluster.world.scope();
+    }
+
+    void start() {
+        for (int site = 0; site < cluster.sites(); site++) {
+            int at = site;
+            scope.spawn("producer", () -> produce(at));
+        }
+    }
+
+    /** Returns once every attempt has had its outcome. */
+    void stop() {
+        stopped = true;
+        while (inFlight > 0) {
+            cluster.sleep(100);
+        }
+    }
+
+    private void produce(int site) {
+        for (long sequence = 0; !stopped; sequence += 1 + cluster.random.nextInt(2)) {
+            // Only history can show when a batch without a producer was saved.
+            boolean anonymous = cluster.oneIn(10) && !Shapes.hasShortHistory(cluster.topology());
+            String producer = anonymous ? null : "p" + cluster.random.nextInt(3);
+            Batch batch = new Batch(site, producer, sequence, traffic.nextBatch(), false);
+            history.batches.add(batch);
+            launch(() -> deliver(batch));
+            if (cluster.oneIn(2)) {
+                launch(() -> revisit(cluster.pick(history.batches)));
+            }
+            cluster.sleep(cluster.random.nextLong(MAX_GAP_MILLIS));
+        }
+    }
+
+    private void launch(Runnable work) {
+        inFlight++;
+        scope.spawn("producer", () -> {
+            work.run();
+            inFlight--;
+        });
+    }
+
+    private void deliver(Batch batch) {
+        boolean named = batch.producer != null;
+        if (named && cluster.oneIn(10)) {
+            launch(() -> send(batch));
+        }
+        send(batch);
+        int attempts = named && !cluster.oneIn(3) ? MAX_ATTEMPTS : 1;
+        for (int attempt = 1; attempt < attempts && batch.acknowledgement().isEmpty() && !stopped; attempt++) {
+            cluster.sleep(cluster.random.nextLong(attempt * 1_000L));
+            send(batch);
+        }
+        if (named && batch.acknowledgement().isEmpty()) {
+            lookUp(batch);
+        }
+    }
+
+    private void revisit(Batch old) {
+        if (old.producer == null || old.reusesSequence) {
+            return;
+        }
+        switch (cluster.random.nextInt(3)) {
+            case 0 -> send(old);
+            case 1 -> lookUp(old);
+            default -> {
+                if (old.acknowledgement().isPresent()) {
+                    Batch conflicting = new Batch(old.site, old.producer, old.sequence, traffic.nextBatch(), true);
+                    history.batches.add(conflicting);
+                    send(conflicting);
+                }
+            }
+        }
+    }
+
+    private void send(Batch batch) {
+        long sentMillis = cluster.now();
+        batch.awaited.add(sentMillis);
+        Ingest.Batch request = new Ingest.Batch(batch.producer, batch.sequence, Edges.wrap(batch.ends.clone()));
+        Machine machine = cluster.pick(cluster.world.machines(batch.site));
+        BooleanSupplier keptRunning = machine.watchRunning();
+        Cluster.Reply<Ingest.Receipt> reply =
+                cluster.ask(machine, engine -> engine.ingest().save(request));
+        if (keptRunning.getAsBoolean()) {
+            batch.longestWaitMillis = Math.max(batch.longestWaitMillis, cluster.now() - sentMillis);
+        }
+        batch.awaited.remove(Long.valueOf(sentMillis));
+        boolean refused = reply.error() != null && reply.error() != ErrorCode.IN_DOUBT;
+        batch.attempts.add(new Batch.Attempt(
+                sentMillis, cluster.now(), reply.isOk() ? reply.get().stamp() : null, refused));
+    }
+
+    /** Returns whether the node knew what became of the batch. */
+    boolean lookUp(Batch batch) {
+        return lookUp(batch, cluster.pick(cluster.world.machines()));
+    }
+
+    boolean lookUp(Batch batch, Machine machine) {
+        long askedMillis = cluster.now();
+        String site = cluster.topology().siteName(batch.site);
+        String producer = Objects.requireNonNull(batch.producer);
+        Cluster.Reply<Long> reply =
+                cluster.ask(machine, engine -> engine.ingest().stampOf(site, producer, batch.sequence));
+        return (reply.isOk() || reply.error() == ErrorCode.NOT_FOUND)
+                && batch.lookups.add(new Batch.Lookup(askedMillis, cluster.now(), reply.value()));
+    }
+}

@@ -1,0 +1,76 @@
+package dev.tercet.simulation;
+
+import dev.tercet.model.Topology;
+import dev.tercet.platform.tuning.Draw;
+import dev.tercet.platform.tuning.Tuning;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * What a seed decides before its run begins.
+ *
+ * @param cramped whether the tuning has tiny buffers, files and horizons
+ */
+record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boolean cramped) {
+    private static final List<Integer> USUAL_SITES = List.of(2, 3, 3, 3, 3, 3, 4, 5);
+    /** Two sites have no minority of clocks, and only five have a minority of two. */
+    private static final List<Integer> CLOCK_SITES = List.of(3, 4, 5, 5);
+
+    /** With the shipped tuning. */
+    Scenario(long seed, Topology topology, List<Act> acts) {
+        this(seed, topology, acts, Tuning.SHIPPED, false);
+    }
+
+    static Scenario of(long seed) {
+        RandomGenerator random = new SplittableRandom(~seed);
+        return switch (Family.of(seed)) {
+            case BASIC -> basic(seed, random);
+            case TUNED -> basic(seed, random).tuned(random);
+            case COMBINED ->
+                seed % 2 == 0 ? combined(seed, random) : combined(seed, random).tuned(random);
+        };
+    }
+
+    private static Scenario basic(long seed, RandomGenerator random) {
+        List<Act> acts = new ArrayList<>(Stream.generate(() -> Act.draw(random, Family.BASIC))
+                .limit(Shapes.pick(random, List.of(1, 1, 2, 2, 3)))
+                .toList());
+        if (seed % 2 == 1) {
+            acts.add(Act.PARTIAL_PARTITION);
+        }
+        return new Scenario(seed, Shapes.draw(random, USUAL_SITES), acts);
+    }
+
+    private static Scenario combined(long seed, RandomGenerator random) {
+        List<Act> acts = Stream.generate(() -> Act.draw(random, Family.COMBINED))
+                .limit(Shapes.pick(random, List.of(1, 1, 2)))
+                .toList();
+        return new Scenario(
+                seed,
+                Shapes.draw(random, acts.contains(Act.WRONG_CLOCKS_IN_A_SPLIT) ? CLOCK_SITES : USUAL_SITES),
+                acts);
+    }
+
+    private Scenario tuned(RandomGenerator random) {
+        boolean tiny = random.nextBoolean();
+        return new Scenario(seed, topology, acts, Tuning.from(Draw.random(random, tiny)), tiny);
+    }
+
+    /** Tiny buffers limit throughput, so a cramped tuning keeps every promise except the 15 s. */
+    boolean promises(String promise) {
+        return !cramped || !promise.equals(Checker.FRESH_THROUGH_ONE_FAULT.name());
+    }
+
+    /** Only the combined acts know how to harm no more voters at once than the registry survives. */
+    boolean hasFallibleVoters() {
+        return acts.stream().allMatch(act -> act.family == Family.COMBINED);
+    }
+
+    @Override
+    public String toString() {
+        return "seed " + seed + " " + acts + (cramped ? " cramped" : tuning == Tuning.SHIPPED ? "" : " tuned");
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tercet.simulation;
+
+import dev.tercet.fakes.World;
+import dev.tercet.platform.Platform;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One seed: a cluster, its clients, a few acts of faults, and then the checks of what the clients saw. */
+final class Simulation {
+    /**
+     * @param trace the same whenever the seed is run again
+     * @param worstAgeMillis of T at any site, while only one node or link was at fault
+     */
+    record Outcome(
+            Scenario scenario,
+            List<Violation> violations,
+            long trace,
+            long virtualMillis,
+            int batches,
+            int answers,
+            long worstAgeMillis) {
+        @Override
+        public String toString() {
+            return scenario + ": "
+                    + (violations.isEmpty()
+                            ? "every promise held"
+                            : violations.stream().map(Violation::getMessage).collect(Collectors.joining("\n  ")));
+        }
+    }
+
+    static final String NO_HALT = "no node halts";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
+    private static final long MAX_VIRTUAL_MILLIS = 900_000;
+
+    private final Cluster cluster;
+    private final History history = new History();
+
+    private Simulation(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    static Outcome run(long seed) {
+        return run(Scenario.of(seed), UnaryOperator.identity());
+    }
+
+    /** @param plantedBug stands between each engine and its platform */
+    static Outcome run(Scenario scenario, UnaryOperator<Platform> plantedBug) {
+        try (World world = new World(scenario.seed(), scenario.topology())) {
+            VirtualLog.follow(world);
+            LOG.info("Playing {} on {}", scenario, scenario.topology());
+            Simulation simulation = new Simulation(new Cluster(world, scenario, plantedBug));
+            History history = simulation.history;
+            List<Violation> violations = Stream.concat(
+                            simulation.perform(scenario.acts()).stream(), Checker.judge(history).stream())
+                    .filter(violation -> scenario.promises(violation.promise()))
+                    .toList();
+            return new Outcome(
+                    scenario,
+                    violations,
+                    world.trace(),
+                    world.elapsedMillis(),
+                    history.batches.size(),
+                    history.answers.size(),
+                    ServiceChecks.worstAgeMillis(history));
+        }
+    }
+
+    /** Returns the violation that ended the run early, if there was one. */
+    private List<Violation> perform(List<Act> acts) {
+        World world = cluster.world;
+        try {
+            CompletableFuture<History> played = world.scope().async(() -> play(acts));
+            if (!world.runUntil(played::isDone, MAX_VIRTUAL_MILLIS)) {
+                return List.of(new Violation(Recovery.PROMISE, "the run did not end"));
+            }
+            world.await(played);
+            return List.of();
+        } catch (Violation violation) {
+            return List.of(violation);
+        } catch (AssertionError | RuntimeException broken) {
+            LOG.error("An invariant broke", broken);
+            Throwable cause = Objects.requireNonNullElse(broken.getCause(), broken);
+            return List.of(new Violation(
+                    NO_HALT,
+                    broken + " at "
+                            + Stream.of(cause.getStackTrace())
+                                    .filter(frame -> frame.getClassName().startsWith("dev.tercet"))
+                                    .limit(3)
+                                    .toList()));
+        }
+    }
+
+    private History play(List<Act> acts) {
+        Traffic traffic = new Traffic(cluster);
+        Producers producers = new Producers(cluster, traffic, history);
+        Analysts analysts = new Analysts(cluster, traffic, history);
+        producers.start();
+        analysts.start();
+        Director director = new Director(cluster, history);
+        director.open();
+        acts.forEach(director::play);
+        producers.stop();
+        new Audit(cluster, history).run(producers, analysts);
+        analysts.stop();
+        return history;
+    }
+}

@@ -1,0 +1,50 @@
+package dev.tercet.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Platform;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A checker that never fails proves nothing. Each bug must be caught by the checker of the promise that it breaks. */
+class PlantedBugsTest {
+    private static final int SEEDS = 20;
+    private static final Topology TOPOLOGY = Topologies.of(3, 2, new Settings(250, 1, null, null, null));
+
+    @Test
+    void aDoubleCountOnReplayIsCaught() {
+        assertCaught(PlantedBugs::doubleCountOnReplay, Act.NODE_FAULT, Checker.EXACT_AT_T);
+    }
+
+    @Test
+    void anAcknowledgementAfterOneCopyIsCaught() {
+        assertCaught(PlantedBugs::acknowledgeAfterOneCopy, Act.CUT, Checker.LONE_SITE_ACKNOWLEDGES_NOTHING);
+        assertCaught(PlantedBugs::acknowledgeAfterOneCopy, Act.RETIRE, Checker.ACKNOWLEDGED_SURVIVES);
+    }
+
+    @Test
+    void aWatermarkAdvancedByTimeoutIsCaught() {
+        assertCaught(
+                platform -> PlantedBugs.advanceByTimeout(platform, TOPOLOGY.settings()), Act.CUT, Checker.EXACT_AT_T);
+    }
+
+    private static void assertCaught(UnaryOperator<Platform> bug, Act act, Checker checker) {
+
+        OptionalLong caught = LongStream.range(0, SEEDS)
+                .filter(seed -> Simulation.run(new Scenario(seed, TOPOLOGY, List.of(act)), bug).violations().stream()
+                        .anyMatch(violation -> violation.promise().equals(checker.name())))
+                .findFirst();
+        assertThat(caught).as("a seed in which %s catches the bug", checker).isPresent();
+        System.out.println(checker + " caught the bug with seed " + caught.getAsLong());
+        assertThat(Simulation.run(new Scenario(caught.getAsLong(), TOPOLOGY, List.of(act)), UnaryOperator.identity())
+                        .violations())
+                .as("without the bug")
+                .isEmpty();
+    }
+}
