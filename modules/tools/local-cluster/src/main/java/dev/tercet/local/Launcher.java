@@ -53,7 +53,7 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
         for (Daemon node : launcher.nodes()) {
             node.signal("CONT");
         }
-        // A cluster with data has something better to do than warm up: catch up.
+        // A cluster with data skips the warm-up, because catching up is more urgent and warms it as well.
         launcher.start(launcher.nodes(), exists ? 0 : options.warmUpS());
     }
 

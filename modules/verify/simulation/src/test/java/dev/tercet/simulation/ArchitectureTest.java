@@ -22,9 +22,10 @@ import org.junit.jupiter.api.Test;
 /** The simulation sees only what goes through the platform, so protocol code may have no other way to the world. */
 class ArchitectureTest {
     private static final Path ROOT = Path.of("../../..");
+    private static final List<String> LAYERS = List.of("core", "platform", "protocol", "server", "tools", "verify");
     private static final JavaClasses PROTOCOL = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
-            .importPackages(Stream.of("membership", "log", "route", "lane", "slice", "tally", "answer", "engine")
+            .importPackages(Stream.of("cluster", "log", "feed", "ingest", "slice", "tally", "query", "engine")
                     .map(module -> "dev.tercet." + module)
                     .toList());
 
@@ -53,14 +54,28 @@ class ArchitectureTest {
 
     @Test
     void aModuleDependsOnlyOnThoseAboveIt() throws IOException {
-        List<String> modules = matches(ROOT.resolve("pom.xml"), "<module>modules/(\\w+)</module>");
+        List<String> folders = matches(ROOT.resolve("pom.xml"), "<module>modules/([\\w/-]+)</module>");
+        assertThat(folders.stream().map(folder -> LAYERS.indexOf(folder.split("/")[0])))
+                .as("the layers of %s", folders)
+                .doesNotContain(-1)
+                .isSorted();
+        List<String> modules = folders.stream().map(folder -> folder.split("/")[1]).toList();
         assertThat(modules).contains("model", "simulation");
         for (int position = 0; position < modules.size(); position++) {
-            String module = modules.get(position);
-            assertThat(matches(
-                            ROOT.resolve("modules/" + module + "/pom.xml"), "<artifactId>tercet-(\\w+)</artifactId>"))
-                    .as("what %s depends on", module)
+            Path pom = ROOT.resolve("modules/" + folders.get(position) + "/pom.xml");
+            assertThat(matches(pom, "<artifactId>tercet-([\\w-]+)</artifactId>"))
+                    .as("what %s depends on", modules.get(position))
                     .isSubsetOf(modules.subList(0, position + 1));
+        }
+    }
+
+    @Test
+    void everyModuleOfTheProtocolLayerIsGuarded() throws IOException {
+        try (Stream<Path> files = Files.walk(ROOT.resolve("modules/protocol"))) {
+            assertThat(files.filter(file -> file.toString().matches(".*/src/main/java/dev/tercet/\\w+"))
+                            .map(folder -> "dev.tercet." + folder.getFileName()))
+                    .isNotEmpty()
+                    .allMatch(PROTOCOL::containPackage);
         }
     }
 
