@@ -128,7 +128,8 @@ class PlannerTest {
     private static void assertEvenlyHosted(List<String> nodes, List<List<String>> parts) {
         assertThat(parts)
                 .isNotEmpty()
-                .allSatisfy(replicas -> assertThat(replicas).doesNotHaveDuplicates().hasSize(Math.min(2, nodes.size())));
+                .allSatisfy(
+                        replicas -> assertThat(replicas).doesNotHaveDuplicates().hasSize(Math.min(2, nodes.size())));
         assertThat(nodes.stream()
                         .map(node -> parts.stream()
                                 .filter(replicas -> replicas.contains(node))

@@ -54,7 +54,8 @@ public record Frontier(Peers peers, Generation generation) {
         return generation.allParts().stream()
                 .map(peers::tallies)
                 .anyMatch(replicas -> !replicas.isEmpty()
-                        && replicas.stream().allMatch(replica -> replica.report().stuck()));
+                        && replicas.stream()
+                                .allMatch(replica -> replica.report().stuck()));
     }
 
     /** Whether two of the generation's tallies disagree now, or ever have. */

@@ -96,8 +96,7 @@ public final class Node {
     private void serve(DataFolder data) throws IOException, InterruptedException {
         // Before anything votes or serves. Storage checks its own folders in the same way.
         FolderCheck.ownerOf(new FileDisk(data.files()), self.name());
-        CompletableFuture<Void> warmUp =
-                WarmUp.start(data.scratch(), threads(), Duration.ofSeconds(options.warmUpS()));
+        CompletableFuture<Void> warmUp = WarmUp.start(data.scratch(), threads(), Duration.ofSeconds(options.warmUpS()));
         Optional<Path> tlsFolder = secrets.tls() == null ? Optional.empty() : Optional.of(options.secrets());
         try (ApiServer server = serveClients(data);
                 ClockOffset offset = new ClockOffset(options.clockOffsetFile());

@@ -37,8 +37,8 @@ class OverloadTest {
             scenario.during(Kind.FULL, "flood", () -> {
                 scenario.recorder.offer(new Recorder.Load(FRESH_RECORDS_PER_S, false));
                 Duration length = Duration.ofSeconds(Scenario.FULL_LENGTH ? 90 : 35);
-                CompletableFuture<Void> flood =
-                        CompletableFuture.runAsync(() -> scenario.recorder.flood(24, length), Thread::startVirtualThread);
+                CompletableFuture<Void> flood = CompletableFuture.runAsync(
+                        () -> scenario.recorder.flood(24, length), Thread::startVirtualThread);
                 scenario.hold(12, 30);
                 scenario.cluster.kill("oslo-2");
                 scenario.during(Kind.NODE, "oslo-2", () -> scenario.hold(18, 45));

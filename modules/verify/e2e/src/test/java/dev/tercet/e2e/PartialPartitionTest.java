@@ -16,7 +16,10 @@ class PartialPartitionTest {
             lose(scenario, "oregon-2", "oslo", "madrid", "virginia", "singapore");
             lose(scenario, "singapore-1", "singapore-2");
             String leader = scenario.leader();
-            lose(scenario, leader, scenario.cluster.otherSites(scenario.siteOf(leader)).toArray(String[]::new));
+            lose(
+                    scenario,
+                    leader,
+                    scenario.cluster.otherSites(scenario.siteOf(leader)).toArray(String[]::new));
         });
     }
 

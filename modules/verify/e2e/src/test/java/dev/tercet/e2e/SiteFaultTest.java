@@ -59,8 +59,8 @@ class SiteFaultTest {
             String alone = scenario.siteOf(scenario.leader());
             scenario.cluster.cut(alone);
             scenario.during(Kind.CUT, alone, () -> scenario.hold(25, 120));
-            Status seen =
-                    scenario.status(scenario.cluster.otherSites(alone).getFirst()).orElseThrow();
+            Status seen = scenario.status(scenario.cluster.otherSites(alone).getFirst())
+                    .orElseThrow();
             assertThat(seen.heldBackBy()).extracting(Status.Cause::name).contains(alone);
             scenario.cluster.heal();
             scenario.awaitWhole();

@@ -59,7 +59,8 @@ class ArchitectureTest {
                 .as("the layers of %s", folders)
                 .doesNotContain(-1)
                 .isSorted();
-        List<String> modules = folders.stream().map(folder -> folder.split("/")[1]).toList();
+        List<String> modules =
+                folders.stream().map(folder -> folder.split("/")[1]).toList();
         assertThat(modules).contains("model", "simulation");
         for (int position = 0; position < modules.size(); position++) {
             Path pom = ROOT.resolve("modules/" + folders.get(position) + "/pom.xml");
