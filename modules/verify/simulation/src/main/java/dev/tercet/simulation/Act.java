@@ -35,6 +35,8 @@ enum Act {
     DAMAGE_IN_EVERY_REPLICA(Family.COMBINED, 2),
     /** Every site loses records and ledger entries that the others keep. Then all restart, replan, or meet a storm. */
     DAMAGE_AT_EVERY_SITE(Family.COMBINED, 2),
+    /** An old backup is copied over the files of one site, while it runs or before a cold start. */
+    OLD_FILES_AMONG_NEW(Family.COMBINED, 2),
     /** A node starts on the disk of another node or cluster, perhaps damaged, and perhaps at a cold start. */
     WRONG_DISK(Family.COMBINED, 3),
     /** A minority of sites agree on a wrong time while the sites are split, and nodes may restart. */

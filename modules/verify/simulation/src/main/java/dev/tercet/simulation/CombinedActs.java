@@ -152,6 +152,32 @@ final class CombinedActs {
         hasHiddenDamage = true;
     }
 
+    /** Every file is intact and rightly labelled, but they are from different times. */
+    void oldFilesAmongNew() {
+        int site = anySite();
+        pause(20_000);
+        List<Runnable> restores = new ArrayList<>();
+        for (Machine machine : world.machines(site)) {
+            Map<String, byte[]> oldFiles = harm.copyFiles(machine);
+            restores.add(() -> announce(harm.mixIn(machine, oldFiles)));
+        }
+        switch (cluster.random.nextInt(4)) {
+            case 0 -> replan();
+            case 1 -> world.machines(site).forEach(cluster::boot);
+            default -> {}
+        }
+        pause(45_000);
+        Runnable restore = () -> restores.forEach(Runnable::run);
+        if (cluster.oneIn(3)) {
+            coldStart(restore);
+        } else {
+            restore.run();
+            pause(10_000);
+            world.machines(site).stream().filter(_ -> !cluster.oneIn(4)).forEach(cluster::boot);
+        }
+        hasHiddenDamage = true;
+    }
+
     /** A swap may span two sites, since nodes must leave the disks of others as they found them. */
     void wrongDisk() {
         Machine machine = cluster.pick(cluster.liveMachines());

@@ -76,6 +76,7 @@ final class Director {
             case DAMAGE_THEN_LOSS -> combined.damageThenLoss();
             case DAMAGE_IN_EVERY_REPLICA -> combined.damageInEveryReplica();
             case DAMAGE_AT_EVERY_SITE -> combined.damageAtEverySite();
+            case OLD_FILES_AMONG_NEW -> combined.oldFilesAmongNew();
             case WRONG_DISK -> combined.wrongDisk();
             case WRONG_CLOCKS_IN_A_SPLIT -> combined.wrongClocksInASplit();
             case STORM_DURING_REPAIR -> combined.stormDuringRepair();

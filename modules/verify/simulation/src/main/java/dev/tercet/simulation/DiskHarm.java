@@ -9,6 +9,8 @@ import java.util.stream.Stream;
 
 /** Single faults of the disks of running nodes, each of which returns what it did. None knows the layout of any file. */
 final class DiskHarm {
+    private static final int SECTOR_BYTES = 512;
+
     private final Cluster cluster;
 
     DiskHarm(Cluster cluster) {
@@ -52,7 +54,7 @@ final class DiskHarm {
     /** The process runs on, and is not told. */
     String damage(Machine machine) {
         List<String> files = machine.disk().files();
-        return switch (files.isEmpty() ? 0 : cluster.random.nextInt(6)) {
+        return switch (files.isEmpty() ? 0 : cluster.random.nextInt(8)) {
             case 0 -> {
                 machine.disk().damageLedgers();
                 yield "ledger entries on " + machine.name() + " are damaged";
@@ -72,8 +74,45 @@ final class DiskHarm {
                 machine.disk().spoilSector(path, offset);
                 yield "byte " + offset + " of " + path + " on " + machine.name() + " cannot be read";
             }
+            case 4 -> overwrite(machine, cluster.pick(files));
+            case 5 -> {
+                String from = cluster.pick(files);
+                String to = cluster.pick(files);
+                machine.disk().write(to, machine.disk().read(from));
+                yield from + " is copied over " + to + " on " + machine.name();
+            }
             default -> flipBits(machine);
         };
+    }
+
+    /** Fills a stretch with zeros, or with bytes from elsewhere in the file, as a misdirected write would. */
+    private String overwrite(Machine machine, String path) {
+        byte[] bytes = machine.disk().read(path);
+        int length = cluster.random.nextInt(Math.min(bytes.length, SECTOR_BYTES) + 1);
+        int from = cluster.random.nextInt(bytes.length - length + 1);
+        int to = cluster.random.nextInt(bytes.length - length + 1);
+        System.arraycopy(cluster.oneIn(2) ? bytes : new byte[bytes.length], from, bytes, to, length);
+        machine.disk().write(path, bytes);
+        return length + " bytes at " + to + " of " + path + " on " + machine.name() + " are overwritten";
+    }
+
+    Map<String, byte[]> copyFiles(Machine machine) {
+        Map<String, byte[]> files = new TreeMap<>();
+        machine.disk().files().forEach(path -> files.put(path, machine.disk().read(path)));
+        return files;
+    }
+
+    /** Copies all or some of the old files over the present ones, and deletes nothing, as a careless restore would. */
+    String mixIn(Machine machine, Map<String, byte[]> oldFiles) {
+        boolean all = cluster.oneIn(2);
+        List<String> paths =
+                oldFiles.keySet().stream().filter(_ -> all || cluster.oneIn(2)).toList();
+        oldFiles.forEach((path, bytes) -> {
+            if (paths.contains(path)) {
+                machine.disk().write(path, bytes);
+            }
+        });
+        return machine.name() + " gets old versions of " + paths;
     }
 
     Map<String, Integer> sizes(Machine machine) {
