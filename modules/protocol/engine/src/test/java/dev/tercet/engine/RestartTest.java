@@ -9,7 +9,13 @@ import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.Draw;
+import dev.tercet.platform.tuning.Tuning;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -61,6 +67,36 @@ class RestartTest {
         assertThat(cluster.node("a-1").work()).isBetween(cluster.edges(), 2 * cluster.edges());
         cluster.grow(5);
         cluster.assertExact();
+    }
+
+    /** With a cramped tuning, a snapshot is spread over many files, as that of a large graph is. */
+    @Test
+    void anOldBackupCopiedOverTheFolderDoesNotMixTwoSnapshots() {
+        Tuning cramped = Tuning.from(Draw.random(new SplittableRandom(1), true));
+        Machine machine = world.machine("b-1");
+        cluster.start("b-1", machine.boot(cramped), cluster.topology);
+        cluster.grow(1);
+        world.runFor(15_000);
+        Map<String, byte[]> backup = new TreeMap<>();
+        machine.disk().files().forEach(path -> backup.put(path, machine.disk().read(path)));
+        // Without its last file, the old snapshot has no end of its own.
+        backup.keySet().stream()
+                .filter(path -> path.contains("snapshots"))
+                .max(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+                .ifPresent(backup::remove);
+
+        for (int round = 0; round < 4; round++) {
+            cluster.grow(2);
+            world.runFor(15_000);
+            machine.kill();
+            Machine.Backup present = machine.backUp();
+            backup.forEach(machine.disk()::write);
+            cluster.start("b-1", machine.boot(cramped), cluster.topology);
+            cluster.awaitWhole(0);
+            cluster.assertExact();
+            machine.rollBack(present);
+            cluster.start("b-1", machine.boot(cramped), cluster.topology);
+        }
     }
 
     /** Changes the middle byte of every file. */

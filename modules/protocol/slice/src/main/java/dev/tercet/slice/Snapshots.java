@@ -29,13 +29,12 @@ import org.slf4j.LoggerFactory;
  * missing from the log, so it is sealed only when the log and the tallies are on disk past its end. Loading an edge
  * that is already there does no harm.
  *
- * <p>Each is an {@link EpochLog} with pieces of the graph in place of epochs. Two folders take turns.
+ * <p>Each is an {@link EpochLog} with pieces of the graph in place of epochs. Its folder gets a name that is
+ * never used again, so that no restored backup can mix the pieces of two snapshots.
  */
 final class Snapshots {
     private static final Logger LOG = LoggerFactory.getLogger(Snapshots.class);
 
-    private static final String FIRST = "a";
-    private static final String SECOND = "b";
     /** Where the seal goes, after any number of pieces. */
     private static final long SEAL = 1L << 40;
 
@@ -180,7 +179,7 @@ final class Snapshots {
     /** Returns the name of the new snapshot's folder. */
     private String take() {
         long began = slice.applied();
-        String name = FIRST.equals(sealed) ? SECOND : FIRST;
+        String name = Long.toHexString(scheduler.random().nextLong());
         EpochLog pieces = new EpochLog(platform, folder + "/" + name, 0);
         for (OptionalLong next = OptionalLong.of(0); next.isPresent(); ) {
             pauseUntil(this::isAtEase);
