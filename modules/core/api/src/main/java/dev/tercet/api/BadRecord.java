@@ -1,6 +1,7 @@
 package dev.tercet.api;
 
 import dev.tercet.model.Numbers;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The first record of a batch, file or message that cannot be read. */
@@ -18,6 +19,11 @@ public final class BadRecord extends RuntimeException {
         super("record " + record + (line == null ? "" : " (line " + line + ")") + ": " + reason, null, false, false);
         this.record = record;
         this.line = line;
+    }
+
+    @Override
+    public String getMessage() {
+        return Objects.requireNonNull(super.getMessage());
     }
 
     public long record() {

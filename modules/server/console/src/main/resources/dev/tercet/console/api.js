@@ -1,7 +1,7 @@
 // Questions to the node that served this page.
 
-const PATIENCE_MS = 15_000;
-const STATUS_PATIENCE_MS = 4_000;
+const TIMEOUT_MS = 15_000;
+const STATUS_TIMEOUT_MS = 4_000;
 
 let highestWatermark = Number(sessionStorage.getItem('watermark'));
 let local = false;
@@ -18,7 +18,7 @@ export const hasToken = () => sessionStorage.getItem('token') !== null;
 export const keepToken = token => sessionStorage.setItem('token', token);
 export const isLocal = () => local;
 
-/** Reloading is what takes every subscriber's number off the screen. */
+/** The reload clears every subscriber's number from the screen. */
 export function signOut(reason = '') {
   sessionStorage.removeItem('token');
   sessionStorage.setItem('reason', reason);
@@ -27,7 +27,7 @@ export function signOut(reason = '') {
 
 export const whySignedOut = () => sessionStorage.getItem('reason');
 
-export const status = () => get('/v1/status', {}, STATUS_PATIENCE_MS);
+export const status = () => get('/v1/status', {}, STATUS_TIMEOUT_MS);
 
 /** Never answers at a T below one that this tab has seen, unless `at` asks for it. */
 export async function ask(path, parameters = {}) {
@@ -44,21 +44,21 @@ export async function ask(path, parameters = {}) {
   }
 }
 
-/** Finding that there is no quorum takes seconds, so it is done beside the questions and not before each. */
+/** Checks whether the quorum is back. That can take seconds, so it runs in the background and not before each question. */
 export async function seekQuorum() {
   if (local) {
     local = await get('/v1/count', {min_watermark: highestWatermark}).then(() => false, () => true);
   }
 }
 
-async function get(path, parameters, patienceMs = PATIENCE_MS) {
+async function get(path, parameters, timeoutMs = TIMEOUT_MS) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null));
   let response, body;
   try {
     response = await fetch(`${path}?${query}`, {
       headers: {Authorization: `Bearer ${sessionStorage.getItem('token')}`},
       cache: 'no-store',
-      signal: AbortSignal.timeout(patienceMs),
+      signal: AbortSignal.timeout(timeoutMs),
     });
     body = await response.json();
   } catch {

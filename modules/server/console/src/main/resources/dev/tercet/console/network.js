@@ -11,7 +11,7 @@ const lag = millis => (millis === null ? '–' : age(millis));
 const table = new Table(byId('sites'), [
   {title: 'Site', cell: row => element('span', {className: `dot ${row.health}`}, row.site)},
   {title: 'Nodes', numeric: true, cell: row => `${row.nodes_up} of ${row.nodes}`},
-  {title: 'Intake lag', numeric: true, cell: row => lag(row.intake_lag_ms)},
+  {title: 'Ingest lag', numeric: true, cell: row => lag(row.ingest_lag_ms)},
   {title: 'Count lag', numeric: true, cell: row => lag(row.count_lag_ms)},
 ]);
 
@@ -24,7 +24,7 @@ export function showNetwork(status) {
       health: healthOf(site, nodes, status.held_back_by),
       nodes_up: nodes.filter(node => node.up).length,
       nodes: nodes.length,
-      intake_lag_ms: lagMs(site.sealed),
+      ingest_lag_ms: lagMs(site.sealed),
       count_lag_ms: lagMs(site.counted),
     };
   });
@@ -34,15 +34,15 @@ export function showNetwork(status) {
   const item = (health, text) => element('li', {className: `dot ${health}`}, text);
   const causes = status.held_back_by.map(held => item('down', cause(held) + (held.remedy ? `. To end the wait, ${held.remedy}.` : '')));
   byId('causes').replaceChildren(
-    ...(status.state === 'fresh' ? [item('well', 'Nothing holds T back.')] : causes),
+    ...(status.state === 'fresh' ? [item('healthy', 'Nothing holds T back.')] : causes),
     ...status.shortages.map(shortage => item('down', `Batches are refused: ${shortage}.`)),
-    ...(status.redundant ? [item('well', 'Redundancy is whole.')] : status.repairs.map(repair => item('ailing', repair))));
+    ...(status.redundant ? [item('healthy', 'Redundancy is whole.')] : status.repairs.map(repair => item('degraded', repair))));
 }
 
 function healthOf(site, nodes, causes) {
   if (site.retired) return 'retired';
   if (!site.reachable || causes.some(({kind, name}) => kind === 'site' && name === site.name)) return 'down';
-  return nodes.every(node => node.up && !causes.some(({name}) => name === node.name)) ? 'well' : 'ailing';
+  return nodes.every(node => node.up && !causes.some(({name}) => name === node.name)) ? 'healthy' : 'degraded';
 }
 
 function drawMap(rows, status) {
@@ -73,7 +73,7 @@ function linkBetween(a, b, status) {
   return {
     a,
     b,
-    health: ways.some(way => !way.up) ? 'down' : blamed ? 'ailing' : 'well',
+    health: ways.some(way => !way.up) ? 'down' : blamed ? 'degraded' : 'healthy',
     roundTripMs: d3.max(ways, way => way.round_trip_ms),
     mbitS: d3.sum(ways, way => way.mbit_s),
   };

@@ -6,7 +6,7 @@ import {byId} from './dom.js';
 import {currentView} from './view.js';
 import {age, cause, clock, explain, instant, whole} from './words.js';
 
-/** The promise is that T is within this of now. Older figures are called out, whatever the node says of itself. */
+/** The promise is that T is within this of now. Older figures get a warning, even if the node reports that it is fresh. */
 const FRESH_MS = 15_000;
 
 const chart = new Chart(byId('rate-chart'), [{label: 'a second', colour: '#4fd1c5', value: point => point.triangles}]);
@@ -82,7 +82,7 @@ function judge(now, pinned) {
     return {
       state: 'frozen',
       headline: `T is frozen at ${clock(status.watermark)} UTC, ${age(now - status.watermark)} ago`,
-      detail: `Later calls are in no figure yet.${why}`,
+      detail: `Later calls are not counted yet.${why}`,
     };
   }
   const behindMs = now - (pinned || !count ? status.watermark : count.watermark);

@@ -18,6 +18,7 @@ export function age(millis) {
 export const cause = ({kind, name, detail}) => `${kind} ${name}: ${detail}`;
 
 export function explain(problem) {
+  if (problem.code === 'overloaded') return 'The cluster is too busy to answer just now. No site is lost.';
   return problem.code === 'history_gone'
     ? `This reaches too far back: ${problem.message}. Choose a shorter window, or go live.`
     : `No answer: ${problem.message}.`;

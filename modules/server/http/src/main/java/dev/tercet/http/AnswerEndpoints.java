@@ -58,7 +58,8 @@ final class AnswerEndpoints {
 
     private Object ask(Exchange exchange, Question question) {
         Moment moment = exchange.parameters().moment();
-        // Those that are sure to wait are kept apart, so that they cannot crowd out the ones that need not.
+        // Questions about a future stamp are sure to wait. They have their own quota, so they cannot crowd out the
+        // rest.
         Quota quota = moment.minWatermark() > System.currentTimeMillis() ? waits : questions;
         try (Quota.Share _ = quota.take(exchange.token().id(), 1)) {
             return question.ask(exchange, exchange.parameters(), moment);
@@ -83,7 +84,7 @@ final class AnswerEndpoints {
 
     private Object triangles(Exchange exchange, Parameters given, Moment moment) {
         long number = given.subscriber("number");
-        // A shorter page than was asked for loses nothing: the cursor leads on.
+        // A limit that is too large is lowered rather than refused, since the cursor leads to the rest.
         int limit = Math.min(given.count("limit", PAGE, Integer.MAX_VALUE), Answers.MAX_LIMIT);
         String cursor = given.text("cursor");
         record(exchange, "triangles", List.of(number));
@@ -109,8 +110,8 @@ final class AnswerEndpoints {
     }
 
     private Object history(Exchange exchange, Parameters given, Moment moment) {
-        long number = given.has("number") && !given.text("number").equals("0") ? given.subscriber("number") : 0;
-        // How far back there is history is for the answers to say: the global count has all of it.
+        long number = given.has("number") && !"0".equals(given.text("number")) ? given.subscriber("number") : 0;
+        // The window has no limit here, because the global count keeps all of its history.
         int windowS = given.count("window_s", WINDOW_S, Integer.MAX_VALUE);
         int points = given.count("points", POINTS, Answers.MAX_LIMIT);
         if (number != 0) {

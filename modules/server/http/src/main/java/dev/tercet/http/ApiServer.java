@@ -22,8 +22,9 @@ import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.util.ssl.SslContextFactory;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
+import org.jspecify.annotations.Nullable;
 
-/** The public contract over HTTP: Jetty, with a thread for each request. */
+/** Serves the API of {@code openapi.json} with Jetty, on a thread for each request. */
 public final class ApiServer implements AutoCloseable {
     /** Room for 1,000 numbers in a query, commas escaped. */
     private static final int HEAD_BYTES = 32 << 10;
@@ -36,11 +37,17 @@ public final class ApiServer implements AutoCloseable {
      * @param tls null for plain HTTP
      * @param tokens null to let everybody in
      */
-    public record Options(String host, int port, SSLContext tls, Tokens tokens, Path auditFolder, Limits limits) {}
+    public record Options(
+            String host,
+            int port,
+            @Nullable SSLContext tls,
+            @Nullable Tokens tokens,
+            Path auditFolder,
+            Limits limits) {}
 
     /**
-     * At most one a connection. They are not virtual: those stay on their carriers while they load a class, so a crowd
-     * of first requests could take every carrier, and wait for good for a thread that needs one.
+     * Platform threads, not virtual ones. A virtual thread pins its carrier while it loads a class, so many first
+     * requests at once could pin every carrier and deadlock the node.
      */
     private final ExecutorService requests = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("request-", 0).factory());
@@ -77,7 +84,7 @@ public final class ApiServer implements AutoCloseable {
         server = new Server(threads());
         connector = connector(options, connections);
         server.addConnector(connector);
-        // Connections makes room as each one opens. This bounds those that are accepted before it has had its turn.
+        // Connections enforces the real limit as each one opens. This one bounds those accepted but not yet opened.
         server.addBean(new NetworkConnectionLimit(limits.connections() + limits.connections() / 8, connector));
         server.setHandler(new Router(routes, gate, auditCounts, metrics, connections, limits));
         server.setErrorHandler(Router::reject);
@@ -114,7 +121,7 @@ public final class ApiServer implements AutoCloseable {
         return routes;
     }
 
-    /** Drops the connections. A batch in flight gets no reply, which the contract calls unknown. */
+    /** Drops the connections. A batch in flight gets no reply, so its outcome is unknown. */
     @Override
     public void close() throws IOException {
         try (ticker) {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,9 +24,13 @@ final class AuditCounts {
     private record Kind(String client, String action, String route) {}
 
     /** @param records in the batches that were acknowledged or may have been saved; null for other requests */
-    private record Count(String route, long requests, Long records) {
+    private record Count(
+            String route, long requests, @Nullable Long records) {
         Count plus(Count other) {
-            return new Count(route, requests + other.requests, records == null ? null : records + other.records);
+            return new Count(
+                    route,
+                    requests + other.requests,
+                    records == null || other.records == null ? null : records + other.records);
         }
     }
 
@@ -38,7 +43,7 @@ final class AuditCounts {
     }
 
     /** @param token null if the caller has none with a good signature */
-    void denied(Token token, String client, String code, String route) {
+    void denied(@Nullable Token token, String client, String code, String route) {
         add(token, new Kind(client, code, route), null);
     }
 
@@ -60,7 +65,7 @@ final class AuditCounts {
         }));
     }
 
-    private void add(Token token, Kind wanted, Long records) {
+    private void add(@Nullable Token token, Kind wanted, @Nullable Long records) {
         Kind kind;
         Count event;
         boolean first;
@@ -79,7 +84,7 @@ final class AuditCounts {
     }
 
     /** These events have already happened, so a failure to record them can only be reported. */
-    private void write(Token token, Kind kind, Count count) {
+    private void write(@Nullable Token token, Kind kind, Count count) {
         try {
             log.record(token, kind.client, kind.action, count);
         } catch (TercetException e) {

@@ -18,7 +18,9 @@ import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Who did what through this node, as one line of JSON each, in {@code DAY/NAME.log}.
@@ -32,7 +34,8 @@ final class AuditLog {
     /** No token's name can begin with an underscore. */
     private static final String ANONYMOUS = "_anonymous";
 
-    private record Entry(String time, String token, String name, String client, String action, Object about) {}
+    private record Entry(
+            String time, @Nullable String token, @Nullable String name, String client, String action, Object about) {}
 
     private final Path folder;
     private final long bytesPerDay;
@@ -75,7 +78,7 @@ final class AuditLog {
      *
      * @param token null for a caller who is not known
      */
-    synchronized void record(Token token, String client, String action, Object about) {
+    synchronized void record(@Nullable Token token, String client, String action, Object about) {
         Instant now = clock.instant();
         byte[] json = Json.write(new Entry(
                 now.toString(),
@@ -94,9 +97,10 @@ final class AuditLog {
     }
 
     private void append(Path file, byte[] line) throws IOException {
-        if (!Files.isDirectory(file.getParent())) {
+        Path day = Objects.requireNonNull(file.getParent());
+        if (!Files.isDirectory(day)) {
             deleteOldestDays();
-            Files.createDirectory(file.getParent());
+            Files.createDirectory(day);
         }
         // Not a channel, which an interrupt would close in the middle of a line.
         try (OutputStream out = new FileOutputStream(file.toFile(), true)) {
@@ -119,11 +123,11 @@ final class AuditLog {
         }
     }
 
-    private Path file(Instant now, Token token) {
+    private Path file(Instant now, @Nullable Token token) {
         // The issuer makes no other names, but a name must not be able to leave the folder even so.
-        boolean named = token != null && TokenIssuer.NAME.matcher(token.name()).matches();
+        String name = token != null && TokenIssuer.NAME.matcher(token.name()).matches() ? token.name() : ANONYMOUS;
         return folder.resolve(LocalDate.ofInstant(now, ZoneOffset.UTC).toString())
-                .resolve((named ? token.name() : ANONYMOUS) + ".log");
+                .resolve(name + ".log");
     }
 
     private static List<Path> list(Path folder) throws IOException {

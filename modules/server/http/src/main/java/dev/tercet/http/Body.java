@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 
-/** A request's body, which must keep coming and must end. Its failures are unchecked, to tell them from a parser's. */
+/** A request's body, with a limit on its size and a minimum speed. It throws unchecked exceptions, so that they are not mistaken for a parser's IOException. */
 final class Body extends InputStream {
     static final int CHUNK_BYTES = 16 << 10;
     /** Room for the largest batch as indented JSON. */

@@ -10,6 +10,7 @@ import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.server.Request;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the number of connections within its limit, and closes those that take too long over the head of a request.
@@ -38,7 +39,7 @@ final class Connections implements Connection.Listener {
 
         private final Connection connection;
         private final String address;
-        private String tokenId;
+        private @Nullable String tokenId;
         private boolean serving;
         private long servedBytes = NEVER_SERVED;
         private boolean suspect;

@@ -14,6 +14,8 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.Fields;
+import org.jspecify.annotations.Nullable;
 
 /** One request and its reply, on one thread. Writes block, and throw once the client has gone. */
 final class Exchange {
@@ -23,8 +25,8 @@ final class Exchange {
     private final Request request;
     private final Response response;
     private final Body body;
-    private Parameters parameters;
-    private Token token;
+    private Parameters parameters = new Parameters(Map.of(), new Fields(true));
+    private @Nullable Token token;
     private boolean mayBeSaved;
 
     Exchange(Request request, Response response, Body body) {
@@ -49,7 +51,7 @@ final class Exchange {
         return request.getMethod();
     }
 
-    /** Still percent-encoded. */
+    /** The path as it was sent, still percent-encoded. */
     String path() {
         return Objects.requireNonNullElse(request.getHttpURI().getPath(), "");
     }
@@ -58,13 +60,20 @@ final class Exchange {
         return Request.getRemoteAddr(request);
     }
 
+    @Nullable
     String header(String name) {
         return request.getHeaders().get(name);
     }
 
-    /** Null until a token with a good signature has been seen. */
-    Token token() {
+    /** Null on a route that needs no token, and if the caller has none with a good signature. */
+    @Nullable
+    Token tokenIfKnown() {
         return token;
+    }
+
+    /** The caller's token, on a route that needs one. */
+    Token token() {
+        return Objects.requireNonNull(token);
     }
 
     Parameters parameters() {
@@ -75,7 +84,7 @@ final class Exchange {
         return body;
     }
 
-    /** Whether a failure from now on leaves the batch in doubt. */
+    /** Says whether the outcome of the batch is unknown, if the request fails from now on. */
     void mayBeSaved(boolean may) {
         mayBeSaved = may;
     }

@@ -9,6 +9,7 @@ import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** The three ways to write a batch. */
 enum Format {
@@ -23,7 +24,7 @@ enum Format {
     }
 
     /** Parameters such as a charset are ignored: all that may appear in a record is ASCII. */
-    static Format of(String contentType) {
+    static Format of(@Nullable String contentType) {
         String named = contentType == null ? "" : contentType.split(";", -1)[0].strip();
         for (Format format : values()) {
             if (format.mediaType.equalsIgnoreCase(named)) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Decides who is calling, and whether they may. */
 final class Gate {
@@ -18,7 +19,7 @@ final class Gate {
 
     private static final String SCHEME = "Bearer ";
 
-    private final Tokens tokens;
+    private final @Nullable Tokens tokens;
     private final Operations operations;
     private final Executor background;
     private final Quota anonymous;
@@ -29,7 +30,7 @@ final class Gate {
      * @param tokens null to let everybody in
      * @param anonymous see {@link #beforeSignIn}
      */
-    Gate(Tokens tokens, Operations operations, Executor background, Quota anonymous) {
+    Gate(@Nullable Tokens tokens, Operations operations, Executor background, Quota anonymous) {
         this.tokens = tokens;
         this.operations = operations;
         this.background = background;
@@ -46,7 +47,8 @@ final class Gate {
             throw new TercetException(ErrorCode.UNAUTHENTICATED, "send a token as Authorization: Bearer TOKEN");
         }
         String bearer = credentials.substring(SCHEME.length()).strip();
-        return tokens.isVerified(bearer) ? tokens.verify(bearer) : beforeSignIn(exchange, () -> tokens.verify(bearer));
+        Supplier<Token> verify = () -> tokens.verify(bearer);
+        return tokens.isVerified(bearer) ? verify.get() : beforeSignIn(exchange, verify);
     }
 
     /**

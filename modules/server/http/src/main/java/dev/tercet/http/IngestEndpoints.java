@@ -10,12 +10,12 @@ import dev.tercet.model.TercetException;
 import java.util.List;
 import java.util.Optional;
 
-/** Batches in, and what became of them. */
+/** Saves batches, and looks up whether one was saved. */
 final class IngestEndpoints {
     static final String EDGES = "/v1/edges";
-    /** What a request costs before its first record. It also bounds how many are in flight. */
+    /** The memory that a request is charged before its first record. This also bounds the requests in flight. */
     private static final long REQUEST_BYTES = 32 << 10;
-    /** Reading a smaller body costs no more than asking whether it is wanted. */
+    /** A larger body is read only after checking that there is room for it. For a smaller one, the check saves nothing. */
     private static final long SMALL_BODY_BYTES = 32 << 10;
 
     private record Saved(long stamp) {}
@@ -98,18 +98,19 @@ final class IngestEndpoints {
 
     private boolean isSaved(Ingest.Batch batch) {
         Optional<String> site = status.get().map(Status::site);
-        if (batch.producer() == null || site.isEmpty()) {
+        String producer = batch.producer();
+        if (producer == null || site.isEmpty()) {
             return false;
         }
         try {
-            ingest.stampOf(site.get(), batch.producer(), batch.sequence());
+            ingest.stampOf(site.get(), producer, batch.sequence());
             return true;
         } catch (TercetException notSavedOrUnknown) {
             return false;
         }
     }
 
-    /** Overload is what leaves batches in doubt, so look-ups have room of their own. The contract gives them no 429. */
+    /** Overload is what leaves outcomes unknown, so look-ups have their own quota. Their replies are 200, 404 or 503. */
     private Saved lookUp(Exchange exchange) {
         Parameters given = exchange.parameters();
         try (Quota.Share _ = lookUps.take(exchange.token().id(), 1)) {

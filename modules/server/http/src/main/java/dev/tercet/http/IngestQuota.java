@@ -5,10 +5,12 @@ import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds each token to its records a day, across the whole cluster.
@@ -42,7 +44,7 @@ final class IngestQuota {
                     ErrorCode.TOO_LARGE,
                     "the batch is larger than this token's quota of " + token.recordsPerDay() + " records a day");
         }
-        Account account = accounts.computeIfAbsent(token.id(), _ -> new Account(token));
+        Account account = accountOf(token);
         for (CompletableFuture<Void> refill; (refill = account.takeOrRefill(records)) != null; ) {
             try {
                 refill.join();
@@ -55,8 +57,12 @@ final class IngestQuota {
     /** For a batch that was refused after all. */
     void giveBack(Token token, int records) {
         if (token.recordsPerDay() != null) {
-            accounts.get(token.id()).add(records);
+            accountOf(token).add(records);
         }
+    }
+
+    private Account accountOf(Token token) {
+        return accounts.computeIfAbsent(token.id(), _ -> new Account(token));
     }
 
     private final class Account {
@@ -68,11 +74,11 @@ final class IngestQuota {
 
         Account(Token token) {
             this.token = token;
-            this.share = Math.ceilDiv(token.recordsPerDay(), SHARES_PER_DAY);
+            this.share = Math.ceilDiv(Objects.requireNonNull(token.recordsPerDay()), SHARES_PER_DAY);
         }
 
         /** Returns null if the records were taken, and otherwise the reservation to wait for. */
-        synchronized CompletableFuture<Void> takeOrRefill(int records) {
+        synchronized @Nullable CompletableFuture<Void> takeOrRefill(int records) {
             boolean enough = balance >= records;
             if (enough) {
                 balance -= records;

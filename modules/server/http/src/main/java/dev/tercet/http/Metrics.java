@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
@@ -46,7 +47,7 @@ final class Metrics {
         FunctionCounter.builder("tercet.http.connections.displaced", connections, Connections::displaced)
                 .description("Connections that were closed to make room for new ones")
                 .register(registry);
-        // A counter that first appears at 1 shows no increase, and the first refusal would raise no alert.
+        // Register every series at 0. One that first appears at 1 shows no increase, and would raise no alert.
         for (ErrorCode code : ErrorCode.values()) {
             failures(code.id(), code == ErrorCode.IN_DOUBT ? "unknown" : "refused");
         }
@@ -87,7 +88,7 @@ final class Metrics {
     }
 
     void notAcknowledged(Problem problem) {
-        failures(problem.code(), problem.outcome()).increment();
+        failures(problem.code(), Objects.requireNonNull(problem.outcome())).increment();
     }
 
     synchronized byte[] scrape() {

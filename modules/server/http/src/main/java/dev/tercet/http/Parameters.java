@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.eclipse.jetty.util.Fields;
+import org.jspecify.annotations.Nullable;
 
 /** The values in a request's path and query. One that is not valid fails with BAD_REQUEST, and is named. */
 final class Parameters {
@@ -26,6 +27,7 @@ final class Parameters {
     }
 
     /** Null if absent. */
+    @Nullable
     String text(String name) {
         if (path.containsKey(name)) {
             return path.get(name);

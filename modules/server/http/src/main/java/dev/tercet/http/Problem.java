@@ -4,6 +4,7 @@ import dev.tercet.api.BadRecord;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,7 +15,14 @@ import org.slf4j.LoggerFactory;
  * @param record the batch's first bad record, counted from 1, as is its {@code line}
  */
 record Problem(
-        String type, String title, int status, String code, String detail, String outcome, Long record, Long line) {
+        String type,
+        String title,
+        int status,
+        String code,
+        String detail,
+        @Nullable String outcome,
+        @Nullable Long record,
+        @Nullable Long line) {
     static final String MEDIA_TYPE = "application/problem+json";
     private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
 

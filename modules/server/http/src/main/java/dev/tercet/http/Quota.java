@@ -6,32 +6,32 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Something scarce, of which one token may hold no more than half, so that a greedy client leaves room for the rest.
+ * A limit on a resource that requests hold while they run. One holder, which is a token or a client's address, may take at most half, so that a greedy client leaves room for the rest.
  */
 final class Quota {
     private final String what;
     private final long capacity;
-    private final Map<String, Long> usedByToken = new HashMap<>();
+    private final Map<String, Long> usedByHolder = new HashMap<>();
     private long used;
 
-    /** One request's part. Closing gives it all back. */
+    /** What one request holds. Closing it releases all of that. */
     final class Share implements AutoCloseable {
-        private final String tokenId;
+        private final String holder;
         private long held;
 
-        private Share(String tokenId) {
-            this.tokenId = tokenId;
+        private Share(String holder) {
+            this.holder = holder;
         }
 
         /** Fails with BUFFERS_FULL. */
         void take(long amount) {
-            change(tokenId, amount);
+            change(holder, amount);
             held += amount;
         }
 
         @Override
         public void close() {
-            change(tokenId, -held);
+            change(holder, -held);
             held = 0;
         }
     }
@@ -41,8 +41,8 @@ final class Quota {
         this.capacity = capacity;
     }
 
-    Share take(String tokenId, long amount) {
-        Share share = new Share(tokenId);
+    Share take(String holder, long amount) {
+        Share share = new Share(holder);
         share.take(amount);
         return share;
     }
@@ -51,12 +51,12 @@ final class Quota {
         return (double) used / capacity;
     }
 
-    private synchronized void change(String tokenId, long amount) {
-        long own = usedByToken.getOrDefault(tokenId, 0L) + amount;
+    private synchronized void change(String holder, long amount) {
+        long own = usedByHolder.getOrDefault(holder, 0L) + amount;
         if (own > capacity / 2 || used + amount > capacity) {
             throw new TercetException(ErrorCode.BUFFERS_FULL, "this node has no room for more " + what + " just now");
         }
         used += amount;
-        usedByToken.compute(tokenId, (_, _) -> own == 0 ? null : own);
+        usedByHolder.compute(holder, (_, _) -> own == 0 ? null : own);
     }
 }

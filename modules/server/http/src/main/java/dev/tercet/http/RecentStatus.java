@@ -7,8 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The status of a moment ago, so that watchers and callers without a token, however many, cost the node a few look-ups
- * a second.
+ * A cache of the status, so that any number of watchers, probes and scrapes cost the node only a few calls a second.
  */
 final class RecentStatus {
     private static final long MAX_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);

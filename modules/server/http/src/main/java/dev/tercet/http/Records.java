@@ -9,7 +9,7 @@ import dev.tercet.model.TercetException;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 
-/** A batch being read. Memory is claimed as records arrive, so a client cannot hold any by merely announcing them. */
+/** A batch being read. Memory is claimed as records arrive, so a client cannot hold any by announcing a large body. */
 final class Records implements RecordSink {
     private static final int FIRST_CAPACITY = 1_024;
 

@@ -13,31 +13,37 @@ import java.util.stream.IntStream;
 
 /**
  * @param template a path in which {@code {name}} stands for one segment
- * @param roles those who may call besides operators, or null if no token is needed
+ * @param roles those who may call besides operators
  * @param parameters the names that its query may hold; any other is refused
  */
-record Route(String method, String template, Set<Role> roles, Set<String> parameters, Endpoint endpoint) {
+record Route(
+        String method,
+        String template,
+        boolean needsToken,
+        Set<Role> roles,
+        Set<String> parameters,
+        Endpoint endpoint) {
     interface Endpoint {
         void serve(Exchange exchange) throws IOException;
     }
 
     static Route open(String template, Endpoint endpoint) {
-        return new Route("GET", template, null, Set.of(), endpoint);
+        return new Route("GET", template, false, Set.of(), Set.of(), endpoint);
     }
 
     static Route get(String template, Endpoint endpoint, Role... roles) {
-        return new Route("GET", template, Set.of(roles), Set.of(), endpoint);
+        return new Route("GET", template, true, Set.of(roles), Set.of(), endpoint);
     }
 
     static Route post(String template, Endpoint endpoint, Role... roles) {
-        return new Route("POST", template, Set.of(roles), Set.of(), endpoint);
+        return new Route("POST", template, true, Set.of(roles), Set.of(), endpoint);
     }
 
     /** The same route, with more query parameters. */
     Route taking(String... names) {
         Set<String> all = new TreeSet<>(parameters);
         all.addAll(List.of(names));
-        return new Route(method, template, roles, all, endpoint);
+        return new Route(method, template, needsToken, roles, all, endpoint);
     }
 
     boolean matches(String[] segments) {

@@ -11,7 +11,7 @@ import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
 
-/** Takes each request through the gate to its endpoint, and turns every failure into a {@link Problem}. */
+/** Authenticates each request, passes it to its endpoint, and turns every failure into a {@link Problem}. */
 final class Router extends Handler.Abstract {
     private static final HttpFields SAFE_HEADERS = HttpFields.build()
             .put("Cache-Control", "no-store")
@@ -72,7 +72,7 @@ final class Router extends Handler.Abstract {
         Problem problem = Problem.of(
                 status, code, status == 500 ? "the request failed unexpectedly" : "the request is not acceptable HTTP");
         response.getHeaders().put("Content-Type", Problem.MEDIA_TYPE);
-        // The path may be what was unreadable, so this may have been a batch.
+        // The path may be unreadable, so this may have been a batch, and the reply gives an outcome.
         response.write(true, ByteBuffer.wrap(Json.write(problem.withOutcome(status == 500))), callback);
         return true;
     }
@@ -88,7 +88,7 @@ final class Router extends Handler.Abstract {
             return;
         }
         try {
-            if (route.roles() != null) {
+            if (route.needsToken()) {
                 exchange.identify(gate.identify(exchange));
                 gate.authorize(exchange.token(), route.roles());
                 client.belongsTo(exchange.token().id());
@@ -106,7 +106,7 @@ final class Router extends Handler.Abstract {
 
     private void fail(Route route, Exchange exchange, Problem problem) throws IOException {
         if (problem.status() == 401 || problem.status() == 403) {
-            audit.denied(exchange.token(), exchange.client(), problem.code(), route.template());
+            audit.denied(exchange.tokenIfKnown(), exchange.client(), problem.code(), route.template());
         }
         if (route.template().equals(IngestEndpoints.EDGES)) {
             problem = problem.withOutcome(exchange.mayBeSaved());

@@ -6,8 +6,9 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Follows T for all of a node's watchers, with one question at a time, and only while somebody watches. */
+/** Polls T on behalf of all of a node's watchers, so that they cost one question between them. It rests while there are none. */
 final class Ticker implements AutoCloseable {
     private static final long WAIT_MS = 1_000;
     private static final long RETRY_MS = 200;
@@ -25,7 +26,7 @@ final class Ticker implements AutoCloseable {
         this.poller = Thread.ofPlatform().daemon().name("ticker").start(this::poll);
     }
 
-    /** Asks as told, and then locally if the node cannot be sure. */
+    /** Asks at the given moment, and falls back to {@code consistency=local} if the node says 503. */
     static <T> Reading<T> read(Function<Moment, T> question, Moment moment) {
         try {
             return new Reading<>(question.apply(moment), moment.local());
@@ -38,8 +39,8 @@ final class Ticker implements AutoCloseable {
         }
     }
 
-    /** The newest count, once that is past the stamp; or null if the time runs out. */
-    synchronized Reading<Answers.Count> after(long stamp, long timeoutMs) throws InterruptedException {
+    /** Waits for a count at a watermark after the stamp. Returns null if the time runs out. */
+    synchronized @Nullable Reading<Answers.Count> after(long stamp, long timeoutMs) throws InterruptedException {
         long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
         if (waiting++ == 0) {
             notifyAll();

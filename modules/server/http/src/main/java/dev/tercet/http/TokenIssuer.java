@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Signs tokens with the private key, which stays on an operator's machine. Nodes check them with {@link Tokens}. */
 public final class TokenIssuer {
@@ -64,7 +65,7 @@ public final class TokenIssuer {
      * @param expiry null for never
      * @param recordsPerDay null for no limit
      */
-    public Issued issue(String name, Role role, Instant expiry, Long recordsPerDay) {
+    public Issued issue(String name, Role role, @Nullable Instant expiry, @Nullable Long recordsPerDay) {
         if (!NAME.matcher(name).matches()) {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST,

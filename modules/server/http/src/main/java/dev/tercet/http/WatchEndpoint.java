@@ -13,6 +13,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Server-sent events. Each {@code advance} holds the totals at its watermark, and its {@code since} is the watermark
@@ -73,7 +74,8 @@ final class WatchEndpoint {
                 : Parameters.parse("Last-Event-ID", lastId, 0, Long.MAX_VALUE);
         try (Quota.Share _ = watchers.take(exchange.token().id(), 1 + numbers.size() / NUMBERS_PER_WATCHER)) {
             audit.lookUp(exchange.token(), exchange.client(), "watch", numbers);
-            // Not the ticker's last count, which may be older than an answer that the client has had.
+            // The ticker's last count may be older than an answer that the client has had, so the first is asked for
+            // anew.
             Ticker.Reading<Answers.Count> first = Ticker.read(answers::count, moment);
             try (OutputStream out = exchange.stream("text/event-stream")) {
                 out.write(": watching\n\n".getBytes(StandardCharsets.UTF_8));
@@ -97,11 +99,11 @@ final class WatchEndpoint {
         private final OutputStream out;
         private final List<Long> numbers;
         /** Where the next advance starts, or null before the first of a new watch. */
-        private Long since;
+        private @Nullable Long since;
         /** No event goes below this. */
         private long floor;
 
-        Watch(OutputStream out, List<Long> numbers, long watermark, Long resumed) {
+        Watch(OutputStream out, List<Long> numbers, long watermark, @Nullable Long resumed) {
             this.out = out;
             this.numbers = numbers;
             this.since = resumed;

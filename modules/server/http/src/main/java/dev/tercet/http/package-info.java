@@ -1,5 +1,5 @@
 /**
- * In front of both ends of the path: turns requests into calls on the {@code api} interfaces, with tokens, limits and
- * metrics. Read {@code ApiServer} first.
+ * The HTTP API that {@code openapi.json} describes. It turns requests into calls on the {@code api} interfaces, with
+ * tokens, quotas, an audit log and metrics. Read {@code ApiServer} first.
  */
 package dev.tercet.http;

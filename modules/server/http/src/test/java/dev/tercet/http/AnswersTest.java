@@ -35,10 +35,10 @@ class AnswersTest extends Served {
     }
 
     @Test
-    void aWaitMayOutlastThePatienceForSlowClients() throws IOException {
+    void aWaitMayOutlastTheTimeoutForSlowClients() throws IOException {
         try (Wiretap wire = connect()) {
-            wire.send(Wiretap.head(
-                    "GET /v1/count?min_watermark=2000000&timeout_ms=" + (2 * PATIENCE_MS + 500), operator));
+            wire.send(
+                    Wiretap.head("GET /v1/count?min_watermark=2000000&timeout_ms=" + (2 * TIMEOUT_MS + 500), operator));
             assertThat(wire.reply().verdict()).isEqualTo("503 watermark_behind");
             assertThat(wire.send(Wiretap.head("GET /v1/count", operator))
                             .reply()

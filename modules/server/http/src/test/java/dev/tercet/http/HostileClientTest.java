@@ -91,7 +91,6 @@ class HostileClientTest extends Served {
         for (Wiretap wire : crowd) {
             wire.send(probe);
         }
-        // The server may let one or two in while it is closing the door.
         for (int i = 0; i < 20; i++) {
             crowd.add(connect().send(probe));
         }
@@ -179,7 +178,7 @@ class HostileClientTest extends Served {
 
     private static void drip(Wiretap wire, String drop) throws Exception {
         for (int i = 0; i < 100; i++) {
-            Thread.sleep(PATIENCE_MS / 10);
+            Thread.sleep(TIMEOUT_MS / 10);
             wire.send(drop);
         }
     }

@@ -17,8 +17,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** A real server in front of a {@link FakeCluster}, with limits small enough to reach. */
 abstract class Served {
     static final String BINARY = "application/octet-stream";
-    static final long PATIENCE_MS = 1_000;
-    static final Limits LIMITS = new Limits(200, 64 << 20, 16, 12, 8, 50_000, PATIENCE_MS, 200);
+    static final long TIMEOUT_MS = 1_000;
+    static final Limits LIMITS = new Limits(200, 64 << 20, 16, 12, 8, 50_000, TIMEOUT_MS, 200);
 
     @TempDir
     Path folder;
@@ -29,7 +29,7 @@ abstract class Served {
     String operator;
     ApiServer server;
 
-    /** A JVM's first request loads so many classes that it can use up the server's patience. */
+    /** A JVM's first request loads so many classes that it can use up the server's timeout. */
     @BeforeAll
     static void loadClasses(@TempDir Path scratch) throws IOException {
         FakeCluster cluster = new FakeCluster();

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,13 +28,13 @@ import org.slf4j.LoggerFactory;
  * @param tokens null only if there is no folder at all
  * @param tls null without certificates
  */
-record Secrets(Tokens tokens, SSLContext tls) {
+record Secrets(@Nullable Tokens tokens, @Nullable SSLContext tls) {
     static final String AUTHORITY = "ca";
     private static final Logger LOG = LoggerFactory.getLogger(Secrets.class);
     private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
 
     /** A folder that lacks a file is a mistake, and never a reason to run unprotected. */
-    static Secrets load(Path folder, String node) throws IOException {
+    static Secrets load(@Nullable Path folder, String node) throws IOException {
         if (folder == null) {
             LOG.warn("This node was given no --secrets, so everybody who can reach it is an operator");
             return new Secrets(null, null);
@@ -61,7 +62,7 @@ record Secrets(Tokens tokens, SSLContext tls) {
     }
 
     /** Data folders are copied into backups, and a private key must not go with them. */
-    static void requireOutside(Path folder, Path data) throws IOException {
+    static void requireOutside(@Nullable Path folder, Path data) throws IOException {
         if (folder != null && Files.exists(data) && folder.toRealPath().startsWith(data.toRealPath())) {
             throw mistake("the secrets in " + folder + " must not lie in the data folder " + data);
         }

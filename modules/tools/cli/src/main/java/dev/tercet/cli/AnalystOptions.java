@@ -6,6 +6,7 @@ import dev.tercet.workload.Report;
 import dev.tercet.workload.Spec;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** How a run of the load driver asks, waits and reports. */
@@ -13,7 +14,7 @@ final class AnalystOptions {
     private static final int USUAL_ANALYSTS = 40;
 
     @Option(names = "--analysts", paramLabel = "N", description = "Default: 40, shared among the drivers of a run.")
-    private Integer analysts;
+    private @Nullable Integer analysts;
 
     @Option(names = "--surges", description = "The analysts also ask for surges.")
     private boolean surges;
@@ -31,11 +32,11 @@ final class AnalystOptions {
             long untilRecord,
             long rate,
             long startMs,
-            Duration patience) {
+            Duration timeout) {
         int count = analysts != null
                 ? analysts
                 : Math.ceilDiv(USUAL_ANALYSTS * sites.size(), spec.sites().size());
-        return new Load(spec, sites, fromRecord, untilRecord, rate, startMs, patience, count, surges, rings);
+        return new Load(spec, sites, fromRecord, untilRecord, rate, startMs, timeout, count, surges, rings);
     }
 
     Figures figures(Report report) {

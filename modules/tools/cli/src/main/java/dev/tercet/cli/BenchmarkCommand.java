@@ -25,6 +25,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,19 +59,19 @@ final class BenchmarkCommand implements Callable<Integer> {
             names = "--routing",
             paramLabel = "HOW",
             description = "plan, broadcast or central. Default: the topology's.")
-    private Settings.Routing routing;
+    private Settings.@Nullable Routing routing;
 
     @Option(
             names = "--plan-locality",
             paramLabel = "0..1",
             description = "What the plan expects; 0 suits kronecker. Default: the topology's.")
-    private Double locality;
+    private @Nullable Double locality;
 
     @Option(
             names = "--keep",
             paramLabel = "DIR",
             description = "A new folder in which to leave the data, the logs and the history.")
-    private Path keep;
+    private @Nullable Path keep;
 
     @Mixin
     private AnalystOptions analysts;
@@ -104,7 +105,7 @@ final class BenchmarkCommand implements Callable<Integer> {
                     stream.untilRecord(spec, 0),
                     stream.rate(),
                     System.currentTimeMillis() + 500,
-                    LoadCommand.DEFAULT_PATIENCE);
+                    LoadCommand.DEFAULT_TIMEOUT);
             history = load.drive(
                     cluster.describe().connect(), folder.resolve("load" + History.SUFFIX), LoadText.progress(output));
             after = Usage.of(cluster.describe());
@@ -118,7 +119,10 @@ final class BenchmarkCommand implements Callable<Integer> {
                 verdict.checked(),
                 topology.settings().routing(),
                 ClusterFile.read(folder).nodes().size(),
-                ratio(cpuMs, history.end().atMs() - history.run().startMs()),
+                ratio(
+                        cpuMs,
+                        Objects.requireNonNull(history.end()).atMs()
+                                - history.run().startMs()),
                 Math.round(1000 * figures.records() / cpuMs),
                 ratio(figures.memoryBytes(), figures.edges()),
                 ratio(after.residentBytes(), figures.edges()),

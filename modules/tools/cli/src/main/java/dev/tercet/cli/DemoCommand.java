@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,7 +45,7 @@ final class DemoCommand implements Callable<Void> {
             names = "--dir",
             paramLabel = "DIR",
             description = "Keep the cluster here. Default: a folder that is deleted afterwards.")
-    private Path kept;
+    private @Nullable Path kept;
 
     @Mixin
     private LocalShape shape;
@@ -70,7 +71,7 @@ final class DemoCommand implements Callable<Void> {
         return null;
     }
 
-    /** Standbys show nothing new, and on a small machine they double the wait. */
+    /** Second replicas add nothing to the demo, and on a small machine they double the time to start. */
     private ClusterOptions options() {
         ClusterOptions given = shape.options(true).withoutWarmUp();
         return given.nodesPerSite() == 0 && ClusterOptions.isSmallMachine() ? given.withNodesPerSite(1) : given;

@@ -23,7 +23,7 @@ enum Exit {
     UNAVAILABLE("the cluster is out of reach, or refuses for now"),
     DENIED("the token is missing, wrong, or not allowed to do this"),
     ABSENT("what was named does not exist, or no longer"),
-    IN_DOUBT("some records may or may not be saved; sending them again is safe");
+    IN_DOUBT("the outcome of some records is unknown; sending them again is safe");
 
     private final String meaning;
 
@@ -54,7 +54,7 @@ enum Exit {
     /** Expected failures get one line; only a bug gets a stack trace. */
     static int report(Exception failure, CommandLine line, ParseResult parsed) {
         PrintWriter err = line.getErr();
-        switch (failure instanceof UncheckedIOException unchecked ? unchecked.getCause() : failure) {
+        switch (failure instanceof UncheckedIOException && failure.getCause() != null ? failure.getCause() : failure) {
             case TercetException e -> {
                 err.println("tercet: " + e.getMessage() + " [" + e.code().id() + "]");
                 return of(e.code()).code();

@@ -12,6 +12,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,17 +20,17 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "ingest", description = "Send records from files or standard input. Sending them twice does no harm.")
 final class IngestCommand implements Callable<Void> {
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final long PROGRESS_EVERY_S = 2;
 
     /** @param count with {@code --wait}: the first answer that includes the records */
-    private record Result(long records, long batches, long stamp, long retries, Answers.Count count) {}
+    private record Result(long records, long batches, long stamp, long retries, Answers.@Nullable Count count) {}
 
     @Parameters(paramLabel = "FILE", description = "Lines of a,b, or *.bin; gzipped or not. Default: standard input.")
     private List<String> files = List.of("-");
 
     @Option(names = "--format", paramLabel = "csv|binary", description = "Default: by the file's name.")
-    private RecordFile.Format format;
+    private RecordFile.@Nullable Format format;
 
     @Option(names = "--batch", paramLabel = "N", description = "Records in a batch. Default: ${DEFAULT-VALUE}.")
     private int batchRecords = Producer.Options.DEFAULT.batchRecords();
@@ -59,7 +60,7 @@ final class IngestCommand implements Callable<Void> {
 
     @Override
     public Void call() throws IOException {
-        TercetClient client = target.client(PATIENCE);
+        TercetClient client = target.client(TIMEOUT);
         Producer producer =
                 new Producer(client, new Producer.Options(batchRecords, inFlight, Producer.Options.DEFAULT.linger()));
         try {

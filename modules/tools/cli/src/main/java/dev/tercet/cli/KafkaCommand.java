@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,13 +45,13 @@ final class KafkaCommand implements Callable<Void> {
             names = "--dead-letter-topic",
             paramLabel = "TOPIC",
             description = "For malformed messages. Default: the first topic + .dead.")
-    private String deadLetterTopic;
+    private @Nullable String deadLetterTopic;
 
     @Option(
             names = "--kafka-config",
             paramLabel = "FILE",
             description = "Kafka client properties, such as those for TLS and SASL.")
-    private Path config;
+    private @Nullable Path config;
 
     @Mixin
     private Target target;

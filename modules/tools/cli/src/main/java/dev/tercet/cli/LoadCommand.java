@@ -1,6 +1,5 @@
 package dev.tercet.cli;
 
-import dev.tercet.client.ClusterFile;
 import dev.tercet.client.NodeClient;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,7 +41,7 @@ import picocli.CommandLine.Option;
             "  tercet load --report oslo.jsonl.gz madrid.jsonl.gz ... --timeline"
         })
 final class LoadCommand implements Callable<Integer> {
-    static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(120);
+    static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(120);
 
     @Mixin
     private StreamOptions stream;
@@ -49,8 +49,9 @@ final class LoadCommand implements Callable<Integer> {
     @Option(
             names = "--topology",
             paramLabel = "FILE",
-            description = "Gives the sites and prefixes. Default: the cluster folder's topology.json, or Halvard's.")
-    private Path topologyFile;
+            description =
+                    "Gives the sites and prefixes. Default: the cluster folder's topology.json, or the reference sites.")
+    private @Nullable Path topologyFile;
 
     @Option(
             names = "--from-record",
@@ -64,35 +65,35 @@ final class LoadCommand implements Callable<Integer> {
             converter = Amount.class,
             paramLabel = "N",
             description = "Where in the stream to stop.")
-    private Long untilRecord;
+    private @Nullable Long untilRecord;
 
     @Option(
             names = "--continue",
             paramLabel = "HISTORY",
             description = "Go on with that run's stream, from where it stopped.")
-    private Path earlier;
+    private @Nullable Path earlier;
 
     @Option(
             names = "--start-at",
             paramLabel = "MS",
             description = "When the first batch is due, in ms since 1970; the same for all drivers of a run.")
-    private Long startMs;
+    private @Nullable Long startMs;
 
     @Option(
             names = "--history",
             paramLabel = "FILE",
             description = "Keep what was sent and answered, for verify and --report. Name it *" + History.SUFFIX + ".")
-    private Path historyFile;
+    private @Nullable Path historyFile;
 
     @Option(names = "--out", paramLabel = "DIR", description = "Write SITE.bin and workload.json, and drive nothing.")
-    private Path out;
+    private @Nullable Path out;
 
     @Option(
             names = "--report",
             arity = "1..*",
             paramLabel = "HISTORY",
             description = "Print the figures of a finished run, and drive nothing.")
-    private List<Path> finished;
+    private @Nullable List<Path> finished;
 
     @Option(names = "--timeline", description = "Also print each second.")
     private boolean timeline;
@@ -111,7 +112,7 @@ final class LoadCommand implements Callable<Integer> {
         if (finished != null) {
             return report(VerifyCommand.read(finished));
         }
-        Spec spec = earlier == null ? stream.spec(topology(), fromRecord) : resume();
+        Spec spec = earlier == null ? stream.spec(topology(), fromRecord) : resume(earlier);
         long until = untilRecord != null ? untilRecord : stream.untilRecord(spec, fromRecord);
         if (until <= fromRecord) {
             throw new TercetException(
@@ -131,11 +132,11 @@ final class LoadCommand implements Callable<Integer> {
 
     private History drive(Spec spec, long until) throws IOException, InterruptedException {
         List<NodeClient> nodes = nodes();
-        // Finds a wrong address or token before anything is due.
+        // Fail on a wrong address or token now, before the first batch is due.
         new TercetClient(nodes).status();
         long start = Objects.requireNonNullElse(startMs, System.currentTimeMillis() + 200);
         Load load = analysts.load(
-                spec, sites(spec), fromRecord, until, stream.rate(), start, target.patience(DEFAULT_PATIENCE));
+                spec, sites(spec), fromRecord, until, stream.rate(), start, target.timeout(DEFAULT_TIMEOUT));
         Path file = historyFile != null ? historyFile : Files.createTempFile("tercet-load", History.SUFFIX);
         if (historyFile == null) {
             file.toFile().deleteOnExit();
@@ -153,11 +154,11 @@ final class LoadCommand implements Callable<Integer> {
         return (figures.problems().isEmpty() ? Exit.DONE : Exit.FAILED).code();
     }
 
-    private Spec resume() throws IOException {
-        History history = History.read(earlier);
+    private Spec resume(Path file) throws IOException {
+        History history = History.read(file);
         if (history.end() == null) {
             throw new TercetException(
-                    ErrorCode.BAD_REQUEST, "the run in " + earlier + " did not finish; use --from-record");
+                    ErrorCode.BAD_REQUEST, "the run in " + file + " did not finish; use --from-record");
         }
         fromRecord = history.end().nextRecord();
         return history.run().spec();
@@ -183,16 +184,12 @@ final class LoadCommand implements Callable<Integer> {
 
     /** Nodes that were given by URL are at the one site that was named. */
     private List<NodeClient> nodes() {
-        ClusterFile cluster = target.describe();
         if (target.directory() != null) {
-            return cluster.connect();
+            return target.nodes(null);
         }
         if (target.sites().size() != 1) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "with --url, name the nodes' one site with --site");
         }
-        List<ClusterFile.Node> placed = cluster.nodes().stream()
-                .map(node -> new ClusterFile.Node(null, target.sites().getFirst(), null, node.url(), null))
-                .toList();
-        return new ClusterFile(cluster.token(), cluster.ca(), placed).connect();
+        return target.nodes(target.sites().getFirst());
     }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the load driver and the checker have to say to people. */
 final class LoadText {
@@ -70,7 +71,7 @@ final class LoadText {
                         Words.number(run.answers()),
                         Words.number(run.unanswered()),
                         delays,
-                        run.wanBytesPerRecord() == null
+                        run.wanBytesPerRecord() == null || run.wanCopiesAtMost() == null
                                 ? "not measured"
                                 : Words.decimal(run.wanBytesPerRecord(), 1)
                                         + " bytes a record, all traffic included; as much as "
@@ -137,7 +138,7 @@ final class LoadText {
         return Words.decimal(100 * share, 1) + "%";
     }
 
-    private static void row(Table table, String name, Figures.Spread spread) {
+    private static void row(Table table, String name, Figures.@Nullable Spread spread) {
         if (spread != null) {
             table.row(name, Words.number(spread.p50()), Words.number(spread.p99()), Words.number(spread.max()));
         }

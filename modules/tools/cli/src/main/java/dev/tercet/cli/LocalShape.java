@@ -6,6 +6,7 @@ import dev.tercet.local.LocalCluster;
 import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What a new local cluster looks like. */
@@ -13,8 +14,8 @@ final class LocalShape {
     @Option(
             names = "--topology",
             paramLabel = "FILE",
-            description = "Sites and links; nodes may be left out. Default: Halvard's five sites.")
-    private Path topology;
+            description = "Sites and links; nodes may be left out. Default: the five reference sites.")
+    private @Nullable Path topology;
 
     @Option(names = "--nodes-per-site", paramLabel = "N", description = "Default: 2.")
     private int nodesPerSite;

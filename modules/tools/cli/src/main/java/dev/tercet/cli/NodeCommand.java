@@ -5,6 +5,7 @@ import dev.tercet.node.NodeOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,7 +25,7 @@ final class NodeCommand implements Callable<Void> {
     private Path data;
 
     @Option(names = "--secrets", paramLabel = "DIR", description = "Holds token.pub, ca.pem, NAME.pem and NAME.key.")
-    private Path secrets;
+    private @Nullable Path secrets;
 
     @Option(names = "--insecure", description = "Listen beyond loopback even without certificates.")
     private boolean insecure;
@@ -33,7 +34,7 @@ final class NodeCommand implements Callable<Void> {
             names = "--http-host",
             paramLabel = "HOST",
             description = "Where to serve clients. Default: the node's host.")
-    private String httpHost;
+    private @Nullable String httpHost;
 
     @Option(
             names = "--memory-mb",
@@ -48,13 +49,13 @@ final class NodeCommand implements Callable<Void> {
             names = "--link-counters",
             paramLabel = "FILE",
             description = "For local clusters: the link emulator's byte counts.")
-    private Path linkCounters;
+    private @Nullable Path linkCounters;
 
     @Option(
             names = "--clock-offset-file",
             paramLabel = "FILE",
             description = "For fault tests: milliseconds to add to the clock.")
-    private Path clockOffsetFile;
+    private @Nullable Path clockOffsetFile;
 
     @Option(
             names = "--jvm-warm-up",

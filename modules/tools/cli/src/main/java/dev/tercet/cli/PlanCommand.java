@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,14 +42,14 @@ final class PlanCommand implements Runnable {
     @Parameters(
             arity = "0..1",
             paramLabel = "FILE",
-            description = "A configuration file, which is also validated. Default: Halvard's five sites.")
-    private Path file;
+            description = "A configuration file, which is also validated. Default: the five reference sites.")
+    private @Nullable Path file;
 
     @Option(
             names = "--locality",
             paramLabel = "0..1",
             description = "Of the traffic: 1 is a carrier's, 0 is none. Default: the file's.")
-    private Double locality;
+    private @Nullable Double locality;
 
     @Option(names = "--retired", split = ",", paramLabel = "SITE", description = "Plan without these sites.")
     private List<String> retiredNames = List.of();
@@ -172,7 +173,7 @@ final class PlanCommand implements Runnable {
                 LoadText.percent(
                         forecast.shares().stream().mapToDouble(share -> share).sum())));
         return table
-                + "Bytes are of edges and credits. Cost is bytes x (price + delay_weight x round trip / 100 ms).\n";
+                + "Bytes are of edges and count deltas. Cost is bytes x (price + delay_weight x round trip / 100 ms).\n";
     }
 
     private String sizes(Deployment deployment) {
@@ -194,7 +195,7 @@ final class PlanCommand implements Runnable {
                 Words.bytes(deployment.memoryBytes()),
                 Words.bytes(deployment.diskBytes()));
         return table
-                + "For %s edges, on machines of %d cores and %d GiB, standbys included. Full at %s edges%s."
+                + "For %s edges, on machines of %d cores and %d GiB, replicas included. Full at %s edges%s."
                         .formatted(
                                 Words.number(edges),
                                 machineCores,

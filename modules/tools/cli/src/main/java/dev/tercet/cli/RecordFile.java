@@ -12,6 +12,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads records from a file or standard input, gzipped or not, in bounded memory. */
 final class RecordFile {
@@ -26,7 +27,7 @@ final class RecordFile {
     private RecordFile() {}
 
     /** @param format null to go by the name */
-    static void read(String name, Format format, RecordSink sink) throws IOException {
+    static void read(String name, @Nullable Format format, RecordSink sink) throws IOException {
         boolean binary = format == null ? name.matches(".*\\.bin(\\.gz)?") : format == Format.BINARY;
         String label = name.equals("-") ? "standard input" : name;
         try (InputStream raw = new BufferedInputStream(

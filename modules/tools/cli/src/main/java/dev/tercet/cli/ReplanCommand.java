@@ -3,6 +3,7 @@ package dev.tercet.cli;
 import dev.tercet.model.TopologyFile;
 import java.nio.file.Path;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -13,7 +14,7 @@ final class ReplanCommand implements Runnable {
             names = {"--config", "--topology"},
             paramLabel = "FILE",
             description = "A configuration with new nodes, links or addresses.")
-    private Path config;
+    private @Nullable Path config;
 
     @Mixin
     private Target target;

@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "site", description = "Retire a site that is lost, or restore one.")
 final class SiteCommand {
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private record Result(String site, boolean retired) {}
 
@@ -47,7 +47,7 @@ final class SiteCommand {
             return words.getLast();
         }
 
-        /** A client that leaves out this site, whose nodes would only be waited for in vain. */
+        /** A client that leaves out this site, whose nodes would only time out. */
         TercetClient elsewhere() {
             if (words.size() == 2) {
                 target.use(Path.of(words.getFirst()));
@@ -55,7 +55,7 @@ final class SiteCommand {
             List<NodeClient> others = target.client().nodes().stream()
                     .filter(node -> !name().equals(node.site()))
                     .toList();
-            return new TercetClient(others).withPatience(target.patience(PATIENCE));
+            return new TercetClient(others).withPatience(target.timeout(TIMEOUT));
         }
     }
 }

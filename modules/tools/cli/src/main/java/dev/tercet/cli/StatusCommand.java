@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -38,9 +39,9 @@ final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         TercetClient client = wait ? target.client(WAIT) : target.client();
-        Instant deadline = Instant.now().plus(target.patience(WAIT));
+        Instant deadline = Instant.now().plus(target.timeout(WAIT));
         Status status = client.status();
-        while (wait && !isWell(status) && Instant.now().isBefore(deadline)) {
+        while (wait && !isHealthy(status) && Instant.now().isBefore(deadline)) {
             Thread.sleep(POLL_MS);
             status = client.status();
         }
@@ -51,10 +52,10 @@ final class StatusCommand implements Callable<Integer> {
                         + (all
                                 ? "\n" + nodes(last) + "\n" + lanes(last) + "\n" + links(last) + "\n" + scrubs(last)
                                 : ""));
-        return ((check || wait) && !isWell(last) ? Exit.FAILED : Exit.DONE).code();
+        return ((check || wait) && !isHealthy(last) ? Exit.FAILED : Exit.DONE).code();
     }
 
-    private static boolean isWell(Status status) {
+    private static boolean isHealthy(Status status) {
         return status.state() == Status.State.FRESH
                 && status.redundant()
                 && status.shortages().isEmpty()
@@ -78,7 +79,7 @@ final class StatusCommand implements Callable<Integer> {
             lines.add(
                     "Generation " + status.generation() + " answers while " + status.nextGeneration() + " catches up.");
         }
-        // The links of a site that is gone are no news.
+        // The links of an unreachable or retired site are all down, so they are not listed.
         List<String> gone = status.sites().stream()
                 .filter(site -> site.retired() || !site.reachable())
                 .map(Status.Site::name)
@@ -131,7 +132,7 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static Table lanes(Status status) {
-        Table table = new Table("LANE", "NODE", "PARTNER", ">SEALED", ">BACKLOG", ">LIMIT", ">RECORDS");
+        Table table = new Table("LANE", "LEADER", "SECOND COPY AT", ">SEALED", ">BACKLOG", ">LIMIT", ">RECORDS");
         for (Status.Buffer lane : status.buffers()) {
             table.row(
                     lane.lane(),
@@ -169,7 +170,7 @@ final class StatusCommand implements Callable<Integer> {
         return table;
     }
 
-    private static String age(Status status, long stamp) {
+    private static @Nullable String age(Status status, long stamp) {
         return stamp <= 0 ? null : Words.span(Math.max(0, status.now() - stamp)) + " ago";
     }
 }

@@ -7,6 +7,7 @@ import dev.tercet.workload.Spec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which records to generate, and how fast. */
@@ -31,7 +32,7 @@ final class StreamOptions {
             names = "--seconds",
             paramLabel = "N",
             description = "How long to send. Default: to the end of --records, or 60.")
-    private Integer seconds;
+    private @Nullable Integer seconds;
 
     @Option(
             names = "--records",
@@ -39,7 +40,7 @@ final class StreamOptions {
             paramLabel = "N",
             description =
                     "The length of the whole stream, which sizes the graph: 20G make 10G edges. Default: what this run sends.")
-    private Long records;
+    private @Nullable Long records;
 
     @Option(
             names = "--subscribers",
@@ -56,7 +57,7 @@ final class StreamOptions {
             split = ",",
             paramLabel = "W",
             description = "Uneven sites, such as 8,4,2,1,1. Default: their records_per_s.")
-    private double[] weights;
+    private double @Nullable [] weights;
 
     @Option(
             names = "--no-locality",
@@ -67,7 +68,7 @@ final class StreamOptions {
             names = "--repeats",
             paramLabel = "SHARE",
             description = "Of a carrier's records, such as 0.95. Default: about half.")
-    private Double repeats;
+    private @Nullable Double repeats;
 
     @Option(
             names = "--density",

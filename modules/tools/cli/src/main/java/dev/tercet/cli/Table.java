@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Aligned columns. One whose heading starts with {@code >} is aligned to the right. */
 final class Table {
@@ -16,7 +17,7 @@ final class Table {
         row(Stream.of(headings).map(heading -> heading.replace(">", "")).toArray());
     }
 
-    void row(Object... cells) {
+    void row(@Nullable Object... cells) {
         rows.add(Stream.of(cells).map(cell -> Objects.toString(cell, "-")).toList());
     }
 

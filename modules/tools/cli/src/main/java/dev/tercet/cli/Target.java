@@ -1,44 +1,50 @@
 package dev.tercet.cli;
 
 import dev.tercet.client.ClusterFile;
+import dev.tercet.client.NodeClient;
 import dev.tercet.client.TercetClient;
+import dev.tercet.client.Transport;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Which cluster a command talks to. What is given on the command line wins over the environment. */
 final class Target {
-    private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(10);
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
 
     @Option(
             names = {"-c", "--cluster"},
             paramLabel = "DIR",
             description = "A folder with a cluster.json. Or set TERCET_CLUSTER.")
-    private Path directory;
+    private @Nullable Path directory;
 
     @Option(
             names = "--url",
             split = ",",
             paramLabel = "URL",
             description = "Nodes to try, in order; to ingest, all of one site. Or set TERCET_URL.")
-    private List<String> urls;
+    private @Nullable List<String> urls;
 
     @Option(names = "--token", paramLabel = "TOKEN", description = "Or set TERCET_TOKEN, which other users cannot see.")
-    private String token;
+    private @Nullable String token;
 
     @Option(names = "--ca", paramLabel = "FILE", description = "The certificate to trust for HTTPS. Or set TERCET_CA.")
-    private Path ca;
+    private @Nullable Path ca;
 
     @Option(names = "--site", paramLabel = "SITE", description = "Use only this site's nodes in cluster.json.")
-    private String site;
+    private @Nullable String site;
 
     @Option(names = "--timeout", paramLabel = "SECONDS", description = "How long to keep trying.")
-    private Integer timeoutS;
+    private @Nullable Integer timeoutS;
 
     /** For commands that take the folder as a parameter. */
     void use(Path directory) {
@@ -54,15 +60,15 @@ final class Target {
     }
 
     TercetClient client() {
-        return client(DEFAULT_PATIENCE);
+        return client(DEFAULT_TIMEOUT);
     }
 
-    TercetClient client(Duration defaultPatience) {
-        TercetClient client = new TercetClient(describe().connect()).withPatience(patience(defaultPatience));
+    TercetClient client(Duration defaultTimeout) {
+        TercetClient client = new TercetClient(nodes(null)).withPatience(timeout(defaultTimeout));
         return site == null ? client : client.atSite(site);
     }
 
-    Duration patience(Duration unlessGiven) {
+    Duration timeout(Duration unlessGiven) {
         return timeoutS == null ? unlessGiven : Duration.ofSeconds(timeoutS);
     }
 
@@ -78,29 +84,26 @@ final class Target {
 
     WatermarkFile seen() {
         return directory() == null
-                ? WatermarkFile.of(describe())
+                ? WatermarkFile.of(Objects.requireNonNullElse(
+                        givenToken(), givenUrls().getFirst().toString()))
                 : new WatermarkFile(directory().resolve("watermark"));
     }
 
-    /** Nodes that were given by URL have no name or site. */
-    ClusterFile describe() {
-        if (directory() != null) {
-            ClusterFile file = ClusterFile.read(directory());
+    /** @param siteOfUrls the site of nodes that were given by URL, or null if it is not known */
+    List<NodeClient> nodes(@Nullable String siteOfUrls) {
+        Path folder = directory();
+        if (folder != null) {
+            ClusterFile file = ClusterFile.read(folder);
             return new ClusterFile(
-                    token == null ? file.token() : token, ca == null ? file.ca() : ca.toString(), file.nodes());
+                            token == null ? file.token() : token, ca == null ? file.ca() : ca.toString(), file.nodes())
+                    .connect();
         }
-        List<String> given = urls != null
-                ? urls
-                : variable("TERCET_URL").map(text -> List.of(text.split(","))).orElse(List.of());
-        if (given.isEmpty()) {
-            throw new TercetException(
-                    ErrorCode.BAD_REQUEST,
-                    "name a cluster: --cluster DIR, or --url and --token (or TERCET_CLUSTER, TERCET_URL, TERCET_TOKEN)");
-        }
-        return new ClusterFile(
-                token != null ? token : variable("TERCET_TOKEN").orElse(null),
-                ca != null ? ca.toString() : variable("TERCET_CA").orElse(null),
-                given.stream().map(Target::node).toList());
+        Transport transport = new Transport(
+                givenToken(),
+                ca != null ? ca : variable("TERCET_CA").map(Path::of).orElse(null));
+        return givenUrls().stream()
+                .map(url -> new NodeClient(transport, url, siteOfUrls))
+                .toList();
     }
 
     /** For the load driver, which takes several, separated by commas. */
@@ -109,17 +112,38 @@ final class Target {
     }
 
     /** Null for a cluster that was given by URL. */
+    @Nullable
     Path directory() {
         return directory != null || urls != null
                 ? directory
                 : variable("TERCET_CLUSTER").map(Path::of).orElse(null);
     }
 
-    private static ClusterFile.Node node(String url) {
+    private @Nullable String givenToken() {
+        return token != null ? token : variable("TERCET_TOKEN").orElse(null);
+    }
+
+    private List<URI> givenUrls() {
+        List<String> given = urls != null
+                ? urls
+                : variable("TERCET_URL").map(text -> List.of(text.split(","))).orElse(List.of());
+        if (given.isEmpty()) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "name a cluster: --cluster DIR, or --url and --token (or TERCET_CLUSTER, TERCET_URL, TERCET_TOKEN)");
+        }
+        return given.stream().map(Target::parseUrl).toList();
+    }
+
+    private static URI parseUrl(String url) {
         if (!url.matches("https?://([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+])(:\\d{1,5})?/?")) {
             throw new TercetException(ErrorCode.BAD_REQUEST, url + " is not like https://HOST:PORT");
         }
-        return new ClusterFile.Node(null, null, null, url, null);
+        try {
+            return new URI(url);
+        } catch (URISyntaxException e) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, url + " is not a URL: " + e.getReason());
+        }
     }
 
     private static Optional<String> variable(String name) {

@@ -15,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -36,7 +37,7 @@ final class TokenCommand {
                 names = "--secrets",
                 paramLabel = "DIR",
                 description = "Holds token.key. Default: the secrets of the local cluster named by --cluster.")
-        private Path secrets;
+        private @Nullable Path secrets;
 
         @Option(names = "--name", required = true, paramLabel = "NAME", description = "Whom the audit log names.")
         private String name;
@@ -51,10 +52,9 @@ final class TokenCommand {
                 names = "--records-per-day",
                 paramLabel = "N",
                 description = "Its quota in the whole cluster. Default: 200 billion for ingest, none for an operator.")
-        private Long recordsPerDay;
+        private @Nullable Long recordsPerDay;
 
-        TokenIssuer.Issued sign(Path cluster) throws IOException {
-            refuseIf(secrets == null && cluster == null, "give --secrets, the folder that holds token.key");
+        TokenIssuer.Issued sign(@Nullable Path cluster) throws IOException {
             refuseIf(days < 1 || days > MAX_DAYS, "a token lasts from 1 to " + MAX_DAYS + " days");
             refuseIf(
                     recordsPerDay != null && (recordsPerDay < 1 || role == Role.ANALYST),
@@ -62,8 +62,18 @@ final class TokenCommand {
             Long quota = recordsPerDay == null && role == Role.INGEST
                     ? Long.valueOf(DEFAULT_RECORDS_PER_DAY)
                     : recordsPerDay;
-            return TokenIssuer.load(secrets != null ? secrets : cluster.resolve("secrets"))
+            return TokenIssuer.load(secretsFolder(cluster))
                     .issue(name, role, Instant.now().plus(Duration.ofDays(days)), quota);
+        }
+
+        private Path secretsFolder(@Nullable Path cluster) {
+            if (secrets != null) {
+                return secrets;
+            }
+            if (cluster == null) {
+                throw new TercetException(ErrorCode.BAD_REQUEST, "give --secrets, the folder that holds token.key");
+            }
+            return cluster.resolve("secrets");
         }
     }
 
@@ -96,7 +106,7 @@ final class TokenCommand {
                     token.role().id(),
                     listed.revoked() ? "revoked" : expired ? "expired" : "valid",
                     time(token.issued()),
-                    token.expires() == null ? "never" : time(token.expires()),
+                    time(token.expires()),
                     token.recordsPerDay() == null ? null : Words.number(token.recordsPerDay()));
         }
         output.print(Map.of("tokens", tokens), table::toString);
@@ -122,8 +132,10 @@ final class TokenCommand {
                                 .collect(Collectors.joining("\n")));
     }
 
-    private static String time(long millis) {
-        return Instant.ofEpochMilli(millis).truncatedTo(ChronoUnit.SECONDS).toString();
+    private static String time(@Nullable Long millis) {
+        return millis == null
+                ? "never"
+                : Instant.ofEpochMilli(millis).truncatedTo(ChronoUnit.SECONDS).toString();
     }
 
     private static void refuseIf(boolean wrong, String why) {

@@ -6,6 +6,7 @@ import dev.tercet.client.TercetClient;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -22,7 +23,7 @@ final class TrianglesCommand extends Question<Answers.TrianglePage> {
             names = "--cursor",
             paramLabel = "CURSOR",
             description = "Go on where an earlier listing stopped, at its T.")
-    private String cursor;
+    private @Nullable String cursor;
 
     @Override
     Answers.TrianglePage ask(TercetClient client, Moment moment) {

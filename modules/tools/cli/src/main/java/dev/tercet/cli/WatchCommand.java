@@ -13,7 +13,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "watch", description = "Follow the count, and any subscribers, as T advances.")
 final class WatchCommand implements Runnable {
-    private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
     private record Named(String event, @JsonUnwrapped Watch.Event fields) {}
 
@@ -44,7 +44,7 @@ final class WatchCommand implements Runnable {
     public void run() {
         WatermarkFile seen = target.seen();
         long floor = after > 0 ? 0 : seen.read();
-        try (Watch watch = target.client(PATIENCE).watch(numbers, after)) {
+        try (Watch watch = target.client(TIMEOUT).watch(numbers, after)) {
             for (long printed = 0; printed < events; ) {
                 Watch.Event event = watch.next();
                 if (event.watermark() >= floor || event instanceof Watch.Frozen) {

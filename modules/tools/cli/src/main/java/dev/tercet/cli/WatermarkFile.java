@@ -1,6 +1,5 @@
 package dev.tercet.cli;
 
-import dev.tercet.client.ClusterFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -8,18 +7,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.Objects;
 import java.util.UUID;
 
 /**
- * The highest watermark that this user's commands have been shown by a cluster. Default answers never go backward
- * anyway; it is the fallback to local answers that needs it. A file that cannot be used is therefore no error.
+ * The highest watermark that this user's commands have been shown by a cluster. Only the fallback to local answers needs
+ * it, since default answers never go backward anyway. So a file that cannot be used is not an error.
  */
 record WatermarkFile(Path file) {
-    /** A token belongs to one cluster, whichever of its nodes is asked. */
-    static WatermarkFile of(ClusterFile cluster) {
-        String key = Objects.requireNonNullElse(
-                cluster.token(), cluster.nodes().getFirst().url());
+    /** @param key names the cluster. A token does that best, because it is the same whichever node is asked. */
+    static WatermarkFile of(String key) {
         String cache = System.getenv().getOrDefault("XDG_CACHE_HOME", System.getProperty("user.home") + "/.cache");
         return new WatermarkFile(
                 Path.of(cache, "tercet", UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8)) + ".watermark"));
@@ -29,7 +25,7 @@ record WatermarkFile(Path file) {
         return raiseTo(0);
     }
 
-    /** Returns the highest, this one included. */
+    /** Stores the watermark if it is higher than the stored one, and returns the higher of the two. */
     long raiseTo(long watermark) {
         try {
             Files.createDirectories(file.toAbsolutePath().getParent());

@@ -3,6 +3,7 @@ package dev.tercet.cli;
 import dev.tercet.api.Moment;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
@@ -27,7 +28,7 @@ final class When {
             paramLabel = "STAMP",
             converter = Stamp.class,
             description = "Answer as of a past stamp or time.")
-    private Long at;
+    private @Nullable Long at;
 
     @Option(
             names = "--min-watermark",

@@ -3,7 +3,7 @@ package dev.tercet.client;
 import dev.tercet.model.ErrorCode;
 import java.time.Duration;
 
-/** What became of sending a batch once, in the contract's three outcomes. */
+/** The outcome of sending a batch once: acknowledged, refused or unknown. */
 public sealed interface Attempt {
     /** Fsynced at two sites. */
     record Acknowledged(long stamp, int records) implements Attempt {}

@@ -4,21 +4,21 @@ import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** The pauses between the tries of one request, up to a deadline. */
+/** Exponential backoff with jitter between the attempts of one request, up to a deadline. */
 final class Backoff {
     private static final long FIRST_MS = 50;
     private static final long LONGEST_MS = 1_000;
 
     private final long startNanos = System.nanoTime();
-    private final Duration patience;
+    private final Duration timeout;
     private long nextMs = FIRST_MS;
 
-    Backoff(Duration patience) {
-        this.patience = patience;
+    Backoff(Duration timeout) {
+        this.timeout = timeout;
     }
 
     boolean hasTimeFor(Duration pause) {
-        return pause.plusNanos(System.nanoTime() - startNanos).compareTo(patience) < 0;
+        return pause.plusNanos(System.nanoTime() - startNanos).compareTo(timeout) < 0;
     }
 
     /** Waits at least {@code least}. Returns false, at once, if that would pass the deadline. */

@@ -11,13 +11,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster's {@code cluster.json}: where its nodes are, and a token that they accept.
  *
  * @param ca the certificate that signed the nodes' own, or null
  */
-public record ClusterFile(String token, String ca, List<Node> nodes) {
+public record ClusterFile(@Nullable String token, @Nullable String ca, List<Node> nodes) {
     public static final String NAME = "cluster.json";
 
     /** @param pid of the node's latest process, which may have been killed since */

@@ -19,6 +19,7 @@ import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks one node, once, and adds nothing to the question: for load drivers and checkers, which must see what the cluster
@@ -34,11 +35,11 @@ public final class NodeClient extends Requests {
 
     private final Transport transport;
     private final URI url;
-    private final String site;
+    private final @Nullable String site;
     private final PauseDetector pauses;
 
     /** @param site null if not known */
-    public NodeClient(Transport transport, URI url, String site) {
+    public NodeClient(Transport transport, URI url, @Nullable String site) {
         this.transport = transport;
         this.url = url;
         this.site = site;
@@ -49,7 +50,7 @@ public final class NodeClient extends Requests {
         return url;
     }
 
-    public String site() {
+    public @Nullable String site() {
         return site;
     }
 
@@ -67,7 +68,7 @@ public final class NodeClient extends Requests {
      *
      * @param producer null for a batch that is simply saved
      */
-    public Attempt send(String producer, long sequence, byte[] packed) {
+    public Attempt send(@Nullable String producer, long sequence, byte[] packed) {
         if (pauses.isPaused()) {
             return new Attempt.Refused(0, ErrorCode.NO_REPLY, url + " seems to be paused", Duration.ZERO);
         }

@@ -1,23 +1,28 @@
 package dev.tercet.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
-import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** An error reply. Anything else in its place, such as a proxy's page, reads as a problem without an outcome. */
-record Problem(String code, String detail, String outcome) {
+record Problem(
+        @Nullable String code, String detail, @Nullable String outcome) {
     static Problem parse(int status, byte[] body) {
-        Problem problem;
+        JsonNode json;
         try {
-            problem = Json.MAPPER.readValue(body, Problem.class);
-        } catch (IOException e) {
-            problem = null;
+            json = Json.MAPPER.readTree(body);
+        } catch (IOException notJson) {
+            json = MissingNode.getInstance();
         }
-        problem = Objects.requireNonNullElse(problem, new Problem(null, null, null));
-        return new Problem(problem.code, Objects.requireNonNullElse(problem.detail, "HTTP " + status), problem.outcome);
+        return new Problem(
+                json.path("code").textValue(),
+                json.path("detail").asText("HTTP " + status),
+                json.path("outcome").textValue());
     }
 
     /** A code that this client does not know is replaced by one of the same status. */

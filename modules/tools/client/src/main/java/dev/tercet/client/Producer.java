@@ -6,16 +6,18 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers records into batches and keeps a few in flight. When the cluster refuses, {@link #add} blocks. Thread-safe.
  *
- * <p>If a batch is given up on, every later call throws its failure: nothing is dropped in silence.
+ * <p>If a batch is given up on, every later call throws its failure: nothing is dropped silently.
  */
 public final class Producer implements AutoCloseable {
     /** @param linger how long a record may wait for its batch to fill */
@@ -26,10 +28,15 @@ public final class Producer implements AutoCloseable {
     /**
      * @param records acknowledged so far
      * @param stamp the highest acknowledged: an answer at this watermark includes them all
-     * @param retries tries that were refused or went unanswered
+     * @param retries attempts that were refused or went unanswered
      * @param lastSetback why the latest of those failed, or null
      */
-    public record Progress(long records, long batches, long stamp, long retries, String lastSetback) {}
+    public record Progress(
+            long records,
+            long batches,
+            long stamp,
+            long retries,
+            @Nullable String lastSetback) {}
 
     private final TercetClient client;
     private final Options options;
@@ -37,7 +44,7 @@ public final class Producer implements AutoCloseable {
     private final String name = "producer-" + UUID.randomUUID();
     private final Semaphore slots;
     private final AtomicReference<Progress> progress = new AtomicReference<>(new Progress(0, 0, 0, 0, null));
-    private volatile TercetException failure;
+    private volatile @Nullable TercetException failure;
     private Edges pending = new Edges(0);
     private long sequence;
 
@@ -79,7 +86,7 @@ public final class Producer implements AutoCloseable {
     }
 
     public Progress progress() {
-        return progress.get();
+        return Objects.requireNonNull(progress.get());
     }
 
     @Override
@@ -116,8 +123,8 @@ public final class Producer implements AutoCloseable {
         }
     }
 
-    private void countRetry(String setback) {
-        progress.updateAndGet(p -> new Progress(p.records, p.batches, p.stamp, p.retries + 1, setback));
+    private void countRetry(String reason) {
+        progress.updateAndGet(p -> new Progress(p.records, p.batches, p.stamp, p.retries + 1, reason));
     }
 
     private void throwIfFailed() {

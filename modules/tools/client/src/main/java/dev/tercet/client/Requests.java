@@ -15,8 +15,9 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
-/** Spells each question and operation as a request. Subclasses decide where it goes, and how often it is tried. */
+/** Turns each question and operation into an HTTP request. Subclasses decide where it goes, and whether to retry. */
 public abstract sealed class Requests implements Answers permits NodeClient, TercetClient {
     private record Stamp(long stamp) {}
 
@@ -48,7 +49,7 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     }
 
     @Override
-    public TrianglePage triangles(long number, int limit, String cursor, Moment moment) {
+    public TrianglePage triangles(long number, int limit, @Nullable String cursor, Moment moment) {
         String target = "/v1/subscribers/" + number + "/triangles?limit=" + limit
                 + (cursor == null ? "" : "&cursor=" + encoded(cursor));
         return ask(target, moment, TrianglePage.class, TrianglePage::watermark);
@@ -101,7 +102,7 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
      *
      * @param topology null to keep the present one
      */
-    public int replan(Topology topology) {
+    public int replan(@Nullable Topology topology) {
         byte[] reply = post("/v1/replan", topology == null ? new byte[0] : Json.write(topology));
         return Json.read(reply, Replanned.class).generation;
     }

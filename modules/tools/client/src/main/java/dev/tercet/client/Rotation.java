@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Nodes in a circle. Callers stay with one until it fails them. Thread-safe. */
+/** The order of failover. Callers stay with one node until it fails, and then move to the next. Thread-safe. */
 final class Rotation {
     private final List<NodeClient> nodes;
     private final AtomicInteger current = new AtomicInteger();
@@ -29,7 +29,7 @@ final class Rotation {
         return ordered;
     }
 
-    /** Many callers that fail on the same node move the circle by one step between them. */
+    /** If many callers fail on the same node, only the first of them moves the rotation on. */
     void moveOnFrom(NodeClient failed) {
         int index = nodes.indexOf(failed);
         current.compareAndSet(index, (index + 1) % nodes.size());

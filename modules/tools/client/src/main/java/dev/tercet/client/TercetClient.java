@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster, reached through any of its nodes. Thread-safe. Calls block, and fail with a TercetException.
@@ -26,23 +27,23 @@ import java.util.function.ToLongFunction;
  * Nodes whose site is not given are taken to be of one site.
  */
 public final class TercetClient extends Requests {
-    private static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(20);
+    private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
     private final Rotation nodes;
     private final Rotation homeNodes;
-    private final Duration patience;
+    private final Duration timeout;
     private final AtomicLong highest;
 
     public TercetClient(List<NodeClient> nodes) {
-        this(nodes, DEFAULT_PATIENCE, new AtomicLong());
+        this(nodes, DEFAULT_TIMEOUT, new AtomicLong());
     }
 
-    private TercetClient(List<NodeClient> nodes, Duration patience, AtomicLong highest) {
+    private TercetClient(List<NodeClient> nodes, Duration timeout, AtomicLong highest) {
         this.nodes = new Rotation(nodes);
         String home = nodes.getFirst().site();
         this.homeNodes = new Rotation(
                 nodes.stream().filter(node -> Objects.equals(node.site(), home)).toList());
-        this.patience = patience;
+        this.timeout = timeout;
         this.highest = highest;
     }
 
@@ -52,7 +53,7 @@ public final class TercetClient extends Requests {
     }
 
     /** @param ca a PEM file of the certificates to trust, or null for the JDK's own */
-    public static TercetClient of(List<URI> urls, String token, Path ca) {
+    public static TercetClient of(List<URI> urls, @Nullable String token, @Nullable Path ca) {
         Transport transport = new Transport(token, ca);
         return new TercetClient(
                 urls.stream().map(url -> new NodeClient(transport, url, null)).toList());
@@ -65,12 +66,12 @@ public final class TercetClient extends Requests {
         if (there.isEmpty()) {
             throw new TercetException(ErrorCode.NOT_FOUND, "no node is known at a site named " + site);
         }
-        return new TercetClient(there, patience, highest);
+        return new TercetClient(there, timeout, highest);
     }
 
-    /** A client that starts no new try of a call after this long. It shares this one's watermark. */
-    public TercetClient withPatience(Duration patience) {
-        return new TercetClient(nodes(), patience, highest);
+    /** A client that stops retrying a call after this long. It shares this one's watermark. */
+    public TercetClient withPatience(Duration timeout) {
+        return new TercetClient(nodes(), timeout, highest);
     }
 
     public List<NodeClient> nodes() {
@@ -87,19 +88,19 @@ public final class TercetClient extends Requests {
         highest.accumulateAndGet(watermark, Math::max);
     }
 
-    public Receipt save(String producer, long sequence, Edges records) {
+    public Receipt save(@Nullable String producer, long sequence, Edges records) {
         return save(producer, sequence, records, _ -> {});
     }
 
     /**
-     * Sends a batch until it is acknowledged. Fails with IN_DOUBT if any try may have saved it, and otherwise with the
+     * Sends a batch until it is acknowledged. Fails with IN_DOUBT if any attempt may have saved it, and otherwise with the
      * last refusal.
      *
-     * @param setbacks hears why, whenever a try is not acknowledged
+     * @param onRetry is told why, whenever an attempt is not acknowledged
      */
-    public Receipt save(String producer, long sequence, Edges records, Consumer<String> setbacks) {
+    public Receipt save(@Nullable String producer, long sequence, Edges records, Consumer<String> onRetry) {
         byte[] packed = NodeClient.pack(records);
-        Backoff backoff = new Backoff(patience);
+        Backoff backoff = new Backoff(timeout);
         boolean inDoubt = false;
         while (true) {
             NodeClient node = homeNodes.fromCurrent().getFirst();
@@ -107,7 +108,7 @@ public final class TercetClient extends Requests {
             if (attempt instanceof Attempt.Acknowledged(long stamp, int saved)) {
                 return new Receipt(stamp, saved);
             }
-            setbacks.accept(
+            onRetry.accept(
                     attempt instanceof Attempt.Refused refused
                             ? refused.detail()
                             : ((Attempt.Unknown) attempt).detail());
@@ -119,7 +120,7 @@ public final class TercetClient extends Requests {
                 }
             } else if (attempt instanceof Attempt.Refused refused
                     && !(refused.isTemporary() && backoff.pause(refused.retryAfter()))) {
-                // A conflict shows that another batch holds the sequence, so no try of this one was saved.
+                // A conflict shows that another batch holds the sequence, so no attempt of this one was saved.
                 throw inDoubt && refused.code() != ErrorCode.CONFLICT
                         ? inDoubt(refused.detail())
                         : new TercetException(refused.code(), refused.detail());
@@ -137,7 +138,7 @@ public final class TercetClient extends Requests {
      * @param after the watermark of the last event already seen, or 0 to start at the present
      */
     public Watch watch(List<Long> numbers, long after) {
-        return new Watch(this, nodes, numbers, after, patience);
+        return new Watch(this, nodes, numbers, after, timeout);
     }
 
     @Override
@@ -161,9 +162,9 @@ public final class TercetClient extends Requests {
         return failingOver(node -> node.post(target, json), null);
     }
 
-    /** @param fallback for the nodes that have no quorum, once the others have had their turn; may be null */
-    private <T> T failingOver(Function<NodeClient, T> call, Function<NodeClient, T> fallback) {
-        Backoff backoff = new Backoff(patience);
+    /** @param fallback is tried at the nodes that have no quorum, after all the others have failed */
+    private <T> T failingOver(Function<NodeClient, T> call, @Nullable Function<NodeClient, T> fallback) {
+        Backoff backoff = new Backoff(timeout);
         TercetException failure = null;
         do {
             List<NodeClient> cutOff = new ArrayList<>();
@@ -176,26 +177,28 @@ public final class TercetClient extends Requests {
                         return call.apply(node);
                     }
                 } catch (TercetException e) {
-                    failure = moreTelling(failure, e);
+                    failure = moreInformative(failure, e);
                     if (e.code() == ErrorCode.NO_QUORUM) {
                         cutOff.add(node);
                     }
                 }
                 nodes.moveOnFrom(node);
             }
-            for (NodeClient node : fallback == null ? List.<NodeClient>of() : cutOff) {
+            for (NodeClient node : cutOff) {
                 try {
-                    return fallback.apply(node);
+                    if (fallback != null) {
+                        return fallback.apply(node);
+                    }
                 } catch (TercetException e) {
-                    failure = moreTelling(failure, e);
+                    failure = moreInformative(failure, e);
                 }
             }
         } while (backoff.pause(Duration.ZERO));
-        throw failure;
+        throw Objects.requireNonNull(failure);
     }
 
-    /** Throws what no other node would say differently. Otherwise a node's own words beat another's silence. */
-    private static TercetException moreTelling(TercetException earlier, TercetException latest) {
+    /** Throws a permanent failure at once. Of temporary ones, it prefers an error reply to a missing reply. */
+    private static TercetException moreInformative(@Nullable TercetException earlier, TercetException latest) {
         if (!isTemporary(latest)) {
             throw latest;
         }

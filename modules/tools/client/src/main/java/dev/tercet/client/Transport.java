@@ -25,20 +25,21 @@ import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
 
 /** Connections and credentials, shared by the clients of all nodes. Idle connections close by themselves. */
 public final class Transport {
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
 
     private final Map<String, HttpClient> byScheme = new ConcurrentHashMap<>();
-    private final String token;
-    private final Path ca;
+    private final @Nullable String token;
+    private final @Nullable Path ca;
 
     /**
      * @param token null to send none
      * @param ca a PEM file of the certificates to trust, or null for the JDK's own
      */
-    public Transport(String token, Path ca) {
+    public Transport(@Nullable String token, @Nullable Path ca) {
         this.token = token;
         this.ca = ca;
     }

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A stream of advances of T. When a node fails or falls silent, it resumes at another. One thread reads it. */
 public final class Watch implements AutoCloseable {
@@ -39,26 +40,28 @@ public final class Watch implements AutoCloseable {
         }
     }
 
+    private record Connection(InputStream stream, BufferedReader lines) {}
+
     private final TercetClient client;
     private final Rotation nodes;
     private final List<Long> numbers;
-    private final Duration patience;
+    private final Duration timeout;
     private long last;
     private NodeClient node;
-    private volatile InputStream stream;
-    private BufferedReader lines;
+    private volatile @Nullable Connection connection;
 
-    Watch(TercetClient client, Rotation nodes, List<Long> numbers, long after, Duration patience) {
+    Watch(TercetClient client, Rotation nodes, List<Long> numbers, long after, Duration timeout) {
         this.client = client;
         this.nodes = nodes;
         this.numbers = List.copyOf(numbers);
         this.last = after;
-        this.patience = patience;
+        this.timeout = timeout;
+        this.node = nodes.fromCurrent().getFirst();
     }
 
     /** Waits for the next event. Fails with HISTORY_GONE if the stream cannot be resumed without a gap. */
     public Event next() {
-        Backoff backoff = new Backoff(patience);
+        Backoff backoff = new Backoff(timeout);
         while (true) {
             TercetException failure;
             try {
@@ -77,13 +80,15 @@ public final class Watch implements AutoCloseable {
     }
 
     private Event nextFromNode() throws IOException {
-        if (stream == null) {
+        Connection open = connection;
+        if (open == null) {
             node = nodes.fromCurrent().getFirst();
-            stream = node.events(numbers, last);
-            lines = new BufferedReader(new InputStreamReader(stream, StandardCharsets.UTF_8));
+            InputStream stream = node.events(numbers, last);
+            open = new Connection(stream, new BufferedReader(new InputStreamReader(stream, StandardCharsets.UTF_8)));
+            connection = open;
         }
         while (true) {
-            Event event = readEvent();
+            Event event = readEvent(open);
             if (event instanceof Advance && event.watermark() > last) {
                 last = event.watermark();
                 client.advanceTo(last);
@@ -97,10 +102,10 @@ public final class Watch implements AutoCloseable {
     }
 
     /** Returns null for a comment, or an event of a kind that this client does not know. */
-    private Event readEvent() throws IOException {
+    private static @Nullable Event readEvent(Connection open) throws IOException {
         String kind = "";
         StringBuilder data = new StringBuilder();
-        for (String line = readLine(); !line.isEmpty(); line = readLine()) {
+        for (String line = readLine(open); !line.isEmpty(); line = readLine(open)) {
             if (line.startsWith("event:")) {
                 kind = line.substring("event:".length()).strip();
             } else if (line.startsWith("data:")) {
@@ -114,16 +119,15 @@ public final class Watch implements AutoCloseable {
         };
     }
 
-    private String readLine() throws IOException {
+    private static String readLine(Connection open) throws IOException {
         // The JDK's client has no read timeout, but closing the stream wakes its reader.
-        InputStream reading = stream;
         CompletableFuture<Void> read = new CompletableFuture<Void>().orTimeout(SILENCE_S, TimeUnit.SECONDS);
         read.exceptionally(_ -> {
-            close(reading);
+            close(open.stream);
             return null;
         });
         try {
-            String line = lines.readLine();
+            String line = open.lines.readLine();
             if (line == null) {
                 throw new IOException("the stream ended");
             }
@@ -135,9 +139,10 @@ public final class Watch implements AutoCloseable {
 
     @Override
     public void close() {
-        if (stream != null) {
-            close(stream);
-            stream = null;
+        Connection open = connection;
+        if (open != null) {
+            close(open.stream);
+            connection = null;
         }
     }
 

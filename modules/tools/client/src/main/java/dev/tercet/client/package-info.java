@@ -1,5 +1,5 @@
 /**
- * Outside the cluster, at both ends of the path: sends batches and asks questions over HTTP, with retries. Read
+ * The Java client. It sends batches and asks questions over HTTP, with retries and failover. Read
  * {@code TercetClient} first, then {@code Producer}.
  */
 package dev.tercet.client;

@@ -86,11 +86,11 @@ class TercetClientTest {
         try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             NodeClient paused = new NodeClient(
                     new Transport(null, null), URI.create("http://127.0.0.1:" + frozen.getLocalPort()), "oslo");
-            List<String> setbacks = new ArrayList<>();
+            List<String> onRetry = new ArrayList<>();
             TercetClient client = client(paused, node(SAVED).at("oslo")).withPatience(Duration.ofMinutes(1));
 
-            assertThat(client.save("p", 1, BATCH, setbacks::add).stamp()).isEqualTo(700);
-            assertThat(setbacks.getFirst()).contains(paused.url().toString(), "seems to be paused");
+            assertThat(client.save("p", 1, BATCH, onRetry::add).stamp()).isEqualTo(700);
+            assertThat(onRetry.getFirst()).contains(paused.url().toString(), "seems to be paused");
             assertThat(paused.send("p", 2, NodeClient.pack(BATCH))).isInstanceOf(Attempt.Refused.class);
         }
     }

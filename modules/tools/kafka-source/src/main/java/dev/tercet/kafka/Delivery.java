@@ -2,7 +2,6 @@ package dev.tercet.kafka;
 
 import dev.tercet.api.BadRecord;
 import dev.tercet.api.CsvRecords;
-import dev.tercet.client.TercetClient;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -18,6 +17,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of one poll, on their way to Tercet and the dead-letter topic in a thread of their own. */
 final class Delivery {
@@ -27,15 +27,15 @@ final class Delivery {
 
     private final Map<TopicPartition, OffsetAndMetadata> nextOffsets;
     private final FutureTask<Totals> task;
-    private volatile String setback;
+    private volatile @Nullable String retryReason;
 
-    Delivery(ConsumerRecords<byte[], byte[]> messages, TercetClient client, DeadLetters deadLetters) {
+    Delivery(ConsumerRecords<byte[], byte[]> messages, Destination destination, DeadLetters deadLetters) {
         nextOffsets = new HashMap<>(messages.nextOffsets());
-        task = new FutureTask<>(() -> deliver(messages, client, deadLetters));
+        task = new FutureTask<>(() -> deliver(messages, destination, deadLetters));
         Thread.startVirtualThread(task);
     }
 
-    private Totals deliver(ConsumerRecords<byte[], byte[]> messages, TercetClient client, DeadLetters deadLetters)
+    private Totals deliver(ConsumerRecords<byte[], byte[]> messages, Destination destination, DeadLetters deadLetters)
             throws InterruptedException, ExecutionException {
         List<Future<?>> rejected = new ArrayList<>();
         Edges batch = new Edges(messages.count());
@@ -51,13 +51,13 @@ final class Delivery {
             for (int i = 0; i < parsed.size(); i++, records++) {
                 batch.add(parsed.first(i), parsed.second(i));
                 if (batch.size() == BATCH_RECORDS) {
-                    save(client, batch);
+                    save(destination, batch);
                     batch = new Edges(BATCH_RECORDS);
                 }
             }
         }
         if (batch.size() > 0) {
-            save(client, batch);
+            save(destination, batch);
         }
         for (Future<?> sent : rejected) {
             sent.get();
@@ -65,7 +65,7 @@ final class Delivery {
         return new Totals(records, rejected.size());
     }
 
-    private static void parse(byte[] value, Edges into) {
+    private static void parse(byte @Nullable [] value, Edges into) {
         if (value != null) {
             CsvRecords.read(value, into::add);
         }
@@ -74,12 +74,12 @@ final class Delivery {
         }
     }
 
-    private void save(TercetClient client, Edges batch) {
-        client.save(null, 0, batch, why -> setback = why);
-        setback = null;
+    private void save(Destination destination, Edges batch) {
+        destination.save(batch, why -> retryReason = why);
+        retryReason = null;
     }
 
-    /** Throws if it never will be. */
+    /** Whether every message is safe in Tercet or in the dead-letter topic. Throws if that can no longer happen. */
     boolean isAcknowledged() {
         if (task.state() == Future.State.FAILED) {
             throw task.exceptionNow() instanceof TercetException refusal
@@ -93,8 +93,8 @@ final class Delivery {
     }
 
     /** Why Tercet has not taken the batch that is being retried, if there is one. */
-    Optional<String> setback() {
-        return Optional.ofNullable(setback);
+    Optional<String> retryReason() {
+        return Optional.ofNullable(retryReason);
     }
 
     Map<TopicPartition, OffsetAndMetadata> nextOffsets() {

@@ -1,5 +1,5 @@
 /**
- * Before the path begins: reads a topic and sends its records to a cluster through the client. Read {@code KafkaSource}
+ * The Kafka source. It reads a topic and sends its records to a cluster through the client. Read {@code KafkaSource}
  * first.
  */
 package dev.tercet.kafka;

@@ -21,13 +21,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Not a test: prints the figures in journal/security.md. Each is one thread's CPU time, the best of eight runs. */
-final class DoorCosts {
+final class RequestCosts {
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private static final int CHECKS = 1_000;
 
     private record Document(long[][] edges) {}
 
-    private DoorCosts() {}
+    private RequestCosts() {}
 
     static void main() throws Exception {
         long[] ends = new Random(1)

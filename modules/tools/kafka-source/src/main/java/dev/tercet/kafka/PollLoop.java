@@ -1,0 +1,101 @@
+package dev.tercet.kafka;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls Kafka, delivers the messages of several polls at once, and commits their offsets in order. While Tercet refuses
+ * a batch, it pauses its partitions. One thread runs it.
+ */
+final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(PollLoop.class);
+    private static final int POLLS_IN_FLIGHT = 16;
+    private static final Duration POLL = Duration.ofMillis(20);
+
+    private final Consumer<byte[], byte[]> consumer;
+    private final Destination destination;
+    private final DeadLetters deadLetters;
+    private final Deque<Delivery> deliveries = new ArrayDeque<>();
+    private long acknowledgedRecords;
+    private long rejectedMessages;
+    private boolean paused;
+
+    PollLoop(Consumer<byte[], byte[]> consumer, Destination destination, DeadLetters deadLetters) {
+        this.consumer = consumer;
+        this.destination = destination;
+        this.deadLetters = deadLetters;
+    }
+
+    /** One round. Throws if a delivery has failed for good. */
+    KafkaSource.Progress step() {
+        // A paused consumer still polls, so it keeps its partitions however long Tercet refuses.
+        var messages = consumer.poll(POLL);
+        if (!messages.isEmpty()) {
+            deliveries.add(new Delivery(messages, destination, deadLetters));
+        }
+        commitAcknowledged();
+        applyBackpressure();
+        return new KafkaSource.Progress(acknowledgedRecords, rejectedMessages, paused);
+    }
+
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+        LOG.info("Reading {}", partitions);
+        applyBackpressure();
+    }
+
+    /** The next consumer of these partitions starts from the last commit, and a late commit of ours must not move it. */
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+        deliveries.forEach(delivery -> delivery.nextOffsets().keySet().removeAll(partitions));
+    }
+
+    /** What is still in flight is not committed, and is read again at the next start. */
+    @Override
+    public void close() {
+        deliveries.forEach(Delivery::cancel);
+    }
+
+    private void commitAcknowledged() {
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+        while (!deliveries.isEmpty() && deliveries.getFirst().isAcknowledged()) {
+            Delivery delivery = deliveries.removeFirst();
+            offsets.putAll(delivery.nextOffsets());
+            acknowledgedRecords += delivery.records();
+            rejectedMessages += delivery.deadLetters();
+        }
+        if (!offsets.isEmpty()) {
+            consumer.commitAsync(offsets, (_, failure) -> {
+                if (failure != null) {
+                    LOG.warn("Offsets were not committed, so some messages may be sent twice: {}", failure.toString());
+                }
+            });
+        }
+    }
+
+    private void applyBackpressure() {
+        Optional<String> retryReason = deliveries.stream()
+                .flatMap(delivery -> delivery.retryReason().stream())
+                .findFirst();
+        if (retryReason.isPresent() != paused) {
+            paused = retryReason.isPresent();
+            LOG.info(retryReason.map(why -> "Pausing: " + why).orElse("Resuming"));
+        }
+        if (paused || deliveries.size() >= POLLS_IN_FLIGHT) {
+            consumer.pause(consumer.assignment());
+        } else {
+            consumer.resume(consumer.paused());
+        }
+    }
+}

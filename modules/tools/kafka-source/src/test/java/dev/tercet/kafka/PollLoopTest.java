@@ -1,0 +1,150 @@
+package dev.tercet.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.model.Edges;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PollLoopTest {
+    private static final TopicPartition CALLS = new TopicPartition("calls", 0);
+    /** Batches that begin with these numbers are held until {@link #release}. The second is also reported as refused. */
+    private static final long SLOW = 100;
+
+    private static final long REFUSED = 200;
+
+    private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest");
+    private final MockProducer<byte[], byte[]> dead =
+            new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
+    private final List<String> saved = new CopyOnWriteArrayList<>();
+    private final PollLoop loop = new PollLoop(consumer, this::save, new DeadLetters(dead, "calls.dead"));
+    private long nextOffset;
+
+    @BeforeEach
+    void assign() {
+        consumer.assign(List.of(CALLS));
+        consumer.updateBeginningOffsets(Map.of(CALLS, 0L));
+    }
+
+    @AfterEach
+    void stop() {
+        release.complete(null);
+        loop.close();
+    }
+
+    @Test
+    void anOffsetIsCommittedOnlyWhenAllBeforeItAreAcknowledged() throws InterruptedException {
+        poll(SLOW + ",1");
+        poll("1,2");
+        stepUntil(_ -> saved.contains("1,2"));
+        assertThat(loop.step().records()).isZero();
+        assertThat(committed()).isZero();
+        release.complete(null);
+        stepUntil(progress -> progress.records() == 2);
+        assertThat(committed()).isEqualTo(2);
+    }
+
+    @Test
+    void aRefusalPausesThePartitionsUntilTheBatchIsAcknowledged() throws InterruptedException {
+        poll(REFUSED + ",1");
+        stepUntil(KafkaSource.Progress::paused);
+        assertThat(consumer.paused()).containsExactly(CALLS);
+        release.complete(null);
+        stepUntil(progress -> progress.records() == 1);
+        assertThat(consumer.paused()).isEmpty();
+    }
+
+    @Test
+    void aMessageThatCouldBeMisreadGoesWholeToTheDeadLettersBeforeItIsCommitted() throws InterruptedException {
+        List<String> malformed = List.of("1,2\n07911123456,07911123457", "47 91234567", "");
+        poll(malformed.get(0), "3,4", malformed.get(1), malformed.get(2));
+        stepUntil(_ -> dead.history().size() == 3 && !saved.isEmpty());
+        assertThat(saved).containsExactly("3,4");
+        assertThat(dead.history()).map(letter -> text(letter.value())).isEqualTo(malformed);
+        assertThat(text(dead.history()
+                        .getFirst()
+                        .headers()
+                        .lastHeader("tercet.problem")
+                        .value()))
+                .contains("line 2", "country code");
+        assertThat(committed()).isZero();
+        dead.flush();
+        stepUntil(progress -> progress.deadLetters() == 3);
+        assertThat(committed()).isEqualTo(4);
+    }
+
+    @Test
+    void aDeadLetterThatCannotBeWrittenEndsTheSourceUncommitted() throws InterruptedException {
+        poll("three,four");
+        stepUntil(_ -> !dead.history().isEmpty());
+        dead.errorNext(new KafkaException("no such topic"));
+        assertThatThrownBy(() -> stepUntil(_ -> false)).hasMessageContaining("dead-letter topic");
+        assertThat(committed()).isZero();
+    }
+
+    @Test
+    void nothingIsCommittedForAPartitionThatHasGoneToAnotherConsumer() throws InterruptedException {
+        poll(SLOW + ",1");
+        loop.onPartitionsRevoked(List.of(CALLS));
+        release.complete(null);
+        stepUntil(progress -> progress.records() == 1);
+        assertThat(committed()).isZero();
+    }
+
+    private void save(Edges batch, Consumer<String> onRetry) {
+        if (batch.first(0) == REFUSED) {
+            onRetry.accept("the buffers are full");
+        }
+        if (batch.first(0) >= SLOW) {
+            release.join();
+        }
+        for (int i = 0; i < batch.size(); i++) {
+            saved.add(batch.first(i) + "," + batch.second(i));
+        }
+    }
+
+    private void poll(String... messages) {
+        for (String message : messages) {
+            consumer.addRecord(
+                    new ConsumerRecord<>("calls", 0, nextOffset++, null, message.getBytes(StandardCharsets.UTF_8)));
+        }
+        loop.step();
+    }
+
+    private void stepUntil(Predicate<KafkaSource.Progress> condition) throws InterruptedException {
+        Instant deadline = Instant.now().plus(Duration.ofMinutes(1));
+        while (!condition.test(loop.step())) {
+            assertThat(Instant.now()).isBefore(deadline);
+            Thread.sleep(1);
+        }
+    }
+
+    private long committed() {
+        OffsetAndMetadata committed = consumer.committed(Set.of(CALLS)).get(CALLS);
+        return committed == null ? 0 : committed.offset();
+    }
+
+    private static String text(byte[] bytes) {
+        return new String(bytes, StandardCharsets.UTF_8);
+    }
+}
