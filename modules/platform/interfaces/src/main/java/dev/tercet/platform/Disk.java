@@ -25,6 +25,9 @@ public interface Disk {
         /** Makes the content and the name durable. */
         void sync();
 
+        /** Asks that the next reads come from the device. A scrub of cached pages would say nothing about the disk. */
+        default void dropCache() {}
+
         @Override
         void close();
     }

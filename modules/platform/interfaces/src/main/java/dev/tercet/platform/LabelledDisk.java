@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * Because the label names the path, a rename may change only the suffix, as from {@code log/7.new} to {@code log/7}.
  */
 public final class LabelledDisk implements Disk {
-    static final String SET_ASIDE = "set-aside";
+    public static final String SET_ASIDE = "set-aside";
 
     private static final Logger LOG = LoggerFactory.getLogger(LabelledDisk.class);
 
@@ -41,6 +41,10 @@ public final class LabelledDisk implements Disk {
 
     @Override
     public File open(String path) {
+        if (path.startsWith(SET_ASIDE + "/")) {
+            // Raw bytes of unknown origin, for a repair that can recognise its own records.
+            return disk.open(path);
+        }
         Label label = Label.of(owner, path);
         while (true) {
             File file = disk.open(path);
@@ -157,6 +161,11 @@ public final class LabelledDisk implements Disk {
         @Override
         public void sync() {
             file.sync();
+        }
+
+        @Override
+        public void dropCache() {
+            file.dropCache();
         }
 
         @Override

@@ -192,6 +192,11 @@ public final class RetryingDisk implements Disk {
             run(file::sync);
         }
 
+        @Override
+        public void dropCache() {
+            file.dropCache();
+        }
+
         /** Only a sync promises anything, and the descriptor is gone either way, so a failure here is merely logged. */
         @Override
         public void close() {

@@ -328,6 +328,11 @@ public final class FileDisk implements Disk {
         }
 
         @Override
+        public void dropCache() {
+            PageCache.dropIfPossible(path);
+        }
+
+        @Override
         public synchronized void close() {
             closed = true;
             change(path, file::close);

@@ -24,6 +24,24 @@ final class PageCache {
     private PageCache() {}
 
     static void drop(Path file) {
+        try {
+            advise(file);
+        } catch (Throwable failure) {
+            LOG.error(
+                    "Could not drop {} from the page cache. Reboot the machine before the node starts", file, failure);
+        }
+    }
+
+    /** For a scrub, which is still worth something without it. */
+    static void dropIfPossible(Path file) {
+        try {
+            advise(file);
+        } catch (Throwable failure) {
+            LOG.debug("Could not drop {} from the page cache", file, failure);
+        }
+    }
+
+    private static void advise(Path file) throws Throwable {
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) function("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT))
                     .invoke(arena.allocateFrom(file.toString()), O_RDONLY);
@@ -34,9 +52,6 @@ final class PageCache {
             if (error != 0) {
                 throw new IllegalStateException("posix_fadvise returned " + error);
             }
-        } catch (Throwable failure) {
-            LOG.error(
-                    "Could not drop {} from the page cache. Reboot the machine before the node starts", file, failure);
         }
     }
 

@@ -92,6 +92,36 @@ class RepairTest {
     }
 
     @Test
+    void aFileThatHasLostItsFirstSectorStillRepairsTheOtherReplica() {
+        growCold();
+
+        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
+        PermanentRecord.on(first).erase(0, 0.1);
+        PermanentRecord.on(second).flipBit(0.6);
+        world.machines(KEEPER).forEach(cluster::start);
+
+        retire(OTHER_HOLDER);
+        cluster.assertExact();
+    }
+
+    @Test
+    void aRetiredSiteThatHasTheLastCopyCanBeRestored() {
+        growCold();
+        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
+        world.machines(KEEPER).forEach(machine -> PermanentRecord.on(machine).erase(0.3, 0.7));
+        world.runFor(10_000);
+        cluster.operate(operations -> operations.retire("b"));
+        world.runFor(SCRUB_MILLIS);
+        assertThat(cluster.status().generation()).isZero();
+
+        cluster.operate(operations -> operations.restore("b"));
+        world.machines(OTHER_HOLDER).forEach(cluster::start);
+
+        cluster.awaitWhole(2);
+        cluster.assertExact();
+    }
+
+    @Test
     void whatBothReplicasLostComesFromOtherSitesHoweverTheyAreSplit() {
         growCold();
 

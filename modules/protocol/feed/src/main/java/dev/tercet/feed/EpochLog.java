@@ -38,9 +38,18 @@ public final class EpochLog {
     private long durable;
     private int replacements;
 
-    /** Reads only the last file. The log starts after the given epoch, so missing first files are a gap. */
+    /** For a log that is never repaired. */
     public EpochLog(Platform platform, String path, long start) {
-        this.folder = new LogFolder(platform.scheduler(), platform.disk(), path);
+        this(platform, path, start, 0);
+    }
+
+    /**
+     * Reads only the last file. The log starts after the given epoch, so missing first files are a gap.
+     *
+     * @param salt the same for all replicas of this log, and different for all other logs
+     */
+    public EpochLog(Platform platform, String path, long start, int salt) {
+        this.folder = new LogFolder(platform.scheduler(), platform.disk(), path, new LogRecords(salt));
         this.segmentBytes = platform.tuning().slice().logFileBytes;
         this.cachedIndexes = platform.tuning().slice().cachedLogIndexes;
         this.gapsChanged = new Signal(platform.scheduler());
@@ -131,9 +140,10 @@ public final class EpochLog {
         }
     }
 
-    /** Reads every file back, and adds what is damaged to the {@link #gaps}. Not for a log that is being trimmed. */
+    /** Reads every file from the device, and adds what is damaged to the {@link #gaps}. Not for a log that is being trimmed. */
     public void verify(LongConsumer throttle) {
         for (long start : List.copyOf(segments)) {
+            folder.dropCache(name(start));
             if (start != tail.start()) {
                 reindex(start, throttle);
                 continue;

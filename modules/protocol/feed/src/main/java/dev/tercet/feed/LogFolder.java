@@ -1,6 +1,7 @@
 package dev.tercet.feed;
 
 import dev.tercet.platform.Disk;
+import dev.tercet.platform.LabelledDisk;
 import dev.tercet.platform.Scheduler;
 import java.util.List;
 import java.util.function.Function;
@@ -10,12 +11,31 @@ final class LogFolder {
     private final Scheduler scheduler;
     private final Disk disk;
     private final String path;
+    private final LogRecords records;
     private int openFiles;
 
-    LogFolder(Scheduler scheduler, Disk disk, String path) {
+    LogFolder(Scheduler scheduler, Disk disk, String path, LogRecords records) {
+        this.records = records;
         this.scheduler = scheduler;
         this.disk = disk;
         this.path = path;
+    }
+
+    LogRecords records() {
+        return records;
+    }
+
+    /** Where the disk puts the files of this folder that have lost their labels. */
+    LogFolder unlabelled() {
+        return new LogFolder(scheduler, disk, LabelledDisk.SET_ASIDE + "/" + path, records);
+    }
+
+    /** What the numbered subfolders hold, by names that are relative to this folder. */
+    List<String> listNested() {
+        return scheduler.offload(() -> disk.list(path).stream()
+                .filter(name -> Character.isDigit(name.charAt(0)))
+                .flatMap(name -> disk.list(path(name)).stream().map(inner -> name + "/" + inner))
+                .toList());
     }
 
     String path(String name) {
@@ -47,6 +67,13 @@ final class LogFolder {
     void sync(String name) {
         withFile(name, file -> {
             file.sync();
+            return name;
+        });
+    }
+
+    void dropCache(String name) {
+        withFile(name, file -> {
+            file.dropCache();
             return name;
         });
     }

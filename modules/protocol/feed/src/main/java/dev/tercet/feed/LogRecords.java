@@ -17,8 +17,11 @@ import java.util.Optional;
  *
  * A record says that the epochs between {@code after} and {@code epoch} are empty, and that the latter holds the payload,
  * which may be empty too. So every intact record is true by itself, and a lost one leaves a gap with known bounds.
+ *
+ * @param salt is XORed into the header's CRC, so that a record of another log is never taken for one of this log, even
+ *     in a file that has lost its label
  */
-final class LogRecords {
+record LogRecords(int salt) {
     static final int HEADER_BYTES = 28;
     private static final int CHECKED_BYTES = 24;
 
@@ -37,21 +40,19 @@ final class LogRecords {
         }
     }
 
-    private LogRecords() {}
-
     /** Empty unless an intact header starts there. */
-    static Optional<Header> header(byte[] bytes, int at) {
+    Optional<Header> header(byte[] bytes, int at) {
         if (bytes.length - at < HEADER_BYTES) {
             return Optional.empty();
         }
         ByteBuffer in = ByteBuffer.wrap(bytes, at, HEADER_BYTES);
         Header header = new Header(in.getLong(), in.getLong(), in.getInt(), in.getInt());
         boolean isPlausible = 0 <= header.after && header.after < header.epoch && header.length >= 0;
-        return isPlausible && in.getInt() == Crc.of(bytes, at, CHECKED_BYTES) ? Optional.of(header) : Optional.empty();
+        return isPlausible && in.getInt() == (salt ^ Crc.of(bytes, at, CHECKED_BYTES)) ? Optional.of(header) : Optional.empty();
     }
 
     /** The records for the epochs after the given one, through the chunk's last. */
-    static byte[] encode(long after, Chunk chunk) {
+    byte[] encode(long after, Chunk chunk) {
         List<Chunk.Item> items = new ArrayList<>(chunk.items());
         if (items.isEmpty() || items.getLast().epoch() < chunk.through()) {
             items.add(new Chunk.Item(chunk.through(), new byte[0]));
@@ -64,7 +65,7 @@ final class LogRecords {
                     .putLong(item.epoch())
                     .putInt(item.payload().length)
                     .putInt(Crc.of(item.payload()));
-            out.putInt(Crc.of(out.array(), at, CHECKED_BYTES)).put(item.payload());
+            out.putInt(salt ^ Crc.of(out.array(), at, CHECKED_BYTES)).put(item.payload());
             previous = item.epoch();
         }
         return out.array();

@@ -27,6 +27,7 @@ public final class LogRepair {
 
     private final EpochLog log;
     private final LogFolder folder;
+    private final LogFolder unlabelled;
     private final Counters counters;
     /** Damaged files, and copies that a crash kept from taking their place. */
     private final TreeSet<String> setAside = new TreeSet<>();
@@ -37,6 +38,7 @@ public final class LogRepair {
     public LogRepair(Platform platform, EpochLog log) {
         this.log = log;
         this.folder = log.folder();
+        this.unlabelled = folder.unlabelled();
         this.counters = platform.counters();
         folder.list().stream()
                 .filter(name -> name.contains(DAMAGED) || name.contains(COPY))
@@ -65,8 +67,11 @@ public final class LogRepair {
         Patch best = fromLog(gap);
         for (String name : List.copyOf(setAside)) {
             if (!best.fits(gap)) {
-                best = best.or(fromSetAside(name, gap));
+                best = best.or(fromSetAside(folder, name, gap));
             }
+        }
+        for (String name : best.fits(gap) ? List.<String>of() : unlabelled.listNested()) {
+            best = best.or(fromSetAside(unlabelled, name, gap));
         }
         return best;
     }
@@ -97,11 +102,11 @@ public final class LogRepair {
         }
     }
 
-    private Patch fromSetAside(String name, Gap gap) {
+    private Patch fromSetAside(LogFolder place, String name, Gap gap) {
         try {
             LogSegment segment = scanned.get(name);
             if (segment == null) {
-                segment = LogSegment.scan(folder, name, log.start(), _ -> {});
+                segment = LogSegment.scan(place, name, log.start(), _ -> {});
                 scanned.put(name, segment);
             }
             long resumesAfter = segment.resumesAfter(gap.after());

@@ -94,9 +94,9 @@ final class LogSegment {
     /** After a failure the same chunk may be appended again. */
     void append(long after, Chunk chunk) {
         long offset = bytes;
-        byte[] records = folder.withFile(name, file -> write(file, offset, LogRecords.encode(after, chunk)));
+        byte[] records = folder.withFile(name, file -> write(file, offset, folder.records().encode(after, chunk)));
         for (int at = 0; at < records.length; ) {
-            LogRecords.Header header = LogRecords.header(records, at).orElseThrow();
+            LogRecords.Header header = folder.records().header(records, at).orElseThrow();
             index(header, offset + at);
             at += header.recordBytes();
         }
@@ -138,7 +138,7 @@ final class LogSegment {
         long through = after;
         long taken = 0;
         for (int at = 0; at < records.length && taken < maxBytes; ) {
-            LogRecords.Header header = LogRecords.header(records, at).orElse(null);
+            LogRecords.Header header = folder.records().header(records, at).orElse(null);
             if (header == null || header.after() > through || !header.hasIntactPayload(records, at)) {
                 throw damaged(through);
             }
@@ -167,7 +167,7 @@ final class LogSegment {
         byte[] block = file.read(bytes, (int) Math.min(left, SCAN_BYTES));
         int at = 0;
         while (at + LogRecords.HEADER_BYTES <= block.length) {
-            LogRecords.Header header = LogRecords.header(block, at).orElse(null);
+            LogRecords.Header header = folder.records().header(block, at).orElse(null);
             if (header != null && header.length() <= left - at - LogRecords.HEADER_BYTES) {
                 if (header.recordBytes() > block.length - at) {
                     if (at > 0) {

@@ -107,7 +107,7 @@ class DecoderFuzzTest {
             List<Chunk.Item> items = IntStream.rangeClosed(1, EPOCHS)
                     .mapToObj(epoch -> new Chunk.Item(epoch, section(epoch)))
                     .toList();
-            byte[] damaged = damage(LogRecords.encode(0, new Chunk(EPOCHS, items)));
+            byte[] damaged = damage(new LogRecords(0).encode(0, new Chunk(EPOCHS, items)));
             file.append(damaged, 0, damaged.length);
         }
         if (!isLast) {

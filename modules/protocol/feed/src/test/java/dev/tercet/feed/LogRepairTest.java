@@ -116,6 +116,23 @@ class LogRepairTest {
     }
 
     @Test
+    void aFileWithoutALabelGivesPatchesOnlyToTheLogThatWroteIt() {
+        machine.disk().write("set-aside/log/37/1", machine.disk().read("log/37"));
+        machine.disk().write("set-aside/other/37/1", machine.disk().read("log/37"));
+        machine.disk().delete("log/37");
+        open();
+
+        fill(repair::patch);
+        assertWhole();
+
+        Patch foreign = machine.call(() -> {
+            EpochLog other = new EpochLog(machine.platform(), "other", 0, 1);
+            return new LogRepair(machine.platform(), other).patch(new Gap(37, 74));
+        });
+        assertThat(foreign).isEqualTo(Patch.NONE);
+    }
+
+    @Test
     void damageDuringARepairIsRepairedToo() {
         damage(50);
         open();

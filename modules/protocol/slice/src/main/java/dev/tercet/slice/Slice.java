@@ -84,7 +84,7 @@ final class Slice implements HostedParts.Replica {
     @Override
     public void run() {
         credits.deleteOldFiles();
-        EpochLog files = new EpochLog(platform, folder, membership.record().firstEpoch());
+        EpochLog files = new EpochLog(platform, folder, membership.record().firstEpoch(), salt());
         LogRepair repair = new LogRepair(platform, files);
         log = new FirstSeenLog(platform, files, repair);
         graph = new SharedGraph(
@@ -134,6 +134,10 @@ final class Slice implements HostedParts.Replica {
         counting.close();
         scheduler().await(counting.ended());
         graph.empty();
+    }
+
+    private int salt() {
+        return Long.hashCode(Numbers.hash((long) part.generation() << 24 | part.site() << 16 | part.index(), seed));
     }
 
     /** What this replica's log has of a gap. */
