@@ -159,7 +159,7 @@ public final class Scrubber {
                 });
             } catch (TercetException e) {
                 if (e.code() == ErrorCode.CORRUPT) {
-                    noteDamage(e.getMessage());
+                    noteDamage(String.valueOf(e.getMessage()));
                 } else if (!isDamaged) {
                     problem = "could not be checked: " + e.getMessage();
                 }

@@ -49,6 +49,7 @@ class RepairTest {
         cluster.await(status -> !status.redundant(), SCRUB_MILLIS);
         assertThat(cluster.status().repairs()).singleElement().asString().contains("c-1", "damaged");
         cluster.awaitWhole(0);
+        world.runFor(SCRUB_MILLIS);
         assertThat(record.setAside()).isEmpty();
         assertThat(cluster.node("c-1").scrubs())
                 .filteredOn(scrub -> scrub.timesDamaged() > 0)

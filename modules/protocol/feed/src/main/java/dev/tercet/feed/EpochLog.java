@@ -179,6 +179,11 @@ public final class EpochLog {
         return List.copyOf(damaged.values());
     }
 
+    /** Where the next file after the one with this start begins; or the start itself, if there is no later file. */
+    long endOfFile(long start) {
+        return start < tail.start() ? segments.higher(start) : start;
+    }
+
     List<Gap> gapsIn(LogSegment closed) {
         return closed.gaps(segments.higher(closed.start()));
     }

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A damaged file is never changed. Its intact records and the patches go into a new file, which takes its place, and
  * the damaged one is <i>set aside</i> under another suffix. Files that are set aside still give patches, to this log
- * and to others, until their owner knows that it is safe to {@link #discard} them.
+ * and to others, until their owner knows that it is safe to {@link #delete} them.
  */
 public final class LogRepair {
     private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
@@ -41,7 +41,7 @@ public final class LogRepair {
         this.unlabelled = folder.unlabelled();
         this.counters = platform.counters();
         folder.list().stream()
-                .filter(name -> name.contains(DAMAGED) || name.contains(COPY))
+                .filter(name -> name.matches("\\d{1,18}\\..+"))
                 .forEach(setAside::add);
     }
 
@@ -80,8 +80,16 @@ public final class LogRepair {
         return List.copyOf(setAside);
     }
 
+    /** The newest epoch of the files that these were once, or were to become. */
+    public long lastEpochOf(List<String> names) {
+        return names.stream()
+                .mapToLong(name -> log.endOfFile(Long.parseLong(name.substring(0, name.indexOf('.')))))
+                .max()
+                .orElse(log.start());
+    }
+
     /** Deletes files that were set aside. The caller must know that all they could hold is durable at two sites. */
-    public void discard(List<String> names) {
+    public void delete(List<String> names) {
         for (String name : names) {
             setAside.remove(name);
             scanned.remove(name);

@@ -61,18 +61,15 @@ final class LogKeeper {
 
     private void scrub(LongConsumer throttle) {
         List<String> setAside = repair.setAside();
-        // Damage to the last file may have shortened the log, so it must also reach what the lanes no longer hold.
-        long needed = Math.max(log.durable(), slice.membership().progress().archived());
+        // The log may have lost its last files, so it must also reach what the lanes no longer hold.
+        long needed = Math.max(repair.lastEpochOf(setAside), slice.membership().progress().archived());
         log.verify(throttle);
         if (!log.gaps().isEmpty()) {
             repair.awaitRepair(slice.tuning().rescrubMillis);
             throw new TercetException(ErrorCode.CORRUPT, describeGaps());
         }
-        // The other sites' reports trail this log by a sync and a round of gossip, so they get a moment to catch up.
-        BooleanSupplier isSafe =
-                () -> log.durable() >= needed && slice.archives().isVerifiedElsewhere(needed);
-        if (!setAside.isEmpty() && slice.membership().changed().await(isSafe, 3 * slice.tuning().syncMillis)) {
-            repair.discard(setAside);
+        if (!setAside.isEmpty() && log.durable() >= needed && slice.archives().isVerifiedElsewhere(needed)) {
+            repair.delete(setAside);
         }
     }
 
