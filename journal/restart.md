@@ -24,7 +24,7 @@ short. We estimated it at twice as fast, and did not build it.
   set, so loading the epochs between again is harmless. *Counting* them again would not be, and a sifted edge that the log then lost would
   never be sifted again. So it is sealed only when the tallies and the log are on disk past its end.
 - It is only a cache. One that is damaged, unsealed or of another format costs a load from the logs, and a node short of disk deletes it.
-- The load used to read, and so check, the whole first-seen log. A restart still reads it, or damage to the permanent record would go unseen.
+- The load used to read, and so check, the whole first-seen log. The [scrubber](repair.md) does that now, in the background.
 - It is written after an eighth of growth, at 20 MB/s at most and a third of that on average, and only while the slice is under 2 s behind.
   A slice that grows faster than that, or stays overloaded, has more to load.
 

@@ -58,7 +58,8 @@ class RepairTest {
 
         // Leave the repaired copy as the only one.
         world.machines(OTHER_HOLDER).forEach(Machine::losePower);
-        second.wipe();
+        second.kill();
+        PermanentRecord.on(second).files().forEach(second.disk()::delete);
         cluster.start(second);
         cluster.start(first);
         retire(OTHER_HOLDER);

@@ -14,6 +14,7 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.SliceTuning;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +35,7 @@ final class CreditLog implements FeedSource {
     private final Runnable onDamage;
     private final EpochBuffer recent;
     private final TreeMap<Long, Long> spilledBytesByEpoch = new TreeMap<>();
-    private EpochLog spilled;
+    private @Nullable EpochLog spilled;
 
     /** The files have every epoch after this one, up to their end. */
     private long spilledAfter;

@@ -116,7 +116,7 @@ final class Dating {
 
         long[] result(Wanted wanted) {
             return IntStream.range(0, wanted.edges.size())
-                    .mapToLong(i -> epochs.get(new Pair(wanted.edges.first(i), wanted.edges.second(i))))
+                    .mapToLong(i -> epochs.getOrDefault(new Pair(wanted.edges.first(i), wanted.edges.second(i)), 0L))
                     .map(epoch -> epoch > wanted.after && epoch <= wanted.through ? epoch : 0)
                     .toArray();
         }

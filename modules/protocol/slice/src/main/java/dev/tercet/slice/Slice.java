@@ -59,10 +59,20 @@ final class Slice implements HostedParts.Replica {
     private final Archives archives;
     private final Signal advanced;
     private final CreditLog credits;
+
+    @SuppressWarnings("NullAway.Init")
     private FirstSeenLog log;
+
+    @SuppressWarnings("NullAway.Init")
     private SharedGraph graph;
+
+    @SuppressWarnings("NullAway.Init")
     private Dating dating;
+
+    @SuppressWarnings("NullAway.Init")
     private Snapshots snapshots;
+
+    @SuppressWarnings("NullAway.Init")
     private Closer closer;
     private long taken;
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,9 +53,9 @@ final class Snapshots {
     private final String folder;
     private final long loggedBefore;
     private final Signal scrubEnded;
-    private String scrubbing;
+    private @Nullable String scrubbing;
     private boolean wasJustRestored = true;
-    private String sealed;
+    private @Nullable String sealed;
     private long restUntilMillis = Long.MIN_VALUE;
     private long savedBytes;
     private long ended;
