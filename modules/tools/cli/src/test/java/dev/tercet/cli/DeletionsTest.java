@@ -36,7 +36,7 @@ class DeletionsTest {
             ".*\\.forceGC"));
 
     /** Calls of the product's own methods with these names count too, so that a helper does not hide its callers. */
-    private static final Pattern OWN_METHOD = Pattern.compile("delete|truncate|rename|trim|trimBelow");
+    private static final Pattern OWN_METHOD = Pattern.compile("delete|truncate|rename|trim|trimBelow|replace");
 
     @Test
     void everyCallThatDestroysStoredDataIsListedWithItsReason() throws IOException {
