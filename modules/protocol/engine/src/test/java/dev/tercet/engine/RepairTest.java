@@ -13,12 +13,14 @@ import dev.tercet.platform.Registry;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Damage to the permanent record, mostly together with a second fault. Most tests end with a recount, which reads every
  * edge from the disks again. Site b has more nodes than the others, so its edges are split differently.
  */
+@Tag("slow")
 class RepairTest {
     /** After this, new edges have left the lanes and the nodes' buffers. */
     private static final long COLD_MILLIS = 30_000;

@@ -10,12 +10,14 @@ import dev.tercet.platform.Platform;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Counting runs ahead of the disk. Here the permanent record stays far behind until the power fails, so whatever was
  * deleted or sealed on the strength of memory alone shows as lost edges.
  */
+@Tag("slow")
 class SlowDiskTest {
     private static final long DAY_MILLIS = 86_400_000;
 

@@ -48,7 +48,9 @@ record LogRecords(int salt) {
         ByteBuffer in = ByteBuffer.wrap(bytes, at, HEADER_BYTES);
         Header header = new Header(in.getLong(), in.getLong(), in.getInt(), in.getInt());
         boolean isPlausible = 0 <= header.after && header.after < header.epoch && header.length >= 0;
-        return isPlausible && in.getInt() == (salt ^ Crc.of(bytes, at, CHECKED_BYTES)) ? Optional.of(header) : Optional.empty();
+        return isPlausible && in.getInt() == (salt ^ Crc.of(bytes, at, CHECKED_BYTES))
+                ? Optional.of(header)
+                : Optional.empty();
     }
 
     /** The records for the epochs after the given one, through the chunk's last. */

@@ -40,9 +40,7 @@ public final class LogRepair {
         this.folder = log.folder();
         this.unlabelled = folder.unlabelled();
         this.counters = platform.counters();
-        folder.list().stream()
-                .filter(name -> name.matches("\\d{1,18}\\..+"))
-                .forEach(setAside::add);
+        folder.list().stream().filter(name -> name.matches("\\d{1,18}\\..+")).forEach(setAside::add);
     }
 
     public void awaitGaps() {

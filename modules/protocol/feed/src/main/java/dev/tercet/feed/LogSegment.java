@@ -94,7 +94,8 @@ final class LogSegment {
     /** After a failure the same chunk may be appended again. */
     void append(long after, Chunk chunk) {
         long offset = bytes;
-        byte[] records = folder.withFile(name, file -> write(file, offset, folder.records().encode(after, chunk)));
+        byte[] records = folder.withFile(
+                name, file -> write(file, offset, folder.records().encode(after, chunk)));
         for (int at = 0; at < records.length; ) {
             LogRecords.Header header = folder.records().header(records, at).orElseThrow();
             index(header, offset + at);

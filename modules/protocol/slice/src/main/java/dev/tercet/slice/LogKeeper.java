@@ -8,7 +8,6 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Scrubber;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +61,8 @@ final class LogKeeper {
     private void scrub(LongConsumer throttle) {
         List<String> setAside = repair.setAside();
         // The log may have lost its last files, so it must also reach what the lanes no longer hold.
-        long needed = Math.max(repair.lastEpochOf(setAside), slice.membership().progress().archived());
+        long needed = Math.max(
+                repair.lastEpochOf(setAside), slice.membership().progress().archived());
         log.verify(throttle);
         if (!log.gaps().isEmpty()) {
             repair.awaitRepair(slice.tuning().rescrubMillis);

@@ -74,6 +74,7 @@ final class Slice implements HostedParts.Replica {
 
     @SuppressWarnings("NullAway.Init")
     private Closer closer;
+
     private long taken;
 
     Slice(Platform platform, Membership membership, Feeds feeds, Part part, Scope scope, String folder) {
