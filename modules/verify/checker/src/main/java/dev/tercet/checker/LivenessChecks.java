@@ -54,7 +54,7 @@ final class LivenessChecks {
                 .count();
         for (Run run : history.runs()) {
             for (String site : run.sites()) {
-                Predicate<Fault> absent = fault -> fault.kind() == Fault.Kind.CLOCK
+                Predicate<Fault> absent = fault -> fault.stallsBriefly()
                         || fault.removesSites() && 2L * fault.targets().size() >= sites
                         || fault.silences(site);
                 checkAcknowledgements(run, site, absent);
@@ -71,7 +71,7 @@ final class LivenessChecks {
                 .findFirst()
                 .orElse(Long.MAX_VALUE / 2);
         recovered.put(fault, at);
-        long limitMs = fault.kind() == Fault.Kind.CLOCK ? CLOCK_STALL_MS : CATCH_UP_MS;
+        long limitMs = fault.stallsBriefly() ? CLOCK_STALL_MS : CATCH_UP_MS;
         verdict.check(
                 Promise.WATERMARK_CATCHES_UP,
                 at - fault.until() <= limitMs,
@@ -97,7 +97,7 @@ final class LivenessChecks {
     }
 
     private void checkFreshness() {
-        List<Span> excused = excused(fault -> fault.removesSites() || fault.kind() == Fault.Kind.CLOCK);
+        List<Span> excused = excused(fault -> fault.removesSites() || fault.stallsBriefly());
         List<Answer> judged = current.stream()
                 .filter(answer -> excused.stream()
                         .noneMatch(span -> answer.reply().received() > span.from()
