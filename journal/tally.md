@@ -67,12 +67,24 @@ From that, 990 s of history at the top rate would take 16.5 GB of disk for each 
 
 ## Recovery
 
-An old disk is harmless here, since a tally is a pure function of the credits: it is merely behind. Damage is treated as
-an empty disk. A replica tries the slices, then its peer replica's log, then a full copy. The sender verifies all that it sends;
-otherwise damage that it had not yet noticed would be copied again and again. If neither replica can go on, the replica
-reports itself stuck and the counts are recomputed. `StoreTest` and `TallyFaultsTest` hold all this to a naive model.
+An old disk is harmless here, since a tally is a pure function of the credits: it is merely behind. A replica tries the slices, then the other
+replica's log, then a full copy. The sender verifies all that it sends. If neither replica can go on, they report themselves stuck and the counts
+are recomputed. `StoreTest` and `TallyFaultsTest` hold all this to a naive model.
 
-Nothing scrubs old entries: damage to one is found when a question or a copy reads it.
+The scrubber reads every file back, and a question that meets damage starts a check at once. Meanwhile the question goes to another replica.
+
+| Damaged | Repair |
+|---|---|
+| The snapshot | It is written again from memory. |
+| An entry of the log | It is fetched from the other replica, and its file is written again. |
+| A record of the global history | It is set aside, and fetched from any tally at any site. |
+| The same entry at both replicas, or files that cannot be loaded | The snapshot and the log are deleted, then copied or recounted. The global history stays. |
+
+**The global history** was a list of points, in which a lost record would have passed for a quiet time. Now each record says "these were the counts from this
+epoch until that one". Every record is true by itself, so a loss is a visible gap, copies can be merged in any order, and thinning only means dropping the records
+that contain no whole minute. One scrub does the verifying, thinning and filling, and is also how a rebuilt replica gets its history.
+
+The scrub reads through the operating system's cache, so it does not see damage under pages that are still cached.
 
 ## The barrier and the journey
 

@@ -1,6 +1,7 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
@@ -30,6 +31,9 @@ class DisagreementTest {
     void noWrongAnswerIsGivenUntilARecountEndsTheDispute(String forgedFiles) {
         cluster.grow(40);
         world.runFor(60_000);
+        Moment past = Moment.asOf(cluster.lastStamp());
+        Runnable askForRings = () -> cluster.call("c-1", engine -> engine.answers().rings(60, 5, past));
+        askForRings.run();
         forge(world.machine("d-1"), forgedFiles);
         cluster.start(victim);
         world.runFor(30_000);
@@ -39,6 +43,7 @@ class DisagreementTest {
         }
         world.runFor(5_000);
         assertDisputed();
+        assertThatThrownBy(askForRings::run).as("a cached search").hasMessageContaining("disagree");
 
         // The others may be wrong too, so losing one side of the dispute must not end it.
         victim.wipe();

@@ -33,7 +33,8 @@ final class RingFinder {
     private static final int MAX_CONTACTS = 4_096;
     private static final int SEARCHES_KEPT = 16;
 
-    private record Window(long since, long epoch) {}
+    /** The generation is part of the key, so that no search from a disputed one is ever served again. */
+    private record Window(int generation, long since, long epoch) {}
 
     private record Suspect(long number, long contacts, double score) {}
 
@@ -67,7 +68,7 @@ final class RingFinder {
         Watermarks.Mark mark = watermarks.resolve(moment);
         watermarks.requireHistory(mark.stamp());
         long since = mark.epoch() - windowEpochs;
-        List<Answers.Ring> rings = platform.scheduler().await(shared(new Window(since, mark.epoch())));
+        List<Answers.Ring> rings = platform.scheduler().await(shared(new Window(watermarks.generation().id(), since, mark.epoch())));
         return new Answers.Rings(
                 mark.stamp(),
                 membership.record().settings().stampOf(since),
