@@ -32,7 +32,8 @@ class DisagreementTest {
         cluster.grow(40);
         world.runFor(60_000);
         Moment past = Moment.asOf(cluster.lastStamp());
-        Runnable askForRings = () -> cluster.call("c-1", engine -> engine.answers().rings(60, 5, past));
+        Runnable askForRings =
+                () -> cluster.call("c-1", engine -> engine.answers().rings(60, 5, past));
         askForRings.run();
         forge(world.machine("d-1"), forgedFiles);
         cluster.start(victim);

@@ -68,7 +68,8 @@ final class RingFinder {
         Watermarks.Mark mark = watermarks.resolve(moment);
         watermarks.requireHistory(mark.stamp());
         long since = mark.epoch() - windowEpochs;
-        List<Answers.Ring> rings = platform.scheduler().await(shared(new Window(watermarks.generation().id(), since, mark.epoch())));
+        List<Answers.Ring> rings = platform.scheduler()
+                .await(shared(new Window(watermarks.generation().id(), since, mark.epoch())));
         return new Answers.Rings(
                 mark.stamp(),
                 membership.record().settings().stampOf(since),

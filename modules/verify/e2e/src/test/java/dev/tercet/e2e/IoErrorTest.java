@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.api.Status;
 import dev.tercet.checker.Fault.Kind;
 import dev.tercet.client.ClusterFile;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -24,6 +28,10 @@ class IoErrorTest {
     void everyNodeMayRunOutOfFileDescriptors() throws Exception {
         Scenario.onThreeSites("no-descriptors", scenario -> {
             List<ClusterFile.Node> nodes = scenario.cluster.describe().nodes();
+            Map<Path, Path> saved = new HashMap<>();
+            for (ClusterFile.Node node : nodes) {
+                saved.putAll(linkPermanentRecord(node));
+            }
             String usual = prlimit(nodes.getFirst(), "--nofile", "--output=SOFT", "--noheadings", "--raw");
             scenario.during(Kind.STARVED, "descriptors", () -> {
                 for (ClusterFile.Node node : nodes) {
@@ -31,7 +39,9 @@ class IoErrorTest {
                 }
                 scenario.hold(4, 20);
                 for (ClusterFile.Node node : nodes) {
-                    scenario.await(node.name() + " has met an I/O error", () -> hasLoggedTheError(scenario, node) || !isRunning(node));
+                    scenario.await(
+                            node.name() + " has met an I/O error",
+                            () -> hasLoggedTheError(scenario, node) || !isRunning(node));
                 }
                 for (ClusterFile.Node node : nodes) {
                     prlimit(node, "--nofile=" + usual + ":");
@@ -41,11 +51,29 @@ class IoErrorTest {
                 scenario.cluster.start(scenario.nodesOf(scenario.sites()));
             });
             scenario.awaitWhole();
+            for (var file : saved.entrySet()) {
+                assertThat(Files.isSameFile(file.getKey(), file.getValue()))
+                        .as("%s was replaced", file.getKey())
+                        .isTrue();
+            }
             assertThat(scenario.status("oslo").orElseThrow().nodes())
                     .flatExtracting(Status.Node::scrubs)
                     .as("an I/O error was taken for damage")
                     .allMatch(scrub -> scrub.timesDamaged() == 0);
         });
+    }
+
+    /** The files that hold the node's edges for good, each with a hard link by which to recognise it later. */
+    private static Map<Path, Path> linkPermanentRecord(ClusterFile.Node node) throws IOException {
+        Path data = Path.of(node.data());
+        Map<Path, Path> links = new HashMap<>();
+        try (Stream<Path> files = Files.walk(data.resolve("files/slices"), 2)) {
+            for (Path file : files.filter(Files::isRegularFile).toList()) {
+                links.put(file, Files.createLink(data.resolve("link-" + links.size()), file));
+            }
+        }
+        assertThat(links).isNotEmpty();
+        return links;
     }
 
     private static boolean hasLoggedTheError(Scenario scenario, ClusterFile.Node node) throws Exception {
