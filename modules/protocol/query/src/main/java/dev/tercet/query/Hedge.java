@@ -104,8 +104,8 @@ final class Hedge {
                     "site " + name + " is up, but too busy to answer: "
                             + busy.get().getMessage());
         }
-        String reason = failures.isEmpty()
-                ? "no node there replies"
+        String reason = failures.isEmpty() || failures.getFirst().code() == ErrorCode.SITE_UNREACHABLE
+                ? "it is out of reach"
                 : failures.getFirst().getMessage();
         return new TercetException(ErrorCode.SITE_UNREACHABLE, "the answer needs site " + name + ": " + reason);
     }

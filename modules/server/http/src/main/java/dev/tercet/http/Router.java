@@ -105,7 +105,9 @@ final class Router extends Handler.Abstract {
     }
 
     private void fail(Route route, Exchange exchange, Problem problem) throws IOException {
-        if (problem.status() == 401 || problem.status() == 403) {
+        if (problem.status() == 401
+                || problem.status() == 403
+                || problem.code().equals(ErrorCode.QUOTA_EXCEEDED.id())) {
             audit.denied(exchange.tokenIfKnown(), exchange.client(), problem.code(), route.template());
         }
         if (route.template().equals(IngestEndpoints.EDGES)) {

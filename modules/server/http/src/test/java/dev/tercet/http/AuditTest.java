@@ -69,6 +69,7 @@ class AuditTest extends Served {
         }
         assertThat(reply.verdict()).isEqualTo("429 quota_exceeded");
         assertThat(act(entries("eve").getFirst())).isEqualTo("subscribers[47]");
+        assertThat(act(entries("eve").getLast())).startsWith("quota_exceeded");
         assertThat(call("GET /v1/subscribers/47", token(Role.ANALYST)).status()).isEqualTo(200);
     }
 
