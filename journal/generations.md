@@ -11,7 +11,7 @@ where each tally had got to, and after a site is lost those places differ.
 
 **Choice.** The recount. A generation is a pure function of the records, so two generations agree at every epoch and the
 switch needs no coordination beyond the write that already publishes T. One path serves four cases, and every replan
-exercises the code that a disaster will need. It is about 60 lines in `Changes` and `Publisher`, and `Archives`.
+exercises the code that a disaster will need. It is about 60 lines in `PlanChanges` and `Publisher`, and `Archives`.
 
 **What it costs**, measured on separate 8-core machines with the Halvard links, growing from 30 to 40 under 2M records/s
 (`tercet replan --config`, with 1.07 billion edges loaded):

@@ -10,7 +10,7 @@ s/\bNEIGHBOURS_PER_PAGE = [0-9_]+;/NEIGHBOURS_PER_PAGE = 3;/
 # With so few neighbours to a page no walk is short, so a listing may always get its 410 once that is due.
 /^ +demandLargePages\(/d
 s/\b(RECENT_EPOCHS|SHORT_EPOCHS) = [0-9]{3};/\1 = 8;/
-s/\b(ROLL_MILLIS|KEEP_MILLIS|LANE_SLACK_MILLIS|FAR_AHEAD_MILLIS) = [0-9_]+;/\1 = 3_000;/
+s/\b(ROLL_MILLIS|KEEP_MILLIS|FAR_AHEAD_MILLIS) = [0-9_]+;/\1 = 3_000;/
 s/\bGIANT_EDGES = [0-9_]+;/GIANT_EDGES = 300;/
 # Short outages then have stand-ins, credits on disk and shortcuts, and most restarts find a snapshot.
 s/\b(AWAY_MILLIS|STILL_AHEAD_MILLIS) = [0-9_]+;/\1 = 1_000;/

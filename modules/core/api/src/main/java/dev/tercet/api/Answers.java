@@ -2,6 +2,7 @@ package dev.tercet.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The questions that analysts ask. Calls block, and fail with a TercetException. */
 public interface Answers {
@@ -22,7 +23,9 @@ public interface Answers {
     record TrianglePage(
             long watermark,
             List<Triangle> triangles,
-            @JsonInclude(JsonInclude.Include.ALWAYS) String next) {}
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            String next) {}
 
     record Surge(long subscriber, long closed) {}
 
@@ -44,7 +47,7 @@ public interface Answers {
     Subscribers subscribers(List<Long> numbers, Moment moment);
 
     /** @param cursor null for the first page */
-    TrianglePage triangles(long number, int limit, String cursor, Moment moment);
+    TrianglePage triangles(long number, int limit, @Nullable String cursor, Moment moment);
 
     Surges surges(int windowS, int limit, Moment moment);
 

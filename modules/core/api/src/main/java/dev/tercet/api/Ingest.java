@@ -1,13 +1,14 @@
 package dev.tercet.api;
 
 import dev.tercet.model.Edges;
+import org.jspecify.annotations.Nullable;
 
-/** The way in. Calls block, and fail with a TercetException. */
+/** How records enter the cluster. Calls block, and fail with a TercetException. */
 public interface Ingest {
     int MAX_RECORDS = 1_000_000;
 
-    /** @param producer null for a batch that is simply saved */
-    record Batch(String producer, long sequence, Edges records) {}
+    /** @param producer null if the batch will not be resent under a name and sequence */
+    record Batch(@Nullable String producer, long sequence, Edges records) {}
 
     record Receipt(long stamp, int records) {}
 
@@ -20,7 +21,7 @@ public interface Ingest {
      * Fails as {@link #save} would, if that is known without the records. It spares an overloaded node the reading of a
      * large batch. Returning promises nothing.
      */
-    default void checkRoom(String producer, long sequence) {}
+    default void checkRoom(@Nullable String producer, long sequence) {}
 
     /** Fails with NOT_FOUND if the batch is not saved. */
     long stampOf(String site, String producer, long sequence);

@@ -1,5 +1,7 @@
 package dev.tercet.api;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Which watermark a question is asked at.
  *
@@ -7,7 +9,8 @@ package dev.tercet.api;
  * @param minWatermark wait until T has reached this stamp; 0 for no wait
  * @param at a past stamp to answer at, or null for T
  */
-public record Moment(boolean local, long minWatermark, Long at, long timeoutMs) {
+public record Moment(
+        boolean local, long minWatermark, @Nullable Long at, long timeoutMs) {
     public static final long DEFAULT_TIMEOUT_MS = 5_000;
     public static final Moment LATEST = atLeast(0);
 

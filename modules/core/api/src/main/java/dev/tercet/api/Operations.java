@@ -2,6 +2,7 @@ package dev.tercet.api;
 
 import dev.tercet.model.Topology;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What operators see and do. Calls block, and fail with a TercetException. */
 public interface Operations {
@@ -20,11 +21,12 @@ public interface Operations {
     void restore(String site);
 
     /**
-     * Starts a new generation, planned from measured traffic, and returns its number.
+     * Starts a new generation, planned from measured traffic, and returns its number. A topology that only changes
+     * addresses is adopted without one.
      *
-     * @param topology with new nodes or links, or null to keep the present one
+     * @param topology with new nodes, links or addresses, or null to keep the present one
      */
-    int replan(Topology topology);
+    int replan(@Nullable Topology topology);
 
     /** The tokens that were registered or used. One that expired a month ago is dropped. */
     List<ListedToken> tokens();

@@ -24,7 +24,7 @@ public record Status(
         List<String> repairs,
         List<String> shortages,
         int generation,
-        Integer nextGeneration,
+        @Nullable Integer nextGeneration,
         List<Site> sites,
         List<Node> nodes,
         List<Buffer> buffers,
@@ -43,7 +43,11 @@ public record Status(
      * @param kind site, link, node, lane, quorum, recount, clock, config or alarm
      * @param remedy what an operator can do to end the wait, or null if it ends by itself
      */
-    public record Cause(String kind, String name, String detail, String remedy) {
+    public record Cause(
+            String kind,
+            String name,
+            String detail,
+            @Nullable String remedy) {
         public Cause(String kind, String name, String detail) {
             this(kind, name, detail, null);
         }

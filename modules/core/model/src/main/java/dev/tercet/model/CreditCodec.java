@@ -125,10 +125,10 @@ public final class CreditCodec {
     private static void unpackRows(PackedReader in, Sink sink) {
         long subscriber = 0;
         while (in.hasMore()) {
-            int head = (int) in.fixed(1);
-            long gap = in.fixed(head & 7);
+            long head = in.fixed(1);
+            long gap = in.fixed((int) head & 7);
             subscriber += gap;
-            long closed = head >>> 3 & MANY_CLOSED;
+            long closed = (head >>> 3) & MANY_CLOSED;
             long contacts = head >>> 6;
             closed += closed == MANY_CLOSED ? in.varint() : 0;
             contacts += contacts == MANY_CONTACTS ? in.varint() : 0;

@@ -2,7 +2,7 @@ package dev.tercet.model;
 
 import java.util.Arrays;
 
-/** A growable list of number pairs. Past ingest, the first of a pair is always the smaller. Not thread-safe. */
+/** A growable list of number pairs. After ingest, the first of a pair is always the smaller. Not thread-safe. */
 public final class Edges {
     private long[] ends;
     private int size;

@@ -23,7 +23,7 @@ final class PairSort {
         insertionSort(pairs, count);
     }
 
-    /** Leaves every pair among a few neighbours that hold its final place. */
+    /** Moves every pair to within a few places of its final one. An insertion sort does the rest. */
     private void spread(int from, int to, int column) {
         long min = Long.MAX_VALUE;
         long max = 0;

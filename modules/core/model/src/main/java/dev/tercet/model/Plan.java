@@ -19,7 +19,7 @@ public record Plan(List<Integer> owners, List<Long> held, List<Integer> tallySit
         return owners.get(Regions.triple(a, b, c));
     }
 
-    /** The held classes that occur in a triple that the site owns. It merely keeps the others. */
+    /** The held classes that occur in a triple that the site owns. It only stores the others, as a second copy. */
     public long counted(int site) {
         long classes = 0;
         for (int a = 0; a < regions(); a++) {

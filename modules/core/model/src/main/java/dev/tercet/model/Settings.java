@@ -2,6 +2,7 @@ package dev.tercet.model;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster-wide settings of the configuration file. One that is left out takes its default.
@@ -22,7 +23,7 @@ public record Settings(
         Double locality) {
     public static final Settings DEFAULT = new Settings(null, null, null, null, null);
 
-    /** The last two exist to show what the plan saves. */
+    /** Broadcast and central routing are baselines, which show how much traffic the plan saves. */
     public enum Routing {
         @JsonProperty("plan")
         PLAN,
@@ -32,17 +33,29 @@ public record Settings(
         CENTRAL
     }
 
-    public Settings {
-        epochMs = Objects.requireNonNullElse(epochMs, 100);
-        lanesPerSite = Objects.requireNonNullElse(lanesPerSite, 2);
-        backlogMb = Objects.requireNonNullElse(backlogMb, 4096L);
-        historyS = Objects.requireNonNullElse(historyS, 960);
-        routing = Objects.requireNonNullElse(routing, Routing.PLAN);
-        delayWeight = Objects.requireNonNullElse(delayWeight, 1.0);
-        locality = Objects.requireNonNullElse(locality, 1.0);
+    public Settings(
+            @Nullable Integer epochMs,
+            @Nullable Integer lanesPerSite,
+            @Nullable Long backlogMb,
+            @Nullable Integer historyS,
+            @Nullable Routing routing,
+            @Nullable Double delayWeight,
+            @Nullable Double locality) {
+        this.epochMs = Objects.requireNonNullElse(epochMs, 100);
+        this.lanesPerSite = Objects.requireNonNullElse(lanesPerSite, 2);
+        this.backlogMb = Objects.requireNonNullElse(backlogMb, 4096L);
+        this.historyS = Objects.requireNonNullElse(historyS, 960);
+        this.routing = Objects.requireNonNullElse(routing, Routing.PLAN);
+        this.delayWeight = Objects.requireNonNullElse(delayWeight, 1.0);
+        this.locality = Objects.requireNonNullElse(locality, 1.0);
     }
 
-    public Settings(Integer epochMs, Integer lanesPerSite, Long backlogMb, Integer historyS, Routing routing) {
+    public Settings(
+            @Nullable Integer epochMs,
+            @Nullable Integer lanesPerSite,
+            @Nullable Long backlogMb,
+            @Nullable Integer historyS,
+            @Nullable Routing routing) {
         this(epochMs, lanesPerSite, backlogMb, historyS, routing, null, null);
     }
 

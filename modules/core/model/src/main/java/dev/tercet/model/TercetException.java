@@ -9,6 +9,12 @@ public final class TercetException extends RuntimeException {
         this.code = code;
     }
 
+    /** Unlike that of other exceptions, it is never null. */
+    @Override
+    public String getMessage() {
+        return String.valueOf(super.getMessage());
+    }
+
     public ErrorCode code() {
         return code;
     }

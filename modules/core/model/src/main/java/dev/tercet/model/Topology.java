@@ -5,13 +5,16 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration file: sites, their nodes, the links between them, and settings. A site's number is its position.
  */
 public record Topology(List<Site> sites, List<Link> links, Settings settings) {
-    public Topology {
-        settings = settings == null ? Settings.DEFAULT : settings;
+    public Topology(List<Site> sites, List<Link> links, @Nullable Settings settings) {
+        this.sites = sites;
+        this.links = links;
+        this.settings = settings == null ? Settings.DEFAULT : settings;
     }
 
     /**
@@ -25,7 +28,7 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
             long recordsPerS,
             int slices,
             List<Node> nodes,
-            Double maxShare) {
+            @Nullable Double maxShare) {
         public Site {
             nodes = nodes == null ? List.of() : nodes;
         }
@@ -59,7 +62,11 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
     }
 
     /** @param price of a byte on this link, in any unit that all links share; null for 1 */
-    public record Link(List<String> between, double roundTripMs, double mbitS, Double price) {
+    public record Link(
+            List<String> between,
+            double roundTripMs,
+            double mbitS,
+            @Nullable Double price) {
         public Link(List<String> between, double roundTripMs, double mbitS) {
             this(between, roundTripMs, mbitS, null);
         }

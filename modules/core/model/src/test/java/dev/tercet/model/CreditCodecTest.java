@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -53,6 +54,16 @@ class CreditCodecTest {
     void theOrderOfRowsDoesNotMatter() {
         assertThat(codec.encode(new Credits(1, 2, 2, new long[] {5, 9}, new long[] {1, 8}, new int[] {4, 0})))
                 .isEqualTo(codec.encode(new Credits(1, 2, 2, new long[] {9, 5}, new long[] {8, 1}, new int[] {0, 4})));
+    }
+
+    @Test
+    void theFormatDoesNotDrift() {
+        Credits credits = new Credits(
+                9, 300, 3, new long[] {47_000_000_001L, 34_000_000_002L, 5}, new long[] {1, 200, 0}, new int[] {0, 2, 9
+                });
+        assertThat(HexFormat.of().formatHex(codec.encode(credits)))
+                .isEqualTo("000000000b0109ac02060d01166bf10a02000000040109ac0203"
+                        + "0000000e0109ac020008bd02d48eea07c10104000000080109ac0203c10506");
     }
 
     @Test

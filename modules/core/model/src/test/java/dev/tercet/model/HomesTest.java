@@ -55,4 +55,21 @@ class HomesTest {
                 .findFirst()
                 .orElse((int) (Numbers.hash(number, seed + 2) >>> 61));
     }
+
+    /** Stored logs and tallies are laid out by these functions, so they are part of the format. */
+    @Test
+    void hashesAndNumberingDoNotDrift() {
+        Homes seeded = new Homes(Topology.halvard(), 7);
+        assertThat(Numbers.hash(47_000_000_001L, 7) + " "
+                        + LongStream.rangeClosed(991, 999)
+                                .map(seeded::of)
+                                .boxed()
+                                .toList() + " "
+                        + LongStream.rangeClosed(1, 9)
+                                .map(number -> Numbers.part(number, 7, 10))
+                                .boxed()
+                                .toList() + " "
+                        + Regions.edgeClass(4, 2) + " " + Regions.triple(1, 4, 2))
+                .isEqualTo("6196412657708147221 [4, 2, 0, 3, 1, 4, 2, 2, 1] [9, 1, 9, 9, 0, 8, 6, 0, 0] 12 24");
+    }
 }

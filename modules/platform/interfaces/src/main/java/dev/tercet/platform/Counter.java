@@ -5,6 +5,9 @@ public enum Counter {
     // Membership and clocks.
     PART_RESTARTS("Slices and tallies that failed and were started again"),
     SITE_LEADER_FAILOVERS("Times that this node took over the gossip with other sites from one that fell silent"),
+    PUBLISHER_FAILOVERS("Times that this node took over publishing T from a more central site"),
+    AUTOMATIC_RECOUNTS("Recounts that this node asked for because a tally was lost on every replica"),
+    GRAPH_EVICTIONS("Graphs of an old generation that were dropped to make room for a recount"),
     CLOCK_STEPS("Steps of the agreed time, after most clocks had jumped"),
     CLOCK_REFUSALS("Attempts to stamp a batch that were refused because the time was in doubt"),
 

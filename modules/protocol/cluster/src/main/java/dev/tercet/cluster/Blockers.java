@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The half of the {@link Diagnosis} that finds the waits that do not end by themselves. Each cause names what is waited
@@ -118,7 +119,7 @@ final class Blockers {
                 .toList();
     }
 
-    private String remedy(ClockState clock) {
+    private static @Nullable String remedy(ClockState clock) {
         return switch (clock) {
             case AGREED, STEPPING -> null;
             case UNKNOWN ->

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  *
  * @param version the registry's version of this document
  * @param firstEpoch every feed starts after this epoch
- * @param lives by site: how often it has been retired. A process that joined in an earlier life must stop.
+ * @param lives by site: how often it has been retired. A node must stop if this has changed since it joined.
  * @param generations oldest first
  */
 public record ClusterRecord(
@@ -85,7 +85,7 @@ public record ClusterRecord(
         return retired.contains(site);
     }
 
-    /** Then it cannot move T, and only answers until a newer one has recounted. */
+    /** Whether it had parts at a retired site. It then cannot move T, and only answers until it is replaced. */
     public boolean hasLostParts(Generation generation) {
         return retired.stream().anyMatch(site -> generation.parts(site) > 0);
     }

@@ -3,6 +3,7 @@ package dev.tercet.cluster;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -32,10 +33,12 @@ public record Frontier(Peers peers, Generation generation) {
                 .orElse(0);
     }
 
+    /** Every part has a tally that is on disk through this epoch. */
     public long tallied() {
         return slowestPart(peers::tallies, TallyReport::durable);
     }
 
+    /** Every part has a first-seen log that is on disk through this epoch. */
     public long archived() {
         return slowestPart(peers::slices, SliceReport::durable);
     }
@@ -49,7 +52,7 @@ public record Frontier(Peers peers, Generation generation) {
                 .orElse(0);
     }
 
-    /** Some part has lost its totals on every live replica. One that is down has been waited for by then. */
+    /** Some part has lost its totals on every live replica. By then, they have already waited for any that is down. */
     public boolean isStuck() {
         return generation.allParts().stream()
                 .map(peers::tallies)
@@ -60,10 +63,26 @@ public record Frontier(Peers peers, Generation generation) {
 
     /** Whether two of the generation's tallies disagree now, or ever have. */
     public boolean isDisputed(Progress progress) {
-        return progress.isDisputed(generation.id()) || !oddOnesOut().isEmpty();
+        return progress.isDisputed(generation.id()) || hasDisagreement();
     }
 
-    /** The nodes whose tallies disagree with the most others. That is a lead for an operator, and proves nothing. */
+    private boolean hasDisagreement() {
+        return hasDisagreement(all(peers::tallies).toList())
+                || generation.allParts().stream()
+                        .anyMatch(part -> hasDisagreement(
+                                peers.tallies(part).stream().map(From::report).toList()));
+    }
+
+    /** The publisher asks many times a second, so each tally is compared with just one of those at each epoch. */
+    private static boolean hasDisagreement(List<TallyReport> tallies) {
+        Map<Long, TallyReport> byEpoch = new TreeMap<>();
+        tallies.stream()
+                .filter(tally -> tally.fingerprints().length > 0)
+                .forEach(tally -> byEpoch.putIfAbsent(tally.applied(), tally));
+        return tallies.stream().anyMatch(tally -> byEpoch.values().stream().anyMatch(tally::disagreesWith));
+    }
+
+    /** The nodes whose tallies disagree with the most others. That is a hint for an operator, not proof. */
     public List<String> oddOnesOut() {
         List<From<TallyReport>> tallies = generation.allParts().stream()
                 .flatMap(part -> peers.tallies(part).stream())

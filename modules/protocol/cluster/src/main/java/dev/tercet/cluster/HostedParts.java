@@ -36,16 +36,18 @@ public final class HostedParts<R extends HostedParts.Replica> {
     }
 
     private final Platform platform;
-    private final Membership membership;
+    private final ClusterState state;
+    private final Peers peers;
     private final String role;
     private final Factory<R> factory;
     private final Map<Part, R> replicas = new LinkedHashMap<>();
     private final Map<String, Part> supervised = new LinkedHashMap<>();
 
     /** @param role names the folder that holds the replicas' folders */
-    public HostedParts(Platform platform, Membership membership, String role, Factory<R> factory) {
+    public HostedParts(Platform platform, ClusterState state, Peers peers, String role, Factory<R> factory) {
         this.platform = platform;
-        this.membership = membership;
+        this.state = state;
+        this.peers = peers;
         this.role = role;
         this.factory = factory;
     }
@@ -53,13 +55,13 @@ public final class HostedParts<R extends HostedParts.Replica> {
     public void start() {
         platform.scope().spawn(role, () -> {
             while (true) {
-                ClusterRecord record = membership.record();
-                for (Part part : record.partsOf(membership.self())) {
+                ClusterRecord record = state.record();
+                for (Part part : record.partsOf(state.self())) {
                     if (supervised.putIfAbsent(folder(part), part) == null) {
                         platform.scope().spawn(folder(part), () -> supervise(part));
                     }
                 }
-                membership.changed().await(() -> membership.record() != record);
+                state.changed().await(() -> state.record().version() != record.version());
             }
         });
         platform.scope().spawn("delete old " + role, this::keepDeletingOldGenerations);
@@ -69,7 +71,7 @@ public final class HostedParts<R extends HostedParts.Replica> {
     public R get(Part part) {
         R replica = replicas.get(part);
         if (replica == null) {
-            throw new TercetException(ErrorCode.NOT_READY, membership.self() + " is not running " + folder(part));
+            throw new TercetException(ErrorCode.NOT_READY, state.self() + " is not running " + folder(part));
         }
         return replica;
     }
@@ -93,7 +95,7 @@ public final class HostedParts<R extends HostedParts.Replica> {
                 scope.close();
             });
             scope.ended().thenRun(replica::release);
-            membership.changed().await(() -> scope.isClosed() || !isWanted(part));
+            state.changed().await(() -> scope.isClosed() || !isWanted(part));
             replicas.remove(part);
             scope.close();
             platform.scheduler().await(scope.ended());
@@ -103,22 +105,22 @@ public final class HostedParts<R extends HostedParts.Replica> {
     }
 
     private boolean isWanted(Part part) {
-        return membership.record().generation(part.generation()).isPresent();
+        return state.record().generation(part.generation()).isPresent();
     }
 
     private void keepDeletingOldGenerations() {
         Disk disk = platform.disk();
         while (true) {
-            ClusterRecord record = membership.record();
+            ClusterRecord record = state.record();
             int running = supervised.size();
             for (String name : platform.scheduler().offload(() -> disk.list(role))) {
                 String folder = role + "/" + name;
                 if (isOfReplacedGeneration(name) && !supervised.containsKey(folder)) {
-                    membership.changed().await(this::isSuccessorVerified);
+                    state.changed().await(this::isSuccessorVerified);
                     platform.scheduler().offload(() -> disk.delete(folder));
                 }
             }
-            membership.changed().await(() -> membership.record() != record || supervised.size() != running);
+            state.changed().await(() -> state.record().version() != record.version() || supervised.size() != running);
         }
     }
 
@@ -132,7 +134,7 @@ public final class HostedParts<R extends HostedParts.Replica> {
             return false;
         }
         int generation = Integer.parseInt(parsed.group(1));
-        ClusterRecord record = membership.record();
+        ClusterRecord record = state.record();
         if (generation > record.newest().id()) {
             throw platform.scheduler()
                     .halt(role + "/" + name + " is newer than any generation in the registry, which has lost data");
@@ -142,12 +144,11 @@ public final class HostedParts<R extends HostedParts.Replica> {
 
     /** Checked at the moment of deletion, since this node may have been away ever since the switch. */
     private boolean isSuccessorVerified() {
-        Progress progress = membership.progress();
-        return membership
-                .record()
+        Progress progress = state.progress();
+        return state.record()
                 .generation(progress.generation())
                 .filter(answering -> answering.allParts().stream()
-                        .allMatch(part -> membership.hasVerifiedCopy(part, progress.archived())))
+                        .allMatch(part -> peers.hasVerifiedCopy(part, progress.archived())))
                 .isPresent();
     }
 

@@ -3,10 +3,10 @@ package dev.tercet.cluster;
 import com.fasterxml.jackson.annotation.JsonFormat;
 
 /**
- * A lane, as told by a node that runs it. Of two such nodes, the one with the higher term is right.
+ * A lane, as reported by its leader. If two nodes claim to lead it, the one with the higher term is right.
  *
  * @param sealed the last epoch whose seal is confirmed at two sites
- * @param records acknowledged since this node took the lane over
+ * @param records acknowledged since this node became its leader
  * @param partner the node that has the second copy
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)

@@ -1,6 +1,8 @@
 package dev.tercet.cluster;
 
 import dev.tercet.model.Generation;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
 import java.util.function.LongSupplier;
 
@@ -20,6 +22,7 @@ public final class MemoryBudget {
 
     private final ClusterState state;
     private final AgreedClock clock;
+    private final Counters counters;
     private final LongSupplier usedBytes;
     private final long budgetBytes;
     private final long recentMillis;
@@ -27,6 +30,7 @@ public final class MemoryBudget {
     MemoryBudget(Platform platform, ClusterState state, AgreedClock clock, LongSupplier usedBytes) {
         this.state = state;
         this.clock = clock;
+        this.counters = platform.counters();
         this.usedBytes = usedBytes;
         this.budgetBytes = platform.memoryBytes();
         this.recentMillis = platform.tuning().deadlines().freshMillis;
@@ -55,6 +59,7 @@ public final class MemoryBudget {
             return record.newest().id() > generation.id()
                     && hasUsed(record.hasLostParts(generation) ? EARLY_EVICTION_SHARE : 1);
         });
+        counters.increment(Counter.GRAPH_EVICTIONS);
     }
 
     private boolean isRecent(long epoch) {

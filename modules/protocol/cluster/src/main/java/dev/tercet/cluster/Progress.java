@@ -8,10 +8,10 @@ import java.util.Map;
 /**
  * How far the cluster has got. Every field only grows.
  *
- * @param version how many were published before it. The registry's own version wraps round within years; this does not.
+ * @param version how many were published before it. Unlike the registry's own 32-bit version, it never overflows.
  * @param watermark T, as an epoch
  * @param generation the one that answers
- * @param archived every holder has its first sights on disk through this epoch, so lanes may be trimmed through it
+ * @param archived every part has its first-seen log on disk through this epoch, so lanes may be trimmed through it
  * @param tallied by generation: every tally is on disk through this epoch, so credits may be dropped through it
  * @param disputed generations in which two tallies have disagreed. Nobody can tell which was right, so they never
  *     answer or move T again, even if one of the two goes away.

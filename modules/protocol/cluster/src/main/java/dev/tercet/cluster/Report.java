@@ -51,12 +51,12 @@ public record Report(
                         .toList());
     }
 
-    /** Whatever is catching up on the node has stopped, for lack of room. */
+    /** If so, whatever is catching up on the node has stopped, for lack of memory. */
     public boolean hasFilledItsBudget() {
         return memoryBytes() >= memoryBudgetBytes;
     }
 
-    /** Whether the scrubber has nothing against the item of that name. */
+    /** Whether the scrubber reports no problem with the item of that name. */
     boolean isVerified(String name) {
         return scrubbed.stream().noneMatch(result -> result.name().equals(name) && result.problem() != null);
     }

@@ -137,7 +137,7 @@ class AgreedClockTest {
     }
 
     @Test
-    void aSpokesmanWithAWrongClockMayBePausedForAnyTime() {
+    void aSiteLeaderWithAWrongClockMayBePausedForAnyTime() {
         try (Gossipers cluster = new Gossipers(3, 2, Map.of("a-1", HOUR_MILLIS))) {
             for (long pauseMillis : List.of(100L, 2_000L, 4_000L, 20_000L)) {
                 cluster.world.machine("a-1").pause();
@@ -187,9 +187,9 @@ class AgreedClockTest {
         cluster.throughout(
                 forMillis,
                 () -> cluster.running().forEach(node -> {
-                    assertThat(node.clock().isKnown()).as(node.self()).isTrue();
+                    assertThat(node.clock().isKnown()).as(node.state().self()).isTrue();
                     assertThat(node.clock().nowMillis() - cluster.world.nowMillis())
-                            .as(node.self())
+                            .as(node.state().self())
                             .isBetween(-100L, 100L);
                 }));
     }

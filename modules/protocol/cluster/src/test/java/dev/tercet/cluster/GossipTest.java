@@ -23,43 +23,43 @@ class GossipTest {
     }
 
     @Test
-    void aSiteStaysInReachWhileItsSpokesmanIsReplacedAndReturns() {
+    void aSiteStaysInReachWhileItsLeaderIsReplacedAndReturns() {
         world.machine("b-1").losePower();
         cluster.throughout(6_000, this::assertAllSitesInReach);
-        assertThat(cluster.at("b-3").spokesman()).isEqualTo("b-2");
-        assertThat(cluster.running()).allMatch(node -> node.liveNodes(1).equals(List.of("b-2", "b-3")));
+        assertThat(cluster.at("b-3").peers().siteLeader()).isEqualTo("b-2");
+        assertThat(cluster.running()).allMatch(node -> node.peers().liveNodes(1).equals(List.of("b-2", "b-3")));
 
         cluster.boot("b-1");
         cluster.throughout(FIRST_NEWS_MILLIS, () -> {
-            // It has heard of nobody yet, and must know that. The others have no excuse.
+            // The restarted node has heard of nobody yet, and must say that it is not settled.
             Membership newcomer = cluster.at("b-1");
-            assertThat(newcomer.isSettled()).isFalse();
+            assertThat(newcomer.peers().isSettled()).isFalse();
             assertThat(cluster.running()).allMatch(node -> node == newcomer || reachesAllSites(node));
         });
         cluster.throughout(6_000 - FIRST_NEWS_MILLIS, this::assertAllSitesInReach);
-        assertThat(cluster.at("b-3").spokesman()).isEqualTo("b-1");
-        assertThat(cluster.running()).allMatch(node -> node.liveNodes(1).size() == 3);
+        assertThat(cluster.at("b-3").peers().siteLeader()).isEqualTo("b-1");
+        assertThat(cluster.running()).allMatch(node -> node.peers().liveNodes(1).size() == 3);
     }
 
     @Test
-    void aNodeThatWakesDoesNotTrustItsPictureAtFirst() {
+    void aNodeThatWakesDoesNotTrustItsFailureDetectorAtFirst() {
         world.machine("a-3").pause();
         world.runFor(5_000);
         world.machine("a-3").resume();
         cluster.throughout(
-                1_000, () -> assertThat(cluster.at("a-3").isSettled()).isFalse());
+                1_000, () -> assertThat(cluster.at("a-3").peers().isSettled()).isFalse());
         world.runFor(2_000);
-        assertThat(cluster.at("a-3").isSettled()).isTrue();
-        assertThat(cluster.at("a-3").liveNodes(0)).hasSize(3);
+        assertThat(cluster.at("a-3").peers().isSettled()).isTrue();
+        assertThat(cluster.at("a-3").peers().liveNodes(0)).hasSize(3);
     }
 
     @Test
     void aReportFromAnEarlierStartIsIgnored() {
-        Report old = cluster.at("a-1").report("a-2").orElseThrow();
+        Report old = cluster.at("a-1").peers().report("a-2").orElseThrow();
         cluster.boot("a-2");
         world.runFor(500);
         world.machine("a-1").run(() -> cluster.at("a-1").peers().hear(old));
-        assertThat(cluster.at("a-1").report("a-2").orElseThrow().boot()).isGreaterThan(old.boot());
+        assertThat(cluster.at("a-1").peers().report("a-2").orElseThrow().boot()).isGreaterThan(old.boot());
     }
 
     @Test
@@ -70,9 +70,9 @@ class GossipTest {
         assertThat(cluster.greet("a-2", "b-3")).isEqualTo("b-3 greets a-2");
 
         Progress progress = new Progress(7, 70, 0, 0, Map.of(), List.of());
-        world.machine("a-3").run(() -> cluster.at("a-3").learn(progress));
+        world.machine("a-3").run(() -> cluster.at("a-3").state().learn(progress));
         world.runFor(1_000);
-        assertThat(cluster.running()).allMatch(node -> node.progress().equals(progress));
+        assertThat(cluster.running()).allMatch(node -> node.state().progress().equals(progress));
     }
 
     @Test
@@ -80,7 +80,7 @@ class GossipTest {
         part("b-1", "b-2");
         part("b-2", "a-3");
         cluster.throughout(
-                6_000, () -> assertThat(cluster.at("b-2").spokesman()).isEqualTo("b-1"));
+                6_000, () -> assertThat(cluster.at("b-2").peers().siteLeader()).isEqualTo("b-1"));
         assertThat(cluster.greet("b-1", "b-2")).isEqualTo("b-2 greets b-1");
 
         assertThatThrownBy(() -> cluster.greet("a-3", "b-2"))
@@ -114,7 +114,7 @@ class GossipTest {
 
     private List<String> stranded() {
         return cluster.running().stream()
-                .map(Membership::self)
+                .map(node -> node.state().self())
                 .filter(cluster.at("c-3")::isStranded)
                 .toList();
     }
@@ -142,6 +142,6 @@ class GossipTest {
     }
 
     private static boolean reachesAllSites(Membership node) {
-        return IntStream.range(0, 3).allMatch(node::isReachable);
+        return IntStream.range(0, 3).allMatch(node.peers()::isReachable);
     }
 }

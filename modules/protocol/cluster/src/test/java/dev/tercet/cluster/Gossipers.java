@@ -47,14 +47,16 @@ final class Gossipers implements AutoCloseable {
 
     /** Stops every running node before it starts any of them again. */
     void coldStart() {
-        List<String> nodes = running().stream().map(Membership::self).toList();
+        List<String> nodes = running().stream().map(node -> node.state().self()).toList();
         nodes.forEach(node -> world.machine(node).losePower());
         nodes.forEach(this::boot);
     }
 
     void retire(int site) {
         record = record.with(record.topology(), List.of(site), record.newest());
-        running().forEach(node -> world.machine(node.self()).run(() -> node.learn(record)));
+        running()
+                .forEach(node -> world.machine(node.state().self())
+                        .run(() -> node.state().learn(record)));
     }
 
     Membership at(String node) {
@@ -63,7 +65,7 @@ final class Gossipers implements AutoCloseable {
 
     List<Membership> running() {
         return memberships.values().stream()
-                .filter(membership -> world.machine(membership.self()).isRunning())
+                .filter(membership -> world.machine(membership.state().self()).isRunning())
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Operations;
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Courier;
 import dev.tercet.cluster.Membership;
 import dev.tercet.feed.Feeds;
@@ -17,6 +18,7 @@ import dev.tercet.query.Answerer;
 import dev.tercet.slice.Slices;
 import dev.tercet.tally.Tallies;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,10 +30,10 @@ public final class Engine {
     private final Topology configured;
     private final String name;
     private final CompletableFuture<Void> retired = new CompletableFuture<>();
-    private Scrubber scrubber;
-    private Lanes lanes;
-    private Answerer answerer;
-    private Control control;
+    private @Nullable Scrubber scrubber;
+    private @Nullable Lanes lanes;
+    private @Nullable Answerer answerer;
+    private @Nullable ControlPlane control;
 
     /** @param configured founds the cluster if there is none; after that the cluster's own record counts */
     public Engine(Platform platform, Topology configured, String name) {
@@ -54,13 +56,13 @@ public final class Engine {
         new Slices(platform, membership, feeds).start();
         new Tallies(platform, membership, feeds).start();
         answerer = new Answerer(platform, membership, courier);
-        control = new Control(platform, configured, membership, lanes, answerer);
-        platform.scope().spawn("publisher", new Publisher(platform, membership)::run);
-        platform.scope().spawn("retirement watch", () -> awaitRetirement(membership));
+        control = new ControlPlane(platform, configured, membership, lanes, answerer);
+        platform.scope().spawn("publisher", new Publisher(platform, membership.state(), membership.peers())::run);
+        platform.scope().spawn("retirement watch", () -> awaitRetirement(membership.state()));
         LOG.info("{} has joined the cluster", name);
     }
 
-    /** Like the other two, this fails with NOT_READY until the node has joined. */
+    /** Like the next three methods, this fails with NOT_READY until the node has joined. */
     public Ingest ingest() {
         return onceJoined(lanes);
     }
@@ -83,15 +85,15 @@ public final class Engine {
         return retired;
     }
 
-    private void awaitRetirement(Membership membership) {
-        int life = membership.record().lives().get(membership.site());
-        membership.changed().await(() -> membership.record().lives().get(membership.site()) != life);
+    private void awaitRetirement(ClusterState state) {
+        int life = state.record().lives().get(state.site());
+        state.changed().await(() -> state.record().lives().get(state.site()) != life);
         LOG.warn("This site has been retired");
         retired.complete(null);
     }
 
-    private <T> T onceJoined(T service) {
-        if (control == null) {
+    private <T> T onceJoined(@Nullable T service) {
+        if (control == null || service == null) {
             throw new TercetException(ErrorCode.NOT_READY, name + " has not joined the cluster yet");
         }
         return service;

@@ -29,7 +29,6 @@ import org.slf4j.LoggerFactory;
 final class Joiner {
     private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
     private static final String IDENTITY = "identity";
-    private static final long RETRY_MILLIS = 300;
 
     /** @param platform with a disk that labels its files for this node */
     record Joined(Platform platform, Membership membership) {}
@@ -61,7 +60,7 @@ final class Joiner {
                     LOG.info("Waiting to join: {}", e.getMessage());
                 }
                 waitingFor = e.getMessage();
-                scheduler.sleep(RETRY_MILLIS);
+                scheduler.sleep(platform.tuning().deadlines().retryMillis);
             }
         }
     }
@@ -111,11 +110,14 @@ final class Joiner {
         }
         FolderCheck.require(onDisk, owner(record));
         if (record.topology().node(name).isEmpty()) {
-            throw new TercetException(ErrorCode.NOT_READY, "this node is new; add it with `tercet replan`");
+            throw new TercetException(
+                    ErrorCode.NOT_READY, "this node is new; add it with `tercet replan --config FILE`");
         }
         if (record.isRetired(record.topology().siteOf(name))) {
             throw new TercetException(
-                    ErrorCode.NOT_READY, "this site is retired; bring it back with `tercet site restore`");
+                    ErrorCode.NOT_READY,
+                    "this site is retired; bring it back with `tercet site restore "
+                            + record.topology().siteName(record.topology().siteOf(name)) + "`");
         }
     }
 

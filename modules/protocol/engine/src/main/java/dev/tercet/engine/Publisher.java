@@ -1,8 +1,9 @@
 package dev.tercet.engine;
 
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Frontier;
-import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Json;
@@ -12,6 +13,7 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.EngineTuning;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -27,34 +29,38 @@ import org.slf4j.LoggerFactory;
  * Moves the {@link Progress} document, and with it T, forward.
  *
  * <p>Any node may do so safely, since each write is a compare-and-set that only raises fields to what replicas have
- * reported. To avoid collisions the most central site's spokesman does, and each other site steps in after a longer
- * wait.
+ * reported. To avoid collisions the leader of the most central site does it. If that one is silent, another site's
+ * leader takes over, and the less central it is, the longer it waits first.
  */
 final class Publisher {
     private static final Logger LOG = LoggerFactory.getLogger(Publisher.class);
-    private static final long STEP_IN_MILLIS = 700;
-    private static final long LANE_SLACK_MILLIS = 10_000;
-    private static final long REPLICA_SLACK_MILLIS = 5_000;
 
     private final Platform platform;
     private final Scheduler scheduler;
-    private final Membership membership;
+    private final EngineTuning tuning;
+    private final ClusterState state;
+    private final Peers peers;
     private long ownVersion = Long.MIN_VALUE;
 
-    Publisher(Platform platform, Membership membership) {
+    Publisher(Platform platform, ClusterState state, Peers peers) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
-        this.membership = membership;
+        this.tuning = platform.tuning().engine();
+        this.state = state;
+        this.peers = peers;
     }
 
     void run() {
         while (true) {
-            membership.changed().await(() -> membership.spokesman().equals(membership.self()));
-            Progress present = membership.progress();
+            state.changed().await(peers::isSiteLeader);
+            Progress present = state.progress();
             if (next(present).isEmpty()) {
-                scheduler.sleep(20);
+                scheduler.sleep(tuning.publishPollMillis);
             } else if (present.version() == ownVersion
-                    || !membership.changed().await(() -> membership.progress() != present, rank() * STEP_IN_MILLIS)) {
+                    || !state.changed()
+                            .await(
+                                    () -> state.progress().version() != present.version(),
+                                    rank() * tuning.publisherFailoverMillis)) {
                 next(present).ifPresent(next -> publish(present, next));
             }
         }
@@ -64,19 +70,22 @@ final class Publisher {
         Registry registry = platform.registry();
         try {
             if (scheduler.await(registry.write(Progress.KEY, Json.write(next), present.registryVersion()))) {
-                if (next.generation() > membership.progress().generation()) {
+                if (next.generation() > state.progress().generation()) {
                     LOG.info("Generation {} has caught up and now answers", next.generation());
                 }
                 next.disputed().stream().filter(id -> !present.isDisputed(id)).forEach(this::noteDispute);
+                if (present.version() != ownVersion && rank() > 0) {
+                    platform.counters().increment(Counter.PUBLISHER_FAILOVERS);
+                }
                 ownVersion = next.version();
-                membership.learn(next);
-                // A stand-in leaves gaps, so that a better placed site can take the job back.
-                scheduler.sleep(rank() == 0 ? 0 : STEP_IN_MILLIS / 2);
+                state.learn(next);
+                // A less central site pauses between writes, so that a more central one can take the job back.
+                scheduler.sleep(rank() == 0 ? 0 : tuning.publisherFailoverMillis / 2);
             } else {
-                membership.learn(Progress.of(scheduler.await(registry.read(Progress.KEY)), membership.record()));
+                state.learn(Progress.of(scheduler.await(registry.read(Progress.KEY)), state.record()));
             }
         } catch (TercetException noQuorum) {
-            scheduler.sleep(100);
+            scheduler.sleep(platform.tuning().deadlines().pollMillis);
         }
     }
 
@@ -85,20 +94,19 @@ final class Publisher {
         LOG.error(
                 "Tallies of generation {} disagree, so it gives no more answers. The odd ones out are on {}",
                 id,
-                membership
-                        .record()
+                state.record()
                         .generation(id)
-                        .map(disputed -> new Frontier(membership.peers(), disputed).oddOnesOut())
+                        .map(disputed -> new Frontier(peers, disputed).oddOnesOut())
                         .orElse(List.of()));
     }
 
     private Optional<Progress> next(Progress present) {
-        ClusterRecord record = membership.record();
+        ClusterRecord record = state.record();
         Frontier answering = null;
         Map<Integer, Long> tallied = new TreeMap<>(present.tallied());
         Set<Integer> disputed = new TreeSet<>(present.disputed());
         for (Generation generation : record.generations()) {
-            Frontier frontier = new Frontier(membership.peers(), generation);
+            Frontier frontier = new Frontier(peers, generation);
             if (generation.id() == present.generation() || answering != null && hasCaughtUp(frontier, present)) {
                 answering = frontier;
             }
@@ -116,7 +124,7 @@ final class Publisher {
         long watermark =
                 disputed.contains(id) ? present.watermark() : Math.max(present.watermark(), answering.finished());
         long archived = Math.max(
-                present.archived(), Math.min(watermark, answering.archived()) - record.epochs(LANE_SLACK_MILLIS));
+                present.archived(), Math.min(watermark, answering.archived()) - record.epochs(tuning.laneSlackMillis));
         Progress next = new Progress(present.version(), watermark, id, archived, tallied, List.copyOf(disputed));
         return next.equals(present)
                 ? Optional.empty()
@@ -133,21 +141,21 @@ final class Publisher {
 
     /** Slower replicas are waited for only while the older generation keeps T moving. */
     private boolean shouldWaitForReplicas(Frontier frontier, long watermark) {
-        long slack = membership.record().epochs(REPLICA_SLACK_MILLIS);
+        long slack = state.record().epochs(tuning.replicaSlackMillis);
         return frontier.finishedByAll() < watermark - slack && frontier.finished() < watermark + slack;
     }
 
     /** How many reachable sites are more central than this one. */
     private int rank() {
-        Topology topology = membership.record().topology();
+        Topology topology = state.record().topology();
         int sites = topology.sites().size();
         return IntStream.range(0, sites)
-                .filter(membership::isReachable)
+                .filter(peers::isReachable)
                 .boxed()
                 .sorted(Comparator.comparingDouble(site -> IntStream.range(0, sites)
                         .mapToDouble(other -> topology.roundTripMs(site, other))
                         .sum()))
                 .toList()
-                .indexOf(membership.site());
+                .indexOf(state.site());
     }
 }

@@ -7,6 +7,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -72,7 +73,8 @@ final class TokenRegistry {
                     .filter(entry -> entry.tokenId.equals(token.id()) && entry.day == today)
                     .findFirst()
                     .orElse(new Reserved(token.id(), today, 0));
-            long granted = Math.min(wanted, token.recordsPerDay() - before.records);
+            long granted = Math.min(
+                    wanted, Objects.requireNonNullElse(token.recordsPerDay(), Long.MAX_VALUE) - before.records);
             if (granted <= 0) {
                 throw new TercetException(
                         ErrorCode.QUOTA_EXCEEDED,

@@ -138,7 +138,7 @@ final class Routes {
                         .map(lane -> new Host(lane.node(), lane.report().sealed()));
             case FIRST_SEEN ->
                 membership.slices(feed.part()).stream()
-                        .map(slice -> new Host(slice.node(), slice.report().sifted()));
+                        .map(slice -> new Host(slice.node(), slice.report().deduplicated()));
             case CREDITS ->
                 membership.slices(feed.part()).stream()
                         .map(slice -> new Host(slice.node(), slice.report().applied()));

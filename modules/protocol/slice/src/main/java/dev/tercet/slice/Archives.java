@@ -69,7 +69,7 @@ final class Archives {
     }
 
     boolean reaches(Part other, long epoch) {
-        return reaches(other, epoch, SliceReport::sifted);
+        return reaches(other, epoch, SliceReport::deduplicated);
     }
 
     /** Whether each of the slice's classes has a verified copy through the epoch at some other site. */

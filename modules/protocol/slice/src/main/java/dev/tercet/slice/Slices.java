@@ -14,7 +14,8 @@ public final class Slices {
         this.membership = membership;
         this.hosted = new HostedParts<>(
                 platform,
-                membership,
+                membership.state(),
+                membership.peers(),
                 HostedParts.SLICES,
                 (part, scope, folder) -> new Slice(platform, membership, feeds, part, scope, folder));
         new SliceQuestions(membership.network(), hosted);

@@ -16,11 +16,13 @@ public final class Tallies {
 
     public Tallies(Platform platform, Membership membership, Feeds feeds) {
         this.membership = membership;
-        this.replicas = new HostedParts<>(platform, membership, "tallies", (part, scope, folder) -> {
-            ClusterRecord record = membership.record();
-            Identity identity = new Identity(part, folder, record.seed(), record.firstEpoch(), record.settings());
-            return new Replica(platform, membership, feeds, identity, scope);
-        });
+        this.replicas = new HostedParts<>(
+                platform, membership.state(), membership.peers(), "tallies", (part, scope, folder) -> {
+                    ClusterRecord record = membership.record();
+                    Identity identity =
+                            new Identity(part, folder, record.seed(), record.firstEpoch(), record.settings());
+                    return new Replica(platform, membership, feeds, identity, scope);
+                });
     }
 
     public void start() {

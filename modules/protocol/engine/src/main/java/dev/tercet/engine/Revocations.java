@@ -1,0 +1,60 @@
+package dev.tercet.engine;
+
+import dev.tercet.api.Token;
+import dev.tercet.cluster.AgreedClock;
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Revocation;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Revokes tokens in the cluster record, and keeps a copy of the revocations that any thread may check. */
+final class Revocations {
+    private final ClusterState state;
+    private final AgreedClock clock;
+    private final RecordEditor editor;
+    private volatile List<Revocation> current;
+
+    Revocations(ClusterState state, AgreedClock clock, RecordEditor editor) {
+        this.state = state;
+        this.clock = clock;
+        this.editor = editor;
+        this.current = state.record().revocations();
+    }
+
+    /** See {@link dev.tercet.api.Operations#revoke}. */
+    List<Token> revoke(List<Token> listed, String idOrName, boolean unlisted) {
+        List<Token> covered = listed.stream()
+                .filter(token -> token.id().equals(idOrName) || token.name().equals(idOrName))
+                .toList();
+        if (covered.isEmpty() && !unlisted) {
+            throw new TercetException(
+                    ErrorCode.NOT_FOUND,
+                    "nothing is revoked: no listed token has the name or id " + idOrName
+                            + "; `tercet token list` shows those that do exist");
+        }
+        // Listed tokens are revoked by id, which depends on no clock. The name covers those that were never used.
+        List<Revocation> added = Stream.concat(
+                        covered.stream().map(token -> new Revocation(token.id(), null)),
+                        Stream.of(new Revocation(idOrName, clock.nowMillis())))
+                .toList();
+        editor.change(record -> record.revoking(added));
+        current = state.record().revocations();
+        return covered;
+    }
+
+    boolean isRevoked(Token token) {
+        return current.stream().anyMatch(revocation -> revocation.covers(token.id(), token.name(), token.issued()));
+    }
+
+    /** Runs for the life of the node. */
+    void follow() {
+        while (true) {
+            ClusterRecord record = state.record();
+            current = record.revocations();
+            state.changed().await(() -> state.record().version() != record.version());
+        }
+    }
+}

@@ -1,0 +1,30 @@
+package dev.tercet.engine;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Role;
+import dev.tercet.api.Token;
+import dev.tercet.model.Json;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The registry's documents about tokens outlive every release, so a renamed field must not go unnoticed. */
+class TokenFormatTest {
+    @Test
+    void listedTokens() {
+        assertFormat(new TokenRegistry.Listed(List.of(new Token("id", "nils", Role.INGEST, 1, 2L, 3L))), """
+                {"tokens":[{"id":"id","name":"nils","role":"ingest","issued":1,"expires":2,"records_per_day":3}]}""");
+    }
+
+    @Test
+    void reservedQuotas() {
+        assertFormat(new TokenRegistry.Reservations(List.of(new TokenRegistry.Reserved("id", 20_000, 7))), """
+                {"reserved":[{"token_id":"id","day":20000,"records":7}]}""");
+    }
+
+    private static void assertFormat(Object document, String json) {
+        assertThat(new String(Json.write(document), UTF_8)).isEqualTo(json);
+        assertThat(Json.read(json.getBytes(UTF_8), document.getClass())).isEqualTo(document);
+    }
+}
