@@ -1,12 +1,14 @@
 package dev.tercet.ingest;
 
 import dev.tercet.cluster.ClusterRecord;
-import dev.tercet.cluster.From;
-import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.LinkHealth;
+import dev.tercet.cluster.Peers;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.IngestTuning;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,132 +17,138 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Decides which lanes this node should take over. The nodes of a site hear the same gossip and so agree without
- * talking; when they do not, fencing makes the mistake cost only time.
+ * Decides which lanes this node should take over. The nodes of a site hear the same gossip, and so agree without
+ * talking. When they do not, fencing makes the mistake cost only time.
  *
- * <p>A lane stays where it is for as long as its owner lives and is not stranded, unless a node has been back for a
- * while and has two lanes fewer. An orphan goes to the node with the fewest, and if that one does not manage, to the
- * next.
+ * <p>A lane stays with its leader for as long as that is alive and can write a log, unless another node has had two
+ * lanes fewer for a while. A lane without a leader goes to the node with the fewest, and if that one fails, to the next.
  */
 final class Assignment {
-    private static final long TURN_MILLIS = 10_000;
-    private static final long STEADY_MILLIS = 30_000;
-    private static final long FOUNDING_MILLIS = 8_000;
-
-    private static final long AWAY_MILLIS = 12_000;
+    /** A candidate of this site, and the lanes that it leads or is about to. */
+    private record Load(String node, List<LaneId> lanes) {}
 
     private final Scheduler scheduler;
-    private final Membership membership;
-    private final Map<LaneId, Long> orphanedMillis = new TreeMap<>();
+    private final IngestTuning tuning;
+    private final ClusterState state;
+    private final Peers peers;
+    private final LinkHealth links;
+    private final Map<LaneId, Long> leaderlessSinceMillis = new TreeMap<>();
     private final Map<Integer, Long> heardMillisBySite = new TreeMap<>();
     private final long startedMillis;
-    private Object lastView;
+    private List<Load> lastLoads = List.of();
     private long steadySinceMillis;
 
-    Assignment(Scheduler scheduler, Membership membership) {
-        this.scheduler = scheduler;
-        this.membership = membership;
+    Assignment(Platform platform, ClusterState state, Peers peers, LinkHealth links) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().ingest();
+        this.state = state;
+        this.peers = peers;
+        this.links = links;
         this.startedMillis = scheduler.monotonicMillis();
     }
 
-    /** @param mayRebalance whether a lane's pause would go unnoticed now */
+    /** @param mayRebalance whether T is fresh enough for a lane's short pause to do no harm */
     List<LaneId> wanted(boolean mayRebalance) {
-        IntStream.range(0, membership.record().sites())
-                .filter(site -> membership.isReachable(site) || !membership.isSettled())
-                .forEach(site -> heardMillisBySite.put(site, scheduler.monotonicMillis()));
-        if (awaitsFounders() || !canWrite(membership.self())) {
+        long now = scheduler.monotonicMillis();
+        sites().filter(site -> peers.isReachable(site) || !peers.isSettled())
+                .forEach(site -> heardMillisBySite.put(site, now));
+        if (awaitsFounders() || !canWrite(state.self())) {
             return List.of();
         }
-        // Last first: the first node has the most other work, as the site's voter and spokesman.
-        Map<String, List<LaneId>> owned = new LinkedHashMap<>();
-        membership.liveNodes(membership.site()).reversed().stream()
+        // The first node comes last, because it has the most other work, as the site's voter and site leader.
+        List<Load> loads = peers.liveNodes(state.site()).reversed().stream()
                 .filter(this::canWrite)
-                .forEach(node -> owned.put(node, new ArrayList<>()));
-        List<LaneId> orphans = new ArrayList<>();
-        for (LaneId id : LaneId.all(membership.record())) {
-            String owner = owner(membership, id).filter(this::canWrite).orElse(null);
-            if (owned.containsKey(owner)) {
-                owned.get(owner).add(id);
-            } else if (hostSite(id) == membership.site() && (owner == null || id.site() == membership.site())) {
-                orphans.add(id);
+                .map(node -> new Load(node, new ArrayList<>()))
+                .toList();
+        List<LaneId> leaderless = new ArrayList<>();
+        for (LaneId id : LaneId.all(state.record())) {
+            String leader = id.leader(peers).filter(this::canWrite).orElse(null);
+            Optional<Load> here =
+                    loads.stream().filter(load -> load.node.equals(leader)).findFirst();
+            if (here.isPresent()) {
+                here.get().lanes.add(id);
+            } else if (hostSite(id) == state.site() && (leader == null || id.site() == state.site())) {
+                leaderless.add(id);
             }
         }
-        long now = scheduler.monotonicMillis();
-        if (!orphans.isEmpty() || !owned.equals(lastView)) {
-            lastView = owned;
+        if (!leaderless.isEmpty() || !loads.equals(lastLoads)) {
+            lastLoads = loads;
             steadySinceMillis = now;
         }
-        orphanedMillis.keySet().retainAll(orphans);
-        if (orphans.isEmpty()) {
-            return mayRebalance && now - steadySinceMillis >= STEADY_MILLIS ? surplus(owned) : List.of();
+        leaderlessSinceMillis.keySet().retainAll(leaderless);
+        if (leaderless.isEmpty()) {
+            return mayRebalance && now - steadySinceMillis >= tuning.rebalanceMillis ? surplus(loads) : List.of();
         }
         List<LaneId> wanted = new ArrayList<>();
-        for (LaneId id : orphans) {
-            List<String> heirs = leastLoadedFirst(owned);
-            owned.get(heirs.getFirst()).add(id);
-            if (now - orphanedMillis.computeIfAbsent(id, _ -> now) >= heirs.indexOf(membership.self()) * TURN_MILLIS) {
+        for (LaneId id : leaderless) {
+            List<Load> candidates = leastLoadedFirst(loads);
+            candidates.getFirst().lanes.add(id);
+            int rank = candidates.stream().map(Load::node).toList().indexOf(state.self());
+            if (now - leaderlessSinceMillis.computeIfAbsent(id, _ -> now) >= rank * tuning.nextCandidateMillis) {
                 wanted.add(id);
             }
         }
         return wanted;
     }
 
-    /** The node whose report has the highest term, if it is alive. */
-    static Optional<String> owner(Membership membership, LaneId id) {
-        return membership.lane(id.site(), id.index()).map(From::node).filter(membership::isAlive);
-    }
-
     private boolean canWrite(String node) {
-        return !membership.isStranded(node);
+        return !links.isStranded(node);
     }
 
-    /** In a new cluster the first node up would take every lane, and pause one under load to give it back. */
+    /** In a new cluster the first node up would take every lane, and later pause one under load to give it back. */
     private boolean awaitsFounders() {
-        int site = membership.site();
-        return membership.progress().watermark() == membership.record().firstEpoch()
-                && scheduler.monotonicMillis() - startedMillis < FOUNDING_MILLIS
-                && membership.liveNodes(site).size()
-                        < membership.record().topology().nodeNames(site).size();
+        return isNewCluster()
+                && scheduler.monotonicMillis() - startedMillis < tuning.foundingMillis
+                && peers.liveNodes(state.site()).size()
+                        < state.record().topology().nodeNames(state.site()).size();
     }
 
-    private List<LaneId> surplus(Map<String, List<LaneId>> owned) {
-        List<String> nodes = leastLoadedFirst(owned);
-        List<LaneId> most = owned.get(nodes.getLast());
-        boolean uneven = most.size() - owned.get(nodes.getFirst()).size() >= 2;
-        return uneven && nodes.getFirst().equals(membership.self()) ? List.of(most.getLast()) : List.of();
+    private List<LaneId> surplus(List<Load> loads) {
+        List<Load> sorted = leastLoadedFirst(loads);
+        List<LaneId> most = sorted.getLast().lanes;
+        boolean uneven = most.size() - sorted.getFirst().lanes.size() >= 2;
+        return uneven && sorted.getFirst().node.equals(state.self()) ? List.of(most.getLast()) : List.of();
     }
 
-    private static List<String> leastLoadedFirst(Map<String, List<LaneId>> owned) {
-        return owned.keySet().stream()
-                .sorted(Comparator.comparingInt(node -> owned.get(node).size()))
+    private static List<Load> leastLoadedFirst(List<Load> loads) {
+        return loads.stream()
+                .sorted(Comparator.comparingInt(load -> load.lanes.size()))
                 .toList();
     }
 
     /**
      * The lanes of a site that is retired or away go to its best partner, which is likely to have their second copies.
-     * They then seal empty epochs, so the other sites can count on, and have nothing to catch up with at its return.
+     * They then seal empty epochs, so the other sites can keep counting, and have nothing to catch up on at its return.
      */
     private int hostSite(LaneId id) {
-        ClusterRecord record = membership.record();
+        ClusterRecord record = state.record();
         return Stream.of(
                         List.of(id.site()),
                         record.newest().plan().partners().get(id.site()),
-                        IntStream.range(0, record.sites()).boxed().toList())
+                        sites().boxed().toList())
                 .flatMap(List::stream)
                 .filter(site -> !record.isRetired(site) && !(site == id.site() && isAway(site)))
                 .findFirst()
                 .orElseThrow();
     }
 
-    /** Not before it has first been up, nor for a minority, whose attempts would succeed only as the links return. */
+    /**
+     * A site that has never been up is not away. Nor does a minority take others to be away: its takeovers would succeed
+     * only when the links return, and then do harm.
+     */
     private boolean isAway(int site) {
-        ClusterRecord record = membership.record();
-        return membership.progress().watermark() > record.firstEpoch()
-                && 2
-                                * IntStream.range(0, record.sites())
-                                        .filter(membership::isReachable)
-                                        .count()
-                        > record.sites()
-                && scheduler.monotonicMillis() - heardMillisBySite.getOrDefault(site, startedMillis) > AWAY_MILLIS;
+        return !isNewCluster()
+                && 2 * sites().filter(peers::isReachable).count()
+                        > state.record().sites()
+                && scheduler.monotonicMillis() - heardMillisBySite.getOrDefault(site, startedMillis)
+                        > tuning.siteAwayMillis;
+    }
+
+    private boolean isNewCluster() {
+        return state.progress().watermark() == state.record().firstEpoch();
+    }
+
+    private IntStream sites() {
+        return IntStream.range(0, state.record().sites());
     }
 }

@@ -1,6 +1,9 @@
 package dev.tercet.ingest;
 
-import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Diagnosis;
+import dev.tercet.cluster.LinkHealth;
+import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -12,139 +15,125 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Reads gossip several times a second, and feeds the {@link AdmissionController} and the {@link Throughput}. */
+/** Reads gossip several times a second, and passes on what the {@link AdmissionController} needs to know. */
 final class ClusterHealth {
-    /** Why T is standing still, if refusing batches would not cure it. Late news is no such reason. */
+    /** Why T is standing still, if refusing batches would not cure it. */
     enum Stall {
         NONE,
         /** A node has just died or restarted, and readers are still turning to its replica. */
         NODE,
-        /** A lane has no leader, a part has no working replica, or nobody can publish T. */
+        /** See {@link Diagnosis.Kind#ROLE}. */
         ROLE,
-        /** A site that holds parts is out of reach. */
+        /** See {@link Diagnosis.Kind#SITE}. */
         SITE
     }
 
-    private record Process(String node, int boot) {}
+    private record Incarnation(String node, int boot) {}
 
     final AdmissionController controller;
     final Throughput throughput;
     private final Scheduler scheduler;
     private final AdmissionTuning tuning;
-    private final Membership membership;
-    private List<Process> liveProcesses = List.of();
-    private Optional<TercetException> refusal = Optional.empty();
+    private final ClusterState state;
+    private final Peers peers;
+    private final LinkHealth links;
+    private final Diagnosis diagnosis;
+    private List<Incarnation> lastLive = List.of();
+    private Optional<TercetException> shortage = Optional.empty();
     private long nodeLostUntilMillis = Long.MIN_VALUE;
-    private long lastWatermark;
-    private long movedMillis;
-    private long rolesFilledMillis;
+    private long nothingMissingMillis;
 
-    ClusterHealth(Platform platform, Membership membership) {
+    ClusterHealth(Platform platform, ClusterState state, Peers peers, LinkHealth links, Diagnosis diagnosis) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
-        this.membership = membership;
+        this.state = state;
+        this.peers = peers;
+        this.links = links;
+        this.diagnosis = diagnosis;
         controller = new AdmissionController(platform);
-        throughput = new Throughput(tuning.periodMillis);
-        movedMillis = scheduler.monotonicMillis();
-        rolesFilledMillis = movedMillis;
+        nothingMissingMillis = scheduler.monotonicMillis();
+        throughput = new Throughput(tuning.periodMillis, nothingMissingMillis);
     }
 
     void refresh() {
         long nowMillis = scheduler.monotonicMillis();
-        List<Report> reports = membership.liveReports();
-        refusal = hasSecondSite()
-                ? reports.stream().flatMap(report -> shortage(report).stream()).findFirst()
-                : Optional.of(new TercetException(
-                        ErrorCode.NO_SECOND_SITE, "no other site is within reach to take a second copy"));
-        for (LaneId id : LaneId.all(membership.record())) {
-            membership.lane(id.site(), id.index()).ifPresent(lane -> throughput.hear(id, lane.report()));
-        }
-        if (watermark() > lastWatermark) {
-            throughput.watermarkMoved(
-                    membership.progress().watermark(), nowMillis - movedMillis, !controller.hasAllowance());
-            lastWatermark = watermark();
-            movedMillis = nowMillis;
-        }
+        List<Report> reports = peers.liveReports();
+        shortage = hasSecondSite()
+                ? reports.stream()
+                        .flatMap(report -> shortageAt(report).stream())
+                        .findFirst()
+                : refusal(ErrorCode.NO_SECOND_SITE, "no other site is within reach to take a second copy");
+        LaneId.all(state.record())
+                .forEach(id -> id.lastReport(peers).ifPresent(lane -> throughput.hear(id, lane.report())));
+        throughput.observe(nowMillis, state.progress().watermark(), !controller.hasAllowance());
         controller.observe(lagMillis(), stall(reports, nowMillis));
     }
 
-    /** Fails if no new batch may be taken anywhere at this site. */
-    void checkRoom() {
-        if (refusal.isPresent()) {
-            throw refusal.get();
-        }
+    /** The refusal for every new batch at this site, if there is one. */
+    Optional<TercetException> shortage() {
+        return shortage;
     }
 
     /** What is too full for more batches to be taken, in words. */
     List<String> shortages() {
-        long limitBytes = membership.record().settings().backlogMb() << 20;
+        long limitBytes = state.record().settings().backlogMb() << 20;
         List<String> found = new ArrayList<>();
-        for (Report report : membership.liveReports()) {
-            shortage(report).map(TercetException::getMessage).ifPresent(found::add);
+        for (Report report : peers.liveReports()) {
+            shortageAt(report).map(TercetException::getMessage).ifPresent(found::add);
             report.lanes().stream()
                     .filter(lane -> lane.backlogBytes() >= limitBytes)
                     .map(lane -> new LaneId(lane.site(), lane.index())
-                            .name(membership.record().topology()))
+                            .name(state.record().topology()))
                     .forEach(lane -> found.add("the buffer of lane " + lane + " is full"));
         }
         return found;
     }
 
-    /** T, as a stamp. */
-    long watermark() {
-        return membership.record().settings().stampOf(membership.progress().watermark());
-    }
-
     long lagMillis() {
-        return membership.clock().nowMillis() - watermark();
+        return diagnosis.lagMillis();
     }
 
     boolean hasSecondSite() {
-        return IntStream.range(0, membership.record().sites())
-                .anyMatch(site -> site != membership.site() && membership.isLinkUp(membership.site(), site));
+        return IntStream.range(0, state.record().sites())
+                .anyMatch(site -> site != state.site() && links.isLinkUp(state.site(), site));
     }
 
-    private Optional<TercetException> shortage(Report report) {
+    private Optional<TercetException> shortageAt(Report report) {
         if (report.memoryBytes() >= tuning.maxMemoryShare * report.memoryBudgetBytes()) {
-            return Optional.of(new TercetException(
+            return refusal(
                     ErrorCode.MEMORY_FULL,
-                    report.node() + " is near its memory budget; restart it with a larger `--memory-mb`,"
-                            + " or add machines with `tercet replan --config FILE`"));
+                    report.node() + " is near its memory budget; restart it with a larger"
+                            + " `--memory-mb`, or add machines with `tercet replan --config FILE`");
         }
-        if (report.diskFreeBytes() < tuning.minFreeDiskBytes) {
-            return Optional.of(
-                    new TercetException(ErrorCode.DISK_FULL, "the disk of " + report.node() + " is nearly full"));
-        }
-        return Optional.empty();
+        return report.diskFreeBytes() < tuning.minFreeDiskBytes
+                ? refusal(ErrorCode.DISK_FULL, "the disk of " + report.node() + " is nearly full")
+                : Optional.empty();
+    }
+
+    private static Optional<TercetException> refusal(ErrorCode code, String why) {
+        return Optional.of(new TercetException(code, why));
     }
 
     private Stall stall(List<Report> reports, long nowMillis) {
-        List<Process> processes = reports.stream()
-                .map(report -> new Process(report.node(), report.boot()))
+        List<Incarnation> live = reports.stream()
+                .map(report -> new Incarnation(report.node(), report.boot()))
                 .toList();
-        if (!processes.containsAll(liveProcesses)) {
+        if (!live.containsAll(lastLive)) {
             nodeLostUntilMillis = nowMillis + tuning.failoverMillis;
         }
-        liveProcesses = processes;
-        Stall diagnosed = diagnose();
-        if (diagnosed == Stall.NONE) {
-            rolesFilledMillis = nowMillis;
+        lastLive = live;
+        Diagnosis.Kind kind = diagnosis.kind();
+        if (kind == Diagnosis.Kind.SLOW) {
+            nothingMissingMillis = nowMillis;
         }
-        if (nowMillis - movedMillis < tuning.stalledMillis) {
+        if (state.watermarkStillMillis() < tuning.stalledMillis) {
             return Stall.NONE;
-        }
-        // Whenever T jumps, the reports are briefly behind it, as if a role were missing.
-        if (diagnosed == Stall.SITE || nowMillis - rolesFilledMillis > tuning.stalledMillis) {
-            return diagnosed;
+        } else if (kind == Diagnosis.Kind.SITE) {
+            return Stall.SITE;
+        } else if (nowMillis - nothingMissingMillis > tuning.stalledMillis) {
+            // A role briefly seems to be missing whenever T jumps ahead of the reports, hence the wait.
+            return Stall.ROLE;
         }
         return nowMillis < nodeLostUntilMillis ? Stall.NODE : Stall.NONE;
-    }
-
-    private Stall diagnose() {
-        return switch (membership.diagnosis().kind()) {
-            case SITE -> Stall.SITE;
-            case ROLE -> Stall.ROLE;
-            case SLOW -> Stall.NONE;
-        };
     }
 }

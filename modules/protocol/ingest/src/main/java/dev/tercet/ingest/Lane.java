@@ -1,7 +1,10 @@
 package dev.tercet.ingest;
 
+import dev.tercet.cluster.AgreedClock;
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.LaneReport;
-import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
 import dev.tercet.feed.FeedSource;
 import dev.tercet.log.LogRecord;
@@ -16,80 +19,84 @@ import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.IngestTuning;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A lane at the node that has taken it over, until its scope closes.
- *
- * <p>It seals and serves at once. Batches with a producer wait until the retry table is loaded. Its methods run in the
- * callers' tasks, which outlive it.
+ * A lane at its leader, until it is fenced. It seals epochs and serves its feed at once. Batches with a producer wait
+ * until the receipts are loaded, since resends could not be deduplicated before. Its methods run in the callers' tasks,
+ * which outlive it.
  */
 final class Lane {
-    private static final long UPKEEP_MILLIS = 250;
-    private static final long OBSERVE_MILLIS = 100;
-
     private final Scheduler scheduler;
-    private final Membership membership;
-    private final Settings settings;
     private final IngestTuning tuning;
+    private final long pollMillis;
+    private final ClusterState state;
+    private final Peers peers;
+    private final Settings settings;
     private final ClusterHealth health;
     private final LaneId id;
-    private final Scope scope;
+    private final String name;
     private final ReplicatedLog log;
-    private final CompletableFuture<Void> permitted;
+    private final CompletableFuture<?> permitted;
     private final Stamper stamper;
     private final LaneFeed feed;
     private final LaneGate gate;
-    private final Mix mix;
+    private final TrafficMix traffic;
     private final Signal loaded;
-    private final Map<BatchId, Stamper.Append> inFlight = new HashMap<>();
-    private Receipts receipts;
+    private final Map<BatchId, Unconfirmed> inFlight = new HashMap<>();
+    private @Nullable Receipts receipts;
     private long records;
     private long lastConfirmMillis;
+
+    private record Unconfirmed(long contentHash, Stamper.Append append) {}
 
     /** @param permitted done once this node is known not to have been retired before it took the log over */
     Lane(
             Platform platform,
-            Membership membership,
+            ClusterState state,
+            Peers peers,
+            AgreedClock clock,
             ClusterHealth health,
             LaneId id,
-            Scope scope,
             ReplicatedLog log,
-            CompletableFuture<Void> permitted) {
-        this.permitted = permitted;
+            CompletableFuture<?> permitted) {
+        ClusterRecord record = state.record();
         this.scheduler = platform.scheduler();
-        this.membership = membership;
-        this.settings = membership.record().settings();
         this.tuning = platform.tuning().ingest();
+        this.pollMillis = platform.tuning().deadlines().pollMillis;
+        this.state = state;
+        this.peers = peers;
+        this.settings = record.settings();
         this.health = health;
         this.id = id;
-        this.scope = scope;
+        this.name = id.name(record.topology());
         this.log = log;
-        stamper = new Stamper(scheduler, membership, log);
-        feed = new LaneFeed(scheduler, membership, log);
-        long configuredPerS =
-                membership.record().topology().sites().get(id.site()).recordsPerS() / settings.lanesPerSite();
+        this.permitted = permitted;
+        stamper = new Stamper(platform, clock, record, log);
+        feed = new LaneFeed(platform, record.epochs(tuning.feedCacheMillis), peers::liveNodes, log);
+        long configuredPerS = record.topology().sites().get(id.site()).recordsPerS() / settings.lanesPerSite();
         gate = new LaneGate(platform, health.controller, health.throughput, id, configuredPerS, stamper);
-        mix = new Mix(scheduler, membership.record().sites());
+        traffic = new TrafficMix(scheduler, tuning.trafficHalfLifeMillis, record.sites());
         loaded = new Signal(scheduler);
     }
 
     /** Runs the lane until another node takes it over, and then fails with FENCED. */
-    void run(CompletableFuture<Receipts> loading) {
+    void run(Scope scope, CompletableFuture<Receipts> loading) {
         try {
             scope.spawn("seal " + id, stamper::sealOnTime);
-            CompletableFuture<Void> confirming = scope.async(() -> {
-                stamper.confirmInOrder(this::confirmed);
-                return null;
-            });
-            CompletableFuture<Void> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
-            while (!log.isClosed() && !isSuperseded()) {
-                gate.observe(health.watermark());
+            CompletableFuture<?> confirming = scope.async(() -> stamper.confirmInOrder(this::confirmed));
+            CompletableFuture<?> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
+            while (!log.isClosed() && !hasNewerLeader()) {
+                gate.observe(state.watermarkMillis());
+                // The lane ends with the failure of any of its tasks.
                 Stream.of(permitted, confirming, keeping)
                         .filter(CompletableFuture::isDone)
                         .forEach(scheduler::await);
-                scheduler.sleep(OBSERVE_MILLIS);
+                scheduler.sleep(pollMillis);
             }
             throw new TercetException(ErrorCode.FENCED, "another node has taken it over");
         } finally {
@@ -103,8 +110,8 @@ final class Lane {
         return feed;
     }
 
-    Mix mix() {
-        return mix;
+    TrafficMix traffic() {
+        return traffic;
     }
 
     LaneReport report() {
@@ -117,50 +124,61 @@ final class Lane {
     long save(StoredBatch batch, Deadline deadline) {
         // A batch that is stamped too late to be confirmed would end in doubt, where it could have been refused.
         Deadline stampBy = deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.confirmMillis));
-        if (batch.id() != null) {
+        BatchId batchId = batch.id();
+        if (batchId != null) {
             awaitReceipts(stampBy);
         }
-        if (!isKnown(batch.id())) {
+        if (!isResend(batchId)) {
             checkRoom();
             gate.awaitTurn(batch.bytes().length, stampBy);
         }
+        // Another attempt at the same batch may have been stamped while this one waited.
         return settings.stampOf(
-                isKnown(batch.id()) ? originalEpoch(batch, deadline) : awaitSaved(append(batch), deadline));
+                batchId != null && isResend(batchId)
+                        ? originalEpoch(batchId, batch.contentHash(), deadline)
+                        : awaitSaved(append(batch), deadline));
     }
 
     /** @param batch null for one without a producer */
-    boolean refuses(BatchId batch) {
-        return receipts != null && !isKnown(batch) && gate.refusesAtOnce();
+    boolean refuses(@Nullable BatchId batch) {
+        return receipts != null && !isResend(batch) && gate.refusesAtOnce();
     }
 
-    /** Null if the batch is not saved, and this lane was still the writer after the question came. */
+    /** Null if the batch is not saved, and this node was still the leader after the question came. */
+    @Nullable
     Long stampOf(BatchId batch, Deadline deadline) {
         awaitReceipts(deadline);
-        if (receipts.find(batch) == null) {
+        if (receipts().find(batch).isEmpty()) {
             scheduler.await(stamper.barrier(), deadline.remainingMillis());
         }
-        RetryTable.Receipt receipt = receipts.find(batch);
-        if (receipt == null && !receipts.isComplete()) {
+        Optional<ReceiptTable.Receipt> receipt = receipts().find(batch);
+        if (receipt.isEmpty() && !receipts().isComplete()) {
             throw new TercetException(ErrorCode.NOT_READY, "both copies of some receipts of its lane are lost");
         }
-        return receipt == null ? null : settings.stampOf(receipt.epoch());
+        return receipt.map(found -> settings.stampOf(found.epoch())).orElse(null);
     }
 
-    private boolean isKnown(BatchId batch) {
-        return batch != null && (inFlight.containsKey(batch) || receipts.find(batch) != null);
+    private boolean isResend(@Nullable BatchId batch) {
+        return batch != null
+                && (inFlight.containsKey(batch) || receipts().find(batch).isPresent());
     }
 
-    private long originalEpoch(StoredBatch batch, Deadline deadline) {
-        Stamper.Append first = inFlight.get(batch.id());
-        RetryTable.Receipt receipt = receipts.find(batch.id());
-        if (batch.contentHash() != (first != null ? first.batch().contentHash() : receipt.contentHash())) {
+    private long originalEpoch(BatchId batch, long contentHash, Deadline deadline) {
+        Unconfirmed first = inFlight.get(batch);
+        Optional<ReceiptTable.Receipt> receipt = receipts().find(batch);
+        if (contentHash
+                != (first != null ? first.contentHash : receipt.orElseThrow().contentHash())) {
             throw new TercetException(ErrorCode.CONFLICT, "this producer has used this sequence for other records");
         }
-        return first != null ? awaitSaved(first, deadline) : receipt.epoch();
+        return first != null
+                ? awaitSaved(first.append, deadline)
+                : receipt.orElseThrow().epoch();
     }
 
     private void checkRoom() {
-        health.checkRoom();
+        health.shortage().ifPresent(shortage -> {
+            throw shortage;
+        });
         if (stamper.stalledMillis() > tuning.logStuckMillis) {
             throw new TercetException(
                     ErrorCode.NO_SECOND_SITE,
@@ -168,22 +186,23 @@ final class Lane {
         }
         if (log.storedBytes() >= settings.backlogMb() << 20) {
             throw new TercetException(
-                    ErrorCode.BUFFERS_FULL, "lane " + id + " holds its limit of " + settings.backlogMb() + " MB");
+                    ErrorCode.BUFFERS_FULL, "lane " + name + " holds its limit of " + settings.backlogMb() + " MB");
         }
     }
 
     private Stamper.Append append(StoredBatch batch) {
-        boolean isHome = id.site() == membership.site() && !membership.record().isRetired(id.site());
-        if (log.isClosed() || !isHome || !permitted.isDone() || permitted.isCompletedExceptionally()) {
-            throw new TercetException(ErrorCode.NOT_READY, membership.self() + " takes no batches for lane " + id);
+        boolean isHome = id.site() == state.site() && !state.record().isRetired(id.site());
+        if (log.isClosed() || !isHome || permitted.state() != Future.State.SUCCESS) {
+            throw new TercetException(ErrorCode.NOT_READY, state.self() + " takes no batches for lane " + name);
         }
-        if (batch.id() != null) {
-            receipts.checkRoomFor(batch.id());
+        BatchId batchId = batch.id();
+        if (batchId != null) {
+            receipts().checkRoomFor(batchId);
         }
         Stamper.Append append = stamper.stamp(batch);
         gate.stamped(settings.stampOf(append.epoch()), batch.records());
-        if (batch.id() != null) {
-            inFlight.put(batch.id(), append);
+        if (batchId != null) {
+            inFlight.put(batchId, new Unconfirmed(batch.contentHash(), append));
         }
         return append;
     }
@@ -195,8 +214,7 @@ final class Lane {
         } catch (TercetException unconfirmed) {
             throw new TercetException(
                     ErrorCode.IN_DOUBT,
-                    "not confirmed by " + membership.self() + " and " + log.partner() + ": "
-                            + unconfirmed.getMessage());
+                    "not confirmed by " + state.self() + " and " + log.partner() + ": " + unconfirmed.getMessage());
         }
     }
 
@@ -204,12 +222,15 @@ final class Lane {
         loaded.await(
                 () -> receipts != null
                         || log.isClosed()
-                        || membership.laneWait(id.site(), id.index()).isPresent(),
+                        || peers.laneWait(id.site(), id.index()).isPresent(),
                 deadline.remainingMillis());
+    }
+
+    private Receipts receipts() {
         if (receipts == null) {
-            throw new TercetException(
-                    ErrorCode.NOT_READY, membership.self() + " is reading the receipts of lane " + id);
+            throw new TercetException(ErrorCode.NOT_READY, state.self() + " is reading the receipts of lane " + name);
         }
+        return receipts;
     }
 
     private void confirmed(Stamper.Append append, LogRecord record) {
@@ -220,32 +241,33 @@ final class Lane {
         gate.confirmed(append.inFlightBytes(), lastConfirmMillis);
         if (batch != null) {
             records += batch.records();
-            mix.add(edges);
+            traffic.add(edges);
             if (batch.id() != null) {
                 inFlight.remove(batch.id());
-                receipts.add(batch, append.epoch());
+                receipts().add(batch, append.epoch());
             }
         }
     }
 
-    private Void keepReceipts(Receipts fromTheirLog) {
-        fromTheirLog.catchUpWith(log);
-        receipts = fromTheirLog;
+    /** Copies new receipts to their own log, and trims both logs. It never returns normally. */
+    private Void keepReceipts(Receipts kept) {
+        kept.catchUpWith(log);
+        receipts = kept;
         loaded.fire();
         while (true) {
-            receipts.saveIfDue(feed.sealed());
-            Progress progress = membership.progress();
-            log.trimBelow(Math.min(progress.archived(), receipts.savedThrough()));
-            if (!membership.record().isRetired(id.site())) {
-                receipts.forgetBelow(progress.watermark() - membership.record().epochs(tuning.keepReceiptsMillis));
+            kept.saveIfDue(feed.sealed());
+            Progress progress = state.progress();
+            log.trimBelow(Math.min(progress.archived(), kept.savedThrough()));
+            // A retired site's producers may ask about their batches at any later time.
+            if (!state.record().isRetired(id.site())) {
+                kept.forgetBelow(progress.watermark() - state.record().epochs(tuning.keepReceiptsMillis));
             }
-            scheduler.sleep(UPKEEP_MILLIS);
+            scheduler.sleep(pollMillis);
         }
     }
 
-    private boolean isSuperseded() {
-        return membership
-                .lane(id.site(), id.index())
+    private boolean hasNewerLeader() {
+        return id.lastReport(peers)
                 .filter(claim -> claim.report().term() > log.term())
                 .isPresent();
     }

@@ -1,6 +1,5 @@
 package dev.tercet.ingest;
 
-import dev.tercet.cluster.Membership;
 import dev.tercet.feed.Chunk;
 import dev.tercet.feed.FeedSource;
 import dev.tercet.log.LogReader;
@@ -9,40 +8,45 @@ import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Sections;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
+import dev.tercet.platform.tuning.IngestTuning;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /** Serves a lane's sealed epochs: the recent ones from memory, older ones from its ledgers. */
 final class LaneFeed implements FeedSource {
-    private static final long KEEP_BYTES = 32 << 20;
-    private static final long KEEP_MILLIS = 20_000;
-    private static final int MAX_REPLAYS = 12;
-    private static final long REPLAY_IDLE_MILLIS = 10_000;
+    /** A reference to a smaller piece would be no smaller than the piece. */
     private static final int MIN_REFERRED_BYTES = 128;
 
     /** A reader's place in the ledgers, with what was read ahead for it. It is found again by its epoch. */
-    private record Replay(LogReader reader, Epochs epochs, long usedMillis) {}
+    private record Replay(LogReader reader, SealedEpochs epochs, long usedMillis) {}
 
     private final Scheduler scheduler;
-    private final Membership membership;
+    private final IngestTuning tuning;
+    private final long cachedEpochs;
+    private final IntFunction<List<String>> liveNodes;
     private final ReplicatedLog log;
-    private final Epochs recent;
+    private final SealedEpochs recent;
     private final Signal grown;
     private final Deque<Replay> replays = new ArrayDeque<>();
 
-    LaneFeed(Scheduler scheduler, Membership membership, ReplicatedLog log) {
-        this.scheduler = scheduler;
-        this.membership = membership;
+    /** @param liveNodes by site */
+    LaneFeed(Platform platform, long cachedEpochs, IntFunction<List<String>> liveNodes, ReplicatedLog log) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().ingest();
+        this.cachedEpochs = cachedEpochs;
+        this.liveNodes = liveNodes;
         this.log = log;
         this.grown = new Signal(scheduler);
-        // The last owner may have stamped batches into the epoch that it left open.
-        recent = new Epochs(log.mark() + 1, log.mark());
+        // The last leader may have stamped batches into the epoch that it left open.
+        recent = new SealedEpochs(log.mark() + 1, log.mark());
     }
 
     long sealed() {
@@ -53,9 +57,9 @@ final class LaneFeed implements FeedSource {
     void confirmed(LogRecord record, byte[] edges) {
         recent.seal(record.mark());
         recent.add(StoredBatch.epochOf(record), edges, record.place());
-        recent.dropThrough(record.mark() - membership.record().epochs(KEEP_MILLIS));
-        recent.shrink(KEEP_BYTES);
-        replays.removeIf(replay -> scheduler.monotonicMillis() - replay.usedMillis > REPLAY_IDLE_MILLIS);
+        recent.dropThrough(record.mark() - cachedEpochs);
+        recent.shrink(tuning.feedCacheBytes);
+        replays.removeIf(replay -> scheduler.monotonicMillis() - replay.usedMillis > tuning.replayIdleMillis);
         grown.fire();
     }
 
@@ -64,11 +68,11 @@ final class LaneFeed implements FeedSource {
         if (!grown.await(() -> sealed() > after, WAIT_MILLIS)) {
             return Chunk.empty(after);
         }
-        Function<List<Epochs.Piece>, byte[]> toPayload = pieces -> payload(pieces, tags, referencesFor);
-        return after >= recent.start() ? recent.chunk(after, toPayload) : replay(after, toPayload);
+        Function<List<SealedEpochs.Piece>, byte[]> toPayload = pieces -> payload(pieces, tags, referencesFor);
+        return after >= recent.start() ? recent.chunk(after, tuning.chunkBytes, toPayload) : replay(after, toPayload);
     }
 
-    private Chunk replay(long after, Function<List<Epochs.Piece>, byte[]> toPayload) {
+    private Chunk replay(long after, Function<List<SealedEpochs.Piece>, byte[]> toPayload) {
         if (after <= log.trimmedMark()) {
             throw new TercetException(
                     ErrorCode.TRIMMED, "the lane is trimmed through epoch " + (log.trimmedMark() + 1));
@@ -76,26 +80,25 @@ final class LaneFeed implements FeedSource {
         Replay replay = replays.stream()
                 .filter(candidate -> candidate.epochs.start() == after)
                 .findFirst()
-                .orElseGet(() -> new Replay(log.read(after), new Epochs(after, after), 0));
+                .orElseGet(() -> new Replay(log.read(after), new SealedEpochs(after, after), 0));
         replays.remove(replay);
         try {
             fill(replay);
         } catch (TercetException unreadable) {
-            // Even TRIMMED speaks only of this reader's position. Whether the epochs are gone is for the next call to
-            // say.
+            // TRIMMED may only mean that this replay is out of date. The next call finds out if the epochs are gone.
             throw new TercetException(ErrorCode.NOT_READY, unreadable.getMessage());
         }
-        Chunk chunk = replay.epochs.chunk(after, toPayload);
+        Chunk chunk = replay.epochs.chunk(after, tuning.chunkBytes, toPayload);
         replay.epochs.dropThrough(chunk.through());
         replays.addFirst(new Replay(replay.reader, replay.epochs, scheduler.monotonicMillis()));
-        if (replays.size() > MAX_REPLAYS) {
+        if (replays.size() > tuning.maxReplays) {
             replays.removeLast();
         }
         return chunk;
     }
 
     private void fill(Replay replay) {
-        Epochs epochs = replay.epochs;
+        SealedEpochs epochs = replay.epochs;
         long deadlineMillis = scheduler.monotonicMillis() + WAIT_MILLIS;
         do {
             long sealedBefore = sealed();
@@ -112,13 +115,14 @@ final class LaneFeed implements FeedSource {
                         record.place());
             }
         } while (scheduler.monotonicMillis() < deadlineMillis
-                && (epochs.bytes() < Epochs.CHUNK_BYTES || epochs.sealed() == epochs.start()));
+                && (epochs.bytes() < tuning.chunkBytes || epochs.sealed() == epochs.start()));
     }
 
-    private byte[] payload(List<Epochs.Piece> pieces, long tags, int referencesFor) {
-        List<String> nodesThere = referencesFor == NO_SITE ? List.of() : membership.liveNodes(referencesFor);
+    /** Sends references instead of edges to the site that already has them on one of its bookies. */
+    private byte[] payload(List<SealedEpochs.Piece> pieces, long tags, int referencesFor) {
+        List<String> nodesThere = referencesFor == NO_SITE ? List.of() : liveNodes.apply(referencesFor);
         List<byte[]> sections = new ArrayList<>();
-        for (Epochs.Piece piece : pieces) {
+        for (SealedEpochs.Piece piece : pieces) {
             Optional<String> holder = Optional.ofNullable(piece.place())
                     .flatMap(place ->
                             place.nodes().stream().filter(nodesThere::contains).findFirst());

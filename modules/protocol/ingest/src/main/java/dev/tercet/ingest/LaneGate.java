@@ -22,7 +22,7 @@ import java.util.Deque;
 final class LaneGate {
     private final Scheduler scheduler;
     private final AdmissionTuning tuning;
-    private final long lateMillis;
+    private final long newUntilMillis;
     private final AdmissionController controller;
     private final Throughput throughput;
     private final LaneId id;
@@ -45,13 +45,14 @@ final class LaneGate {
             Stamper stamper) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
-        this.lateMillis = platform.tuning().deadlines().lateMillis;
         this.controller = controller;
         this.throughput = throughput;
         this.id = id;
         this.configuredPerS = configuredPerS;
         this.stamper = stamper;
         backlog = new BacklogLimit(tuning, platform.threads(), scheduler.monotonicMillis());
+        long lateMillis = platform.tuning().deadlines().lateMillis;
+        newUntilMillis = scheduler.monotonicMillis() + lateMillis;
         allowance = new TokenBucket(lateMillis, tuning.periodMillis);
         windowBytes = tuning.minWindowBytes;
     }
@@ -68,11 +69,11 @@ final class LaneGate {
         queue.add(turn);
         queuedBytes += bytes;
         try {
-            long holdMillis = deadline.remainingMillis();
             if (!turn.await(
-                    () -> closed || (queue.getFirst() == turn && countingHasRoom() && logHasRoom()), holdMillis)) {
-                // A batch that spent most of its time waiting for a leader is no sign of overload.
-                throw holdMillis < lateMillis
+                    () -> closed || (queue.getFirst() == turn && countingHasRoom() && logHasRoom()),
+                    deadline.remainingMillis())) {
+                // At a new leader, the batch has spent its time on the failover, which is no sign of overload.
+                throw scheduler.monotonicMillis() < newUntilMillis
                         ? new TercetException(ErrorCode.NOT_READY, "the lane's leader was not ready in time")
                         : refusal();
             }

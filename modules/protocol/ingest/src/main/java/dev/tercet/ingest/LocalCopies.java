@@ -26,7 +26,6 @@ final class LocalCopies implements References {
     static final int TAG = 63;
     private static final byte VERSION = 1;
     private static final int FIXED_BYTES = 19;
-    private static final long PATIENCE_MILLIS = 1_000;
 
     private final Platform platform;
 
@@ -61,7 +60,9 @@ final class LocalCopies implements References {
         for (int index = 0; index < reads.size(); index++) {
             Chunk.Item item = chunk.items().get(index);
             List<byte[]> sections = new ArrayList<>();
-            reads.get(index).forEach(read -> sections.add(platform.scheduler().await(read, PATIENCE_MILLIS)));
+            reads.get(index)
+                    .forEach(read -> sections.add(
+                            platform.scheduler().await(read, platform.tuning().ingest().localReadMillis)));
             items.add(new Chunk.Item(item.epoch(), Sections.select(sections, tags)));
         }
         return new Chunk(chunk.through(), items);

@@ -9,19 +9,21 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.IngestTuning;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A lane's retry table, and the second log that carries it past trimming and from owner to owner.
+ * A lane's {@link ReceiptTable}, and the second log that keeps it beyond the trimming of the lane and across failovers.
  *
- * <p>That log only repeats what the lane's own log has confirmed, two seconds later and off the path of any
- * acknowledgement. A record's mark says that every receipt through that epoch is in it or before it. So a new owner
- * reads the receipts, then the lane's log from that mark on, and the lane is never trimmed past the mark.
+ * <p>That log only repeats what the lane's own log has confirmed, two seconds later, so no acknowledgement waits for
+ * it. A record's mark says that every receipt through that epoch is in it or before it. A new leader therefore reads
+ * the receipts, then the lane's log from that mark on; and the lane is never trimmed past the mark.
  *
  * <pre>
  * record = version (1 byte) | (id (16) | content hash (8) | epoch (8))*
@@ -31,15 +33,12 @@ final class Receipts {
     private static final Logger LOG = LoggerFactory.getLogger(Receipts.class);
     private static final byte VERSION = 1;
     private static final int RECEIPT_BYTES = 32;
-    private static final long RETRY_MILLIS = 200;
-    private static final long BUSY_PERIOD_MILLIS = 2_000;
-    private static final long IDLE_PERIOD_MILLIS = 5_000;
-
-    static final ReplicatedLog.Rolling ROLLING = new ReplicatedLog.Rolling(1_800_000, 8 << 20);
 
     private final Scheduler scheduler;
+    private final IngestTuning tuning;
+    private final long retryMillis;
     private final ReplicatedLog log;
-    private final RetryTable table;
+    private final ReceiptTable table;
     private final Counters counters;
     private final Consumer<List<String>> waitingFor;
     private long lostThrough = ReplicatedLog.NO_MARK;
@@ -54,9 +53,11 @@ final class Receipts {
      */
     Receipts(Platform platform, ReplicatedLog log, Consumer<List<String>> waitingFor) {
         this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().ingest();
+        this.retryMillis = platform.tuning().deadlines().retryMillis;
         this.counters = platform.counters();
         this.waitingFor = waitingFor;
-        this.table = new RetryTable(platform.tuning().ingest().maxReceipts);
+        this.table = new ReceiptTable(tuning.maxReceipts);
         this.log = log;
         readAll(log.read(ReplicatedLog.NO_MARK), record -> {
             decode(record.bytes()).forEach(this::add);
@@ -66,10 +67,11 @@ final class Receipts {
         savedMillis = scheduler.monotonicMillis();
     }
 
-    /** Adds what the lane's last owner had not copied yet. No batch with a producer may be appended meanwhile. */
+    /** Adds what the lane's last leader had not copied yet. No batch with a producer may be appended meanwhile. */
     void catchUpWith(ReplicatedLog lane) {
         if (lane.trimmedMark() >= savedThrough && lane.trimmedMark() != ReplicatedLog.NO_MARK) {
-            // A whole ownership has come and gone between this node's two takeovers, so this append will be fenced.
+            // Most likely another leader came and went between this node's takeovers of the two logs. If so, this
+            // append is fenced, and the lane starts again. If it succeeds, the receipts really are lost.
             scheduler.await(log.append(log.mark(), encode(List.of())));
             noteLoss(lane.trimmedMark());
         }
@@ -80,13 +82,14 @@ final class Receipts {
         });
     }
 
-    RetryTable.Receipt find(BatchId id) {
-        return table.find(id);
+    Optional<ReceiptTable.Receipt> find(BatchId id) {
+        return Optional.ofNullable(table.find(id));
     }
 
     void add(StoredBatch batch, long epoch) {
-        if (batch.id() != null) {
-            add(new RetryTable.Receipt(batch.id(), batch.contentHash(), epoch));
+        BatchId id = batch.id();
+        if (id != null) {
+            add(new ReceiptTable.Receipt(id, batch.contentHash(), epoch));
         }
     }
 
@@ -119,7 +122,7 @@ final class Receipts {
         if (log.isClosed()) {
             throw new TercetException(ErrorCode.FENCED, "another node has taken its receipts over");
         }
-        long periodMillis = firstUnsaved < table.end() ? BUSY_PERIOD_MILLIS : IDLE_PERIOD_MILLIS;
+        long periodMillis = firstUnsaved < table.end() ? tuning.saveReceiptsMillis : tuning.idleReceiptsMillis;
         if (sealed >= log.mark() && scheduler.monotonicMillis() - savedMillis >= periodMillis) {
             byte[] record = encode(table.since(firstUnsaved));
             firstUnsaved = table.end();
@@ -137,7 +140,7 @@ final class Receipts {
         log.trimBelow(Math.min(epoch - 1, savedThrough));
     }
 
-    private void add(RetryTable.Receipt receipt) {
+    private void add(ReceiptTable.Receipt receipt) {
         if (!receipt.equals(table.find(receipt.id()))) {
             table.add(receipt);
         }
@@ -153,7 +156,7 @@ final class Receipts {
                     noteLoss(reader.skipSegment());
                 }
                 waitingFor.accept(reader.absentNodes());
-                scheduler.sleep(RETRY_MILLIS);
+                scheduler.sleep(retryMillis);
                 continue;
             }
             waitingFor.accept(List.of());
@@ -173,10 +176,10 @@ final class Receipts {
                 throughMark);
     }
 
-    static byte[] encode(List<RetryTable.Receipt> receipts) {
+    static byte[] encode(List<ReceiptTable.Receipt> receipts) {
         ByteBuffer out =
                 ByteBuffer.allocate(1 + RECEIPT_BYTES * receipts.size()).put(VERSION);
-        for (RetryTable.Receipt receipt : receipts) {
+        for (ReceiptTable.Receipt receipt : receipts) {
             out.putLong(receipt.id().producer())
                     .putLong(receipt.id().batch())
                     .putLong(receipt.contentHash())
@@ -185,14 +188,14 @@ final class Receipts {
         return out.array();
     }
 
-    static List<RetryTable.Receipt> decode(byte[] record) {
+    static List<ReceiptTable.Receipt> decode(byte[] record) {
         ByteBuffer in = ByteBuffer.wrap(record);
         if (record.length % RECEIPT_BYTES != 1 || in.get() != VERSION) {
             throw new TercetException(ErrorCode.CORRUPT, "not a list of receipts of version " + VERSION);
         }
-        List<RetryTable.Receipt> receipts = new ArrayList<>();
+        List<ReceiptTable.Receipt> receipts = new ArrayList<>();
         while (in.hasRemaining()) {
-            receipts.add(new RetryTable.Receipt(new BatchId(in.getLong(), in.getLong()), in.getLong(), in.getLong()));
+            receipts.add(new ReceiptTable.Receipt(new BatchId(in.getLong(), in.getLong()), in.getLong(), in.getLong()));
         }
         return receipts;
     }

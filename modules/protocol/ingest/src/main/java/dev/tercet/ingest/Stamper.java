@@ -1,29 +1,30 @@
 package dev.tercet.ingest;
 
 import dev.tercet.cluster.AgreedClock;
-import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.log.LogRecord;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a lane's log: stamps batches, seals epochs, and passes on what is confirmed, all in one order. */
 final class Stamper {
-    private static final long SEAL_PATIENCE_MILLIS = 3_000;
 
     /**
      * @param batch null for a seal
      * @param inFlightBytes unconfirmed when it was appended, its own included
      */
     record Append(
-            StoredBatch batch,
+            @Nullable StoredBatch batch,
             long epoch,
             long atMillis,
             long inFlightBytes,
@@ -31,6 +32,7 @@ final class Stamper {
             CompletableFuture<Void> done) {}
 
     private final Scheduler scheduler;
+    private final long lateMillis;
     private final AgreedClock clock;
     private final Settings settings;
     private final ReplicatedLog log;
@@ -39,13 +41,14 @@ final class Stamper {
     private CompletableFuture<Void> nextDone = new CompletableFuture<>();
     private long mark;
 
-    Stamper(Scheduler scheduler, Membership membership, ReplicatedLog log) {
-        this.scheduler = scheduler;
-        this.clock = membership.clock();
-        this.settings = membership.record().settings();
+    Stamper(Platform platform, AgreedClock clock, ClusterRecord record, ReplicatedLog log) {
+        this.scheduler = platform.scheduler();
+        this.lateMillis = platform.tuning().deadlines().lateMillis;
+        this.clock = clock;
+        this.settings = record.settings();
         this.log = log;
         this.appended = new Signal(scheduler);
-        mark = Math.max(log.mark(), membership.record().firstEpoch());
+        mark = Math.max(log.mark(), record.firstEpoch());
     }
 
     /** Puts the batch into the epoch that is running now, or into the first that is not sealed. Never waits. */
@@ -74,11 +77,11 @@ final class Stamper {
         return log.partner();
     }
 
-    /** While the log is stalled, seals would only pile up; one covers all the epochs before it. */
+    /** Seals each epoch as it ends. While the log is stalled it skips them, since one seal covers all earlier epochs. */
     void sealOnTime() {
         while (true) {
             long ended = settings.epochAt(clock.nowMillis());
-            if (clock.isKnown() && ended > mark && stalledMillis() < SEAL_PATIENCE_MILLIS) {
+            if (clock.isKnown() && ended > mark && stalledMillis() < lateMillis) {
                 mark = ended;
                 append(null, StoredBatch.SEAL);
             }
@@ -86,8 +89,8 @@ final class Stamper {
         }
     }
 
-    /** Tells the listener of each record before anyone who waits for it. Ends when the log is closed. */
-    void confirmInOrder(BiConsumer<Append, LogRecord> listener) {
+    /** Tells the listener of each confirmed record before waking those who wait for it. Fails when the log closes. */
+    Void confirmInOrder(BiConsumer<Append, LogRecord> listener) {
         try {
             while (true) {
                 appended.await(() -> !unconfirmed.isEmpty());
@@ -104,10 +107,10 @@ final class Stamper {
     }
 
     private static TercetException fenced() {
-        return new TercetException(ErrorCode.FENCED, "the lane has moved to another node");
+        return new TercetException(ErrorCode.FENCED, "the lane has failed over to another node");
     }
 
-    private Append append(StoredBatch batch, byte[] record) {
+    private Append append(@Nullable StoredBatch batch, byte[] record) {
         CompletableFuture<LogRecord> written = log.append(mark, record);
         Append append =
                 new Append(batch, mark + 1, scheduler.monotonicMillis(), log.unconfirmedBytes(), written, nextDone);

@@ -9,6 +9,7 @@ import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A batch as one record of a lane's log. The record's mark is the epoch before the batch's own, because stamping into
@@ -21,7 +22,7 @@ import java.util.Arrays;
  * @param id null for a batch without a producer
  * @param records how many were sent, loops and repeats included
  */
-record StoredBatch(BatchId id, long contentHash, int records, byte[] bytes) {
+record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] bytes) {
     static final byte[] SEAL = {};
     private static final byte VERSION = 1;
     private static final int HEADER_BYTES = 30;
@@ -60,7 +61,7 @@ record StoredBatch(BatchId id, long contentHash, int records, byte[] bytes) {
         return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
     }
 
-    /** Of the records as they were sent: another order or direction is other content. */
+    /** Hashes the records as they were sent, so another order or direction counts as other content. */
     private static long hash(Edges records, long seed) {
         long firsts = records.size();
         long seconds = seed;

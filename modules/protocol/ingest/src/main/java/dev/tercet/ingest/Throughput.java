@@ -23,8 +23,11 @@ final class Throughput {
 
     private final long averageMillis;
     private final Map<LaneId, Rate> lanes = new TreeMap<>();
+    private long lastEpoch;
+    private long movedMillis;
 
-    Throughput(long averageMillis) {
+    Throughput(long averageMillis, long nowMillis) {
+        this.movedMillis = nowMillis;
         this.averageMillis = averageMillis;
     }
 
@@ -37,7 +40,13 @@ final class Throughput {
     }
 
     /** @param typical false during and after a fault, when T's speed says nothing about the usual rate */
-    void watermarkMoved(long epoch, long elapsedMillis, boolean typical) {
+    void observe(long nowMillis, long epoch, boolean typical) {
+        if (epoch == lastEpoch) {
+            return;
+        }
+        long elapsedMillis = nowMillis - movedMillis;
+        lastEpoch = epoch;
+        movedMillis = nowMillis;
         for (Rate rate : lanes.values()) {
             long records = 0;
             while (!rate.aboveWatermark.isEmpty()
@@ -54,7 +63,8 @@ final class Throughput {
     }
 
     double perS(LaneId id) {
-        return lanes.containsKey(id) ? lanes.get(id).perS : 0;
+        Rate rate = lanes.get(id);
+        return rate == null ? 0 : rate.perS;
     }
 
     double shareOfBusiest(LaneId id) {

@@ -150,7 +150,7 @@ class AdmissionTest {
     }
 
     @Test
-    void theHeirOfAnOverloadedLaneIsNotFlooded() {
+    void theNextLeaderOfAnOverloadedLaneIsNotFlooded() {
         try (Cluster cluster = new Cluster(8, Topologies.of(3, 2))) {
             cluster.millisPerBatch = 200;
             Senders senders = new Senders(cluster, 20_000, 1);

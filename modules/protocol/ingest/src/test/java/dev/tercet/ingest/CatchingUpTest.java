@@ -35,7 +35,7 @@ class CatchingUpTest {
             offer(cluster, 15);
 
             assertThat(cluster.lagMillis()).isGreaterThan(30_000);
-            cluster.world.machine(cluster.ownerOf(site, "p")).losePower();
+            cluster.world.machine(cluster.leaderOf(site, "p")).losePower();
             cluster.millisPerBatch = millisPerBatch;
             offer(cluster, 60);
             assertThat(longestGapMillis).isLessThan(PROMISED_MILLIS);

@@ -140,14 +140,14 @@ final class Cluster implements AutoCloseable {
         }
     }
 
-    String ownerOf(int site, String producer) {
+    String leaderOf(int site, String producer) {
         LaneId id = new LaneId(site, BatchId.laneOf(producer, record.settings().lanesPerSite()));
-        return Assignment.owner(witness(), id).orElseThrow();
+        return id.leader(witness().peers()).orElseThrow();
     }
 
     List<LaneReport> lanes() {
         return LaneId.all(record).stream()
-                .flatMap(id -> witness().lane(id.site(), id.index()).stream())
+                .flatMap(id -> witness().peers().lane(id.site(), id.index()).stream())
                 .map(From::report)
                 .toList();
     }
@@ -165,7 +165,7 @@ final class Cluster implements AutoCloseable {
                 List.of()));
         nodes.forEach((name, node) -> {
             if (!retired.contains(world.machine(name).site())) {
-                node.membership.learn(record);
+                node.membership.state().learn(record);
             }
         });
     }
@@ -254,7 +254,7 @@ final class Cluster implements AutoCloseable {
             }
             progress = new Progress(progress.version() + 1, watermark, 0, archived, Map.of(), List.of());
             worstLagMillis = Math.max(worstLagMillis, lagMillis());
-            nodes.values().forEach(node -> node.membership.learn(progress));
+            nodes.values().forEach(node -> node.membership.state().learn(progress));
         }
     }
 }

@@ -21,7 +21,7 @@ class DeadlineTest {
         try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
             Ingest.Batch saved = Cluster.batch("p", 1, 10);
             long stamp = cluster.save("a-1", saved);
-            Machine absent = cluster.world.machine(cluster.ownerOf(0, "p"));
+            Machine absent = cluster.world.machine(cluster.leaderOf(0, "p"));
             String other = otherThan(absent);
             cluster.world.machines().forEach(Machine::losePower);
             cluster.world.machines().stream()
@@ -44,7 +44,7 @@ class DeadlineTest {
             assertThat(send(cluster, other, saved).stamp).isEqualTo(stamp);
             assertThat(cluster.readers.get("b-1").batches).containsOnlyKeys(1L, 4L);
             cluster.world.runFor(2_000);
-            assertThat(cluster.nodes.get(other).membership().liveReports())
+            assertThat(cluster.nodes.get(other).membership().peers().liveReports())
                     .allMatch(report -> report.laneWaits().isEmpty());
         }
     }
@@ -52,7 +52,7 @@ class DeadlineTest {
     @Test
     void aBatchForAPausedLeaderIsSavedOnceByTheNext() {
         try (Cluster cluster = new Cluster(2, Topologies.of(3, 2))) {
-            Machine leader = cluster.world.machine(cluster.ownerOf(0, "p"));
+            Machine leader = cluster.world.machine(cluster.leaderOf(0, "p"));
             leader.pause();
             Ingest.Batch batch = Cluster.batch("p", 1, 10);
             Long stamp = send(cluster, otherThan(leader), batch).stamp;
@@ -71,7 +71,7 @@ class DeadlineTest {
         try (Cluster cluster = new Cluster(3, Topologies.of(3, 2))) {
             String producer = IntStream.range(0, 20)
                     .mapToObj(number -> "p" + number)
-                    .filter(name -> cluster.ownerOf(0, name).equals("a-1"))
+                    .filter(name -> cluster.leaderOf(0, name).equals("a-1"))
                     .findFirst()
                     .orElseThrow();
             cluster.world.machine("a-1").pause();

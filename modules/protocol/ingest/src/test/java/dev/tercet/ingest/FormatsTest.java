@@ -22,13 +22,13 @@ class FormatsTest {
     private final SplittableRandom random = new SplittableRandom(1);
 
     @Test
-    void theRetryTableAgreesWithAMapAsItGrowsAndForgets() {
-        RetryTable table = new RetryTable(20_000);
-        Map<BatchId, RetryTable.Receipt> model = new HashMap<>();
+    void theReceiptTableAgreesWithAMapAsItGrowsAndForgets() {
+        ReceiptTable table = new ReceiptTable(20_000);
+        Map<BatchId, ReceiptTable.Receipt> model = new HashMap<>();
         for (long epoch = 0; epoch < 20_000; epoch++) {
             BatchId id = BatchId.of("p", random.nextInt(5_000));
             assertThat(table.find(id)).isEqualTo(model.get(id));
-            model.put(id, new RetryTable.Receipt(id, random.nextLong(), epoch));
+            model.put(id, new ReceiptTable.Receipt(id, random.nextLong(), epoch));
             table.add(model.get(id));
             if (random.nextInt(500) == 0) {
                 long kept = epoch - random.nextInt(3_000);

@@ -52,10 +52,10 @@ class LanesTest {
                 cluster.send("a-1", Cluster.batch("p", number, 1));
                 cluster.world.runFor(1_000);
             }
-            Machine owner = cluster.world.machine(cluster.ownerOf(0, "p"));
-            owner.wipe();
+            Machine leader = cluster.world.machine(cluster.leaderOf(0, "p"));
+            leader.wipe();
             long startMillis = cluster.world.nowMillis();
-            String other = owner.name().equals("a-1") ? "a-2" : "a-1";
+            String other = leader.name().equals("a-1") ? "a-2" : "a-1";
 
             assertThat(cluster.save(other, Cluster.batch("p", 1, 1))).isEqualTo(stamp);
             assertThat(cluster.world.nowMillis() - startMillis)
@@ -86,8 +86,10 @@ class LanesTest {
             long edgeBytes = 0;
             for (int number = 1; number <= 20; number++) {
                 Ingest.Batch batch = Cluster.batch(null, number, 50_000);
-                edgeBytes +=
-                        new EdgeCodec(cluster.nodes.get("a-1").membership().homes()).encode(batch.records()).length;
+                edgeBytes += new EdgeCodec(
+                                cluster.nodes.get("a-1").membership().state().homes())
+                        .encode(batch.records())
+                        .length;
                 cluster.save("a-1", batch);
             }
             cluster.awaitFresh();
@@ -111,17 +113,17 @@ class LanesTest {
     @Test
     void aBatchRidesOutATakeoverAndLanesSpreadAgainLater() {
         try (Cluster cluster = new Cluster(4, Topologies.of(3, 2))) {
-            Machine owner = cluster.world.machine(cluster.ownerOf(1, "p"));
-            String other = owner.name().equals("b-1") ? "b-2" : "b-1";
-            owner.losePower();
+            Machine leader = cluster.world.machine(cluster.leaderOf(1, "p"));
+            String other = leader.name().equals("b-1") ? "b-2" : "b-1";
+            leader.losePower();
             cluster.save(other, Cluster.batch("p", 1, 10));
-            assertThat(cluster.ownerOf(1, "p")).isEqualTo(other);
+            assertThat(cluster.leaderOf(1, "p")).isEqualTo(other);
 
-            cluster.boot(owner);
+            cluster.boot(leader);
             cluster.world.runFor(40_000);
             Membership membership = cluster.nodes.get("a-1").membership();
-            assertThat(LaneId.at(membership.record(), 1).stream()
-                            .map(id -> Assignment.owner(membership, id).orElseThrow()))
+            assertThat(LaneId.at(membership.state().record(), 1).stream()
+                            .map(id -> id.leader(membership.peers()).orElseThrow()))
                     .containsExactlyInAnyOrder("b-1", "b-2");
             List<Long> terms = cluster.lanes().stream().map(LaneReport::term).toList();
             cluster.world.runFor(70_000);

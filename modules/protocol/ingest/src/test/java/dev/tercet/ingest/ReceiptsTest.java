@@ -17,7 +17,7 @@ class ReceiptsTest {
 
     @Test
     void producersOfTinyBatchesLeaveRoomForTheOthers() {
-        RetryTable table = new RetryTable(CAPACITY);
+        ReceiptTable table = new ReceiptTable(CAPACITY);
         assertThat(fill(table, "first", 1)).isBetween(CAPACITY * 4 / 5, CAPACITY);
         assertThat(fill(table, "second", 2)).isPositive();
         assertThat(fill(table, "modest", 3))
@@ -37,14 +37,14 @@ class ReceiptsTest {
             cluster.save("a-1", old);
             cluster.world.runFor(45_000);
             List<Machine> holders = List.of(cluster.world.machine("a-3"), cluster.world.machine("b-3"));
-            assertThat(cluster.ownerOf(0, "p")).isEqualTo("a-3");
+            assertThat(cluster.leaderOf(0, "p")).isEqualTo("a-3");
             holders.getFirst().losePower();
             cluster.world.runFor(5_000);
             Ingest.Batch recent = Cluster.batch("p", 2, 10);
             long stamp = cluster.save("a-1", recent);
             holders.getLast().losePower();
             cluster.world.runFor(5_000);
-            cluster.boot(cluster.world.machine(cluster.ownerOf(0, "p")));
+            cluster.boot(cluster.world.machine(cluster.leaderOf(0, "p")));
             cluster.world.runFor(10_000);
             assertThatThrownBy(() -> cluster.save("a-1", old)).hasMessageContaining("waits for a-3 and b-3");
 
@@ -59,10 +59,10 @@ class ReceiptsTest {
         }
     }
 
-    private static int fill(RetryTable table, String producer, long epoch) {
+    private static int fill(ReceiptTable table, String producer, long epoch) {
         int sequence = 0;
         for (BatchId id = BatchId.of(producer, 0); table.hasRoomFor(id); id = BatchId.of(producer, ++sequence)) {
-            table.add(new RetryTable.Receipt(id, 0, epoch));
+            table.add(new ReceiptTable.Receipt(id, 0, epoch));
         }
         return sequence;
     }

@@ -17,6 +17,63 @@ public final class IngestTuning extends DerivedSection {
     /** A log that has confirmed nothing for this long has failed to find a new partner, and refuses batches at once. */
     public final long logStuckMillis = 2 * deadlines.lateMillis;
 
+    /** How long an overloaded node waits for a lane's leader to say whether a large batch is worth reading. */
+    public final long roomCheckMillis = 1_000;
+
+    /** A deposed leader waits from once to twice this long, so that gossip can name its successor first. */
+    public final long deposedMillis = vary(2_000, 1_500, 3_000);
+
+    /** A node leaves a failover to each better candidate for this long. The second must still keep T fresh. */
+    public final long nextCandidateMillis = deadlines.freshMillis * 2 / 3;
+
+    /** Lanes are spread evenly again only after this long without a change, since each move is a short pause. */
+    public final long rebalanceMillis = vary(30_000, 20_000, 40_000);
+
+    /** In a new cluster, a node waits this long for its neighbours to start before it takes their lanes. */
+    public final long foundingMillis = 8_000;
+
+    /** The lanes of a site that is out of reach go to its partner after this long. A short cut is not worth two moves. */
+    public final long siteAwayMillis = shrink(12_000, 1_000);
+
+    /** A lane starts a new ledger this often, since only whole ledgers can be trimmed. */
+    public final long ledgerMillis = shrink(30_000, 3_000);
+
+    /** Or at this size, which bounds what a repair has to copy at once. */
+    public final long maxLedgerBytes = 256 << 20;
+
+    /** A lane serves this much of its past from memory, which covers every reader while T is fresh. */
+    public final long feedCacheMillis = shrink(deadlines.freshMillis * 4 / 3, 3_000);
+
+    /** Bounds that memory. It is about half a minute of a lane at full rate. */
+    public final long feedCacheBytes = shrink(32 << 20, 2_000);
+
+    /** Chunks are small, so that a reader on a starved link gets one before it gives up and asks again. */
+    public final int chunkBytes = shrink(128 << 10, 1_000);
+
+    /** The readers of old epochs whose read-ahead is kept: two or three for each site. */
+    public final int maxReplays = 12;
+
+    /** A reader's read-ahead is dropped when it has not come back for this long. */
+    public final long replayIdleMillis = 10_000;
+
+    /** A read from a bookie of the same site gets this long, before the edges are fetched across the WAN instead. */
+    public final long localReadMillis = 1_000;
+
+    /** The planner sees about the last twenty minutes of a lane's traffic. */
+    public final long trafficHalfLifeMillis = 600_000;
+
+    /** New receipts are copied to their log this often. Fewer records make a failover faster. */
+    public final long saveReceiptsMillis = vary(2_000, 1_000, 3_000);
+
+    /** Without new receipts their log is still written this often, since the lane is trimmed only behind it. */
+    public final long idleReceiptsMillis = 5_000;
+
+    /** Receipts are small and live for hours, so their ledgers are long. */
+    public final long receiptLedgerMillis = 1_800_000;
+
+    /** A ledger of receipts is closed sooner at this size, which is 260,000 receipts. */
+    public final long receiptLedgerBytes = 8 << 20;
+
     /** Resends keep their stamp for at least an hour. Receipts are kept until T has passed them by twice that. */
     public final long keepReceiptsMillis = 2 * 3_600_000;
 
@@ -29,5 +86,11 @@ public final class IngestTuning extends DerivedSection {
                 "a batch can outwait the failover of its lane",
                 deadlines.nodeSilenceMillis + 2 * confirmMillis,
                 replyMillis);
+        requireOrder(
+                "a failover is left to the best candidate while it can still succeed",
+                replyMillis,
+                nextCandidateMillis,
+                deadlines.freshMillis - deadlines.nodeSilenceMillis - confirmMillis);
+        requireOrder("receipts are saved before their lane needs trimming", saveReceiptsMillis, idleReceiptsMillis);
     }
 }

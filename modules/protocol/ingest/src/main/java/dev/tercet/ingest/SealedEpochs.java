@@ -7,16 +7,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** A stretch of a lane's log in memory, gathered by epoch. */
-final class Epochs {
-    /** @param place null if it cannot be referred to */
-    record Piece(byte[] edges, LogRecord.Place place) {}
-
-    /**
-     * Small, so that a reader on a starved link hears something before it gives up and asks for the same bytes again.
-     */
-    static final int CHUNK_BYTES = 128 << 10;
+final class SealedEpochs {
+    /** @param place where the bookies keep it, or null if that is not one place */
+    record Piece(byte[] edges, LogRecord.@Nullable Place place) {}
 
     private static final int PIECE_OVERHEAD_BYTES = 128;
 
@@ -25,8 +21,8 @@ final class Epochs {
     private long sealed;
     private long bytes;
 
-    /** Will hold all of each epoch after {@code start}. */
-    Epochs(long start, long sealed) {
+    /** It will hold the whole of each epoch after {@code start}. */
+    SealedEpochs(long start, long sealed) {
         this.start = start;
         this.sealed = sealed;
     }
@@ -47,7 +43,7 @@ final class Epochs {
         sealed = Math.max(sealed, epoch);
     }
 
-    void add(long epoch, byte[] edges, LogRecord.Place place) {
+    void add(long epoch, byte[] edges, LogRecord.@Nullable Place place) {
         if (epoch > start && edges.length > 0) {
             pieces.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(new Piece(edges, place));
             bytes += edges.length + PIECE_OVERHEAD_BYTES;
@@ -70,7 +66,7 @@ final class Epochs {
     }
 
     /** The next sealed epochs. A chunk is cut by the size of the edges, even if it carries only references to them. */
-    Chunk chunk(long after, Function<List<Piece>, byte[]> toPayload) {
+    Chunk chunk(long after, int chunkBytes, Function<List<Piece>, byte[]> toPayload) {
         long through = Math.max(after, sealed);
         List<Chunk.Item> items = new ArrayList<>();
         long size = 0;
@@ -83,7 +79,7 @@ final class Epochs {
             size += epoch.getValue().stream()
                     .mapToLong(piece -> piece.edges.length)
                     .sum();
-            if (size >= CHUNK_BYTES) {
+            if (size >= chunkBytes) {
                 return new Chunk(epoch.getKey(), items);
             }
         }

@@ -2,9 +2,10 @@ package dev.tercet.ingest;
 
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What became of recent batches: a ring of receipts in the order of their epochs, 48 bytes each with the index.
+ * Deduplicates resends. It is a ring of receipts in the order of their epochs, 48 bytes each with the index.
  *
  * <p>Receipts are numbered from 1. Each names the one before it in its hash bucket, so forgetting the oldest needs no
  * unlinking: a chain simply ends at a number that is too low.
@@ -12,7 +13,7 @@ import java.util.stream.LongStream;
  * <p>A producer may hold at most eight times the room that is still free, as a port may in a switch's shared buffer.
  * So one alone can fill eight ninths of the table, and those that hold less than it does always find room.
  */
-final class RetryTable {
+final class ReceiptTable {
     record Receipt(BatchId id, long contentHash, long epoch) {}
 
     private static final int PRODUCER = 0;
@@ -33,7 +34,7 @@ final class RetryTable {
     private long oldest = 1;
     private long end = 1;
 
-    RetryTable(int capacity) {
+    ReceiptTable(int capacity) {
         this.capacity = capacity;
     }
 
@@ -63,6 +64,7 @@ final class RetryTable {
     }
 
     /** The newest receipt with that id, or null. */
+    @Nullable
     Receipt find(BatchId id) {
         for (long number = buckets[bucket(id.batch())]; number >= oldest; number = ring[cell(number) + PREVIOUS]) {
             if (ring[cell(number) + BATCH] == id.batch() && ring[cell(number) + PRODUCER] == id.producer()) {

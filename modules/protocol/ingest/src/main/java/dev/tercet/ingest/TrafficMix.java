@@ -7,15 +7,16 @@ import dev.tercet.platform.Scheduler;
 import java.util.Arrays;
 
 /** How many edges of each class a lane has lately taken, for the planner. */
-final class Mix {
-    private static final long HALF_LIFE_MILLIS = 600_000;
+final class TrafficMix {
     private static final long HOUR_MILLIS = 3_600_000;
 
     private final Scheduler scheduler;
+    private final long halfLifeMillis;
     private final long[] edgesByClass;
     private long sinceMillis;
 
-    Mix(Scheduler scheduler, int regions) {
+    TrafficMix(Scheduler scheduler, long halfLifeMillis, int regions) {
+        this.halfLifeMillis = halfLifeMillis;
         this.scheduler = scheduler;
         edgesByClass = new long[Regions.classes(regions)];
         sinceMillis = scheduler.monotonicMillis();
@@ -23,14 +24,14 @@ final class Mix {
 
     void add(byte[] edges) {
         long ageMillis = scheduler.monotonicMillis() - sinceMillis;
-        if (ageMillis > 2 * HALF_LIFE_MILLIS) {
+        if (ageMillis > 2 * halfLifeMillis) {
             Arrays.setAll(edgesByClass, edgeClass -> edgesByClass[edgeClass] / 2);
             sinceMillis += ageMillis / 2;
         }
         Sections.forEach(edges, Sections.ALL, (tag, _, _, _) -> edgesByClass[tag] += EdgeCodec.count(edges, 1L << tag));
     }
 
-    /** A rate, since lanes have been with their owners for different times. */
+    /** It is a rate, because lanes have been with their leaders for different times. */
     long[] perHour() {
         double hours = Math.max(1_000.0, scheduler.monotonicMillis() - sinceMillis) / HOUR_MILLIS;
         return Arrays.stream(edgesByClass)

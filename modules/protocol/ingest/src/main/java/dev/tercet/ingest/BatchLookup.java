@@ -1,0 +1,96 @@
+package dev.tercet.ingest;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Courier;
+import dev.tercet.cluster.Peers;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.Tuning;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Finds out what became of a batch, by asking the leader of its lane at whichever site that is. */
+final class BatchLookup {
+    record Question(LaneId lane, BatchId batch) {}
+
+    /** @param stamp null if the batch is not saved */
+    record Answer(@Nullable Long stamp) {}
+
+    private static final Rpc<Question, Answer> STAMP_OF = new Rpc<>("lane-stamp-of", Question.class, Answer.class);
+
+    private final Scheduler scheduler;
+    private final Tuning tuning;
+    private final ClusterState state;
+    private final Peers peers;
+    private final Courier courier;
+    private final Leadership leadership;
+
+    BatchLookup(Platform platform, ClusterState state, Peers peers, Courier courier, Leadership leadership) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning();
+        this.state = state;
+        this.peers = peers;
+        this.courier = courier;
+        this.leadership = leadership;
+    }
+
+    void serve(Network network) {
+        network.serve(STAMP_OF, this::answer);
+    }
+
+    long stampOf(String site, String producer, long sequence) {
+        ClusterRecord record = state.record();
+        LaneId id = new LaneId(
+                record.topology().site(site),
+                BatchId.laneOf(producer, record.settings().lanesPerSite()));
+        Long stamp = ask(new Question(id, BatchId.of(producer, sequence))).stamp;
+        if (stamp == null) {
+            throw new TercetException(
+                    ErrorCode.NOT_FOUND, site + " has not saved batch " + sequence + " of " + producer);
+        }
+        return stamp;
+    }
+
+    private Answer ask(Question question) {
+        int site = question.lane.site();
+        Deadline deadline = Deadline.after(scheduler, tuning.deadlines().refusalMillis);
+        String trouble = "its lane has no leader";
+        do {
+            Optional<String> leader = question.lane.leader(peers).filter(_ -> mayAnswerFor(site));
+            try {
+                if (leader.isPresent()) {
+                    return scheduler.await(courier.call(leader.get(), STAMP_OF, question, deadline.remainingMillis()));
+                }
+            } catch (TercetException failure) {
+                trouble = failure.getMessage();
+            }
+            scheduler.sleep(tuning.deadlines().pollMillis);
+        } while (deadline.remainingMillis() > 0 && mayAnswerFor(site));
+        Topology topology = state.record().topology();
+        throw new TercetException(
+                ErrorCode.SITE_UNREACHABLE,
+                "site " + topology.siteName(site) + " cannot tell: "
+                        + question.lane.whyStuck(peers, topology).orElse(trouble));
+    }
+
+    /** The temporary leader of an absent site's lane does not answer for that site, unless the site is retired. */
+    private boolean mayAnswerFor(int site) {
+        return peers.isReachable(site) || state.record().isRetired(site);
+    }
+
+    /** After a retirement "not saved" must be final, so only the survivor that has fenced the lane may say it. */
+    private Answer answer(Question question) {
+        Deadline deadline = Deadline.after(scheduler, tuning.ingest().replyMillis);
+        Long stamp = leadership.lane(question.lane).stampOf(question.batch, deadline);
+        if (stamp == null && question.lane.site() == state.site()) {
+            leadership.confirmNotRetired();
+        }
+        return new Answer(stamp);
+    }
+}

@@ -1,0 +1,219 @@
+package dev.tercet.ingest;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Peers;
+import dev.tercet.model.EdgeCodec;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.IngestTuning;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes a batch, and hands it to the leader of its lane, which is this node or another of the same site. */
+final class BatchRouter {
+    /** @param remainingMillis what is left of the batch's time */
+    record Delivery(LaneId lane, byte[] batch, long remainingMillis) {}
+
+    record Saved(long stamp) {}
+
+    /** @param batch null for one without a producer */
+    record RoomCheck(LaneId lane, @Nullable BatchId batch) {}
+
+    private static final Rpc<Delivery, Saved> SAVE = new Rpc<>("lane-save", Delivery.class, Saved.class);
+    private static final Rpc<RoomCheck, Boolean> REFUSES = new Rpc<>("lane-refuses", RoomCheck.class, Boolean.class);
+
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final IngestTuning tuning;
+    private final long pollMillis;
+    private final ClusterState state;
+    private final Peers peers;
+    private final Network network;
+    private final ClusterHealth health;
+    private final Leadership leadership;
+    private final EdgeCodec codec;
+    private int nextLane;
+
+    BatchRouter(
+            Platform platform,
+            ClusterState state,
+            Peers peers,
+            Network network,
+            ClusterHealth health,
+            Leadership leadership) {
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().ingest();
+        this.pollMillis = platform.tuning().deadlines().pollMillis;
+        this.state = state;
+        this.peers = peers;
+        this.network = network;
+        this.health = health;
+        this.leadership = leadership;
+        codec = new EdgeCodec(state.homes());
+    }
+
+    void serve() {
+        network.serve(SAVE, this::receive);
+        network.serve(REFUSES, this::refuses);
+    }
+
+    /**
+     * Retries through a failover until the batch's deadline. After an attempt that may have been saved, only a batch
+     * with a producer is retried, since another could be saved twice and told the later stamp; and no later failure is
+     * reported as a refusal.
+     */
+    Ingest.Receipt save(Ingest.Batch batch) {
+        Deadline deadline = Deadline.after(scheduler, tuning.replyMillis);
+        StoredBatch stored = encode(batch, deadline.minus(tuning.confirmMillis));
+        TercetException doubt = null;
+        while (true) {
+            LaneId lane = laneFor(batch.producer());
+            try {
+                return new Ingest.Receipt(deliver(lane, stored, deadline), stored.records());
+            } catch (TercetException failure) {
+                boolean unknown = failure.code().mayHaveLanded();
+                if (unknown) {
+                    doubt = new TercetException(ErrorCode.IN_DOUBT, failure.getMessage());
+                }
+                boolean retriable = unknown ? stored.id() != null : failure.code() == ErrorCode.NOT_READY;
+                Optional<String> stuck =
+                        retriable ? lane.whyStuck(peers, state.record().topology()) : Optional.empty();
+                if (!retriable || stuck.isPresent() || deadline.remainingMillis() < tuning.lastAttemptMillis) {
+                    TercetException refusal =
+                            noted(stuck.map(BatchRouter::notReady).orElse(failure));
+                    throw doubt != null ? doubt : refusal;
+                }
+            }
+            platform.counters().increment(Counter.BATCH_RETRIES);
+            scheduler.sleep(pollMillis);
+        }
+    }
+
+    /** Checks only while batches are being refused. The leader must be asked, since a resend still gets its stamp. */
+    void checkRoom(@Nullable String producer, long sequence) {
+        if (health.controller.isRefusing()
+                && wouldRefuse(laneFor(producer), producer == null ? null : BatchId.of(producer, sequence))) {
+            throw noted(health.controller.refusal());
+        }
+    }
+
+    private StoredBatch encode(Ingest.Batch batch, Deadline deadline) {
+        long seed = state.record().seed();
+        CompletableFuture<StoredBatch> encoded =
+                platform.scope().async(() -> scheduler.offload(() -> StoredBatch.encode(batch, codec, seed)));
+        try {
+            return scheduler.await(encoded, deadline.remainingMillis());
+        } catch (TercetException tooSlow) {
+            throw noted(notReady(state.self() + " is too busy to encode the batch"));
+        }
+    }
+
+    /** A batch without a producer may use any lane, so it avoids those that have no leader or have stopped sealing. */
+    private LaneId laneFor(@Nullable String producer) {
+        List<LaneId> lanes = LaneId.at(state.record(), state.site());
+        if (producer != null) {
+            return lanes.get(BatchId.laneOf(producer, lanes.size()));
+        }
+        List<LaneId> led =
+                lanes.stream().filter(id -> localLeader(id).isPresent()).toList();
+        long recent = led.stream().mapToLong(this::sealed).max().orElse(0)
+                - state.record().epochs(tuning.confirmMillis);
+        List<LaneId> open = led.stream().filter(id -> sealed(id) >= recent).toList();
+        return open.isEmpty() ? lanes.getFirst() : open.get(Math.floorMod(nextLane++, open.size()));
+    }
+
+    private long sealed(LaneId id) {
+        return id.lastReport(peers).map(lane -> lane.report().sealed()).orElse(0L);
+    }
+
+    /** A leader at another site only seals the lane while this site is away, and takes no batches. */
+    private Optional<String> localLeader(LaneId id) {
+        return leadership.leads(id)
+                ? Optional.of(state.self())
+                : id.leader(peers).filter(state.record().topology().nodeNames(state.site())::contains);
+    }
+
+    private long deliver(LaneId id, StoredBatch batch, Deadline deadline) {
+        String leader = localLeader(id).orElseThrow(() -> leaderless(id));
+        if (leader.equals(state.self())) {
+            return leadership.lane(id).save(batch, deadline);
+        }
+        Delivery delivery = new Delivery(id, batch.bytes(), deadline.remainingMillis());
+        CompletableFuture<Saved> reply =
+                network.call(leader, SAVE, delivery, delivery.remainingMillis + tuning.hopMillis);
+        CompletableFuture<Boolean> ended = reply.handle((_, _) -> true);
+        while (!reply.isDone()) {
+            if (!peers.isAlive(leader)) {
+                throw new TercetException(
+                        ErrorCode.NO_REPLY, leader + ", the leader of lane " + name(id) + ", has fallen silent");
+            }
+            try {
+                scheduler.await(ended, pollMillis);
+            } catch (TercetException notYet) {
+                // The loop checks on the leader, and waits again.
+            }
+        }
+        return scheduler.await(reply).stamp;
+    }
+
+    /** A shortage is the better explanation if there is one, since no node takes a lane over without a second site. */
+    private TercetException leaderless(LaneId id) {
+        String why = id.lastReport(peers)
+                .map(last -> " is failing over from " + last.node())
+                .orElse(" has no leader yet");
+        return health.shortage().filter(_ -> peers.isSettled()).orElse(notReady("lane " + name(id) + why));
+    }
+
+    private Saved receive(Delivery delivery) {
+        Deadline deadline = Deadline.after(scheduler, delivery.remainingMillis);
+        return new Saved(leadership.lane(delivery.lane).save(StoredBatch.decode(delivery.batch), deadline));
+    }
+
+    private boolean wouldRefuse(LaneId id, @Nullable BatchId batch) {
+        RoomCheck check = new RoomCheck(id, batch);
+        String leader = localLeader(id).orElse(state.self());
+        try {
+            return leader.equals(state.self())
+                    ? refuses(check)
+                    : scheduler.await(network.call(leader, REFUSES, check, tuning.roomCheckMillis));
+        } catch (TercetException failingOver) {
+            return false;
+        }
+    }
+
+    private boolean refuses(RoomCheck check) {
+        return leadership.lane(check.lane).refuses(check.batch);
+    }
+
+    /** Counts a refusal, and tells this node's controller of an overload, which another node may have found. */
+    private TercetException noted(TercetException failure) {
+        switch (failure.code()) {
+            case FALLING_BEHIND -> {
+                health.controller.noteRefusal();
+                platform.counters().increment(Counter.BACKLOG_REFUSALS);
+            }
+            case NOT_READY -> platform.counters().increment(Counter.NOT_READY_REFUSALS);
+            case BUFFERS_FULL, MEMORY_FULL, DISK_FULL, NO_SECOND_SITE ->
+                platform.counters().increment(Counter.CAPACITY_REFUSALS);
+            default -> {}
+        }
+        return failure;
+    }
+
+    private String name(LaneId id) {
+        return id.name(state.record().topology());
+    }
+
+    private static TercetException notReady(String why) {
+        return new TercetException(ErrorCode.NOT_READY, why);
+    }
+}

@@ -1,0 +1,83 @@
+package dev.tercet.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.log.LogRecord;
+import dev.tercet.model.EdgeCodec;
+import dev.tercet.model.Edges;
+import dev.tercet.model.Homes;
+import dev.tercet.model.Sections;
+import dev.tercet.platform.Wire;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What ledgers hold and nodes send. If one of these changes, two releases can no longer read each other. */
+class GoldenBytesTest {
+    private static final BatchId ID = BatchId.of("p", 7);
+    private static final LaneId LANE = new LaneId(2, 1);
+
+    @Test
+    void aBatch() {
+        EdgeCodec codec = new EdgeCodec(new Homes(Topologies.of(2, 1), 0));
+        StoredBatch batch = StoredBatch.encode(new Ingest.Batch("p", 7, Edges.wrap(11, 22, 13, 12)), codec, 5);
+        assertThat(StoredBatch.decode(golden(
+                        batch.bytes(),
+                        "0101b58f6c00ee71076ebedc2275f9f5c559c5d8a2b212cefca400000002000000000811241800041100000100"
+                                + "00000911241600108b000000")))
+                .usingRecursiveComparison()
+                .isEqualTo(batch);
+    }
+
+    @Test
+    void receipts() {
+        List<ReceiptTable.Receipt> receipts = List.of(new ReceiptTable.Receipt(ID, 3, 4));
+        assertThat(Receipts.decode(golden(
+                        Receipts.encode(receipts),
+                        "01b58f6c00ee71076ebedc2275f9f5c55900000000000000030000000000000004")))
+                .isEqualTo(receipts);
+    }
+
+    @Test
+    void aReference() {
+        LogRecord.Place place = new LogRecord.Place(3, List.of("b-1"), 4, 2);
+        byte[] bytes =
+                golden(LocalCopies.reference(place, "b-1"), "3f0000001601000000000000000300000000000000040002622d31");
+        assertThat(LocalCopies.decode(bytes, Sections.HEADER_BYTES, bytes.length - Sections.HEADER_BYTES))
+                .isEqualTo(place);
+    }
+
+    @Test
+    void aProducersLaneAndItsKeys() {
+        assertThat(List.of(BatchId.laneOf("p0", 2), BatchId.laneOf("p5", 2))).containsExactly(1, 0);
+        assertThat(List.of(LANE.logKey(), LANE.receiptsKey())).containsExactly("lane-2-1", "receipts-2-1");
+    }
+
+    @Test
+    void messages() {
+        message(
+                new BatchRouter.Delivery(LANE, new byte[] {1, 2}, 4_800),
+                "bf646c616e65bf64736974650265696e64657801ff6562617463684201026f72656d61696e696e674d696c6c69"
+                        + "731912c0ff");
+        message(new BatchRouter.Saved(700), "bf657374616d701902bcff");
+        message(new BatchRouter.RoomCheck(LANE, null), "bf646c616e65bf64736974650265696e64657801ff656261746368f6ff");
+        message(
+                new BatchLookup.Question(LANE, ID),
+                "bf646c616e65bf64736974650265696e64657801ff656261746368bf6870726f64756365723b4a7093ff118ef8"
+                        + "916562617463683b4123dd8a060a3aa6ffff");
+        message(new BatchLookup.Answer(null), "bf657374616d70f6ff");
+    }
+
+    private static void message(Object message, String hex) {
+        assertThat(Wire.decode(golden(Wire.encode(message), hex), message.getClass()))
+                .usingRecursiveComparison()
+                .isEqualTo(message);
+    }
+
+    private static byte[] golden(byte[] bytes, String hex) {
+        assertThat(HexFormat.of().formatHex(bytes)).isEqualTo(hex);
+        return bytes;
+    }
+}
