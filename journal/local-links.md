@@ -25,11 +25,10 @@ the emulator stops reading, and the sender blocks as it would on a real link.
 
 ## How close it is
 
-`LinkProbe`, in the tests of `modules/tools/local-cluster`; one run, 3 s for each row. The 32-core machine was badly overloaded by other
+One run, 3 s for each row. The 32-core machine was badly overloaded by other
 work (load average about 150), so these are the figures of a bad day.
 
-    bin/test -pl modules/tools/local-cluster -am -DskipTests && bin/tercet --version
-    java -cp modules/tools/local-cluster/target/test-classes:$(cat build/current/classpath) dev.tercet.local.LinkProbe
+    bin/jmh dev.tercet.local.LinkProbe
 
 | Link | Round trip, measured (ms) | Connections | Each (Mbit/s) | Together (Mbit/s) | Emulator CPU (s) |
 |---|---|---|---|---|---|

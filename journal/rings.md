@@ -8,7 +8,7 @@ who becomes a suspect, so we measured that.
 ## The trial
 
     bin/tercet cluster up DIR --nodes-per-site 2
-    java -cp "$(cat build/current/classpath)" modules/verify/e2e/src/test/java/dev/tercet/e2e/RingTrial.java \
+    bin/jmh dev.tercet.benchmarks.RingTrial \
         DIR carrier 100000 120 24000000 1      # workload, records/s, seconds, records that size the population, seed
 
 The workload plants 12 to 16 newcomers every 20 s. Those are easy, so every 5 s the trial also plants 5 to 8 existing

@@ -35,7 +35,7 @@ so it is too large to protect a small cluster. Only the operator knows what a pr
 
 ## Reading a batch
 
-One thread's CPU time for 1,000,000 records, best of eight, on a busy 32-core machine (`RequestCosts`, among the HTTP module's tests):
+One thread's CPU time for 1,000,000 records, best of eight, on a busy 32-core machine (`bin/jmh BatchParsing -prof gc` repeats this with JMH):
 
 | | CPU | Allocated |
 |---|---|---|

@@ -14,8 +14,8 @@ run against the production classes rather than a model of them.
 | Blocking code on virtual threads | 2.3 to 2.5 µs | What production runs (`host`), under one lock a node. The JDK chooses who runs next, so nothing replays. |
 | The same code on bare continuations | 0.31 to 0.35 µs | Chosen for `fakes`. One thread, one event queue, one seed. |
 
-The figures are CPU time in the two warm rounds of `dev.tercet.jvm.TurnCost` (a main class among the tests of `host`), on a
-busy machine. The price is an internal API, `jdk.internal.vm.Continuation`; only `fakes.Task` touches it, and no node ships it.
+The figures are CPU time in two warm rounds on a busy machine; `bin/jmh TaskSwitch` repeats them with JMH.
+ The price is an internal API, `jdk.internal.vm.Continuation`; only `fakes.Task` touches it, and no node ships it.
 
 Three tests keep the arrangement honest. `RuntimeContract` runs against both runtimes. `ArchitectureTest` forbids clocks,
 threads, locks, files and sockets in protocol modules. `SimulationTest` runs seeds twice and compares a hash of every event.

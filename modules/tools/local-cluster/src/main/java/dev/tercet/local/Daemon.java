@@ -135,7 +135,7 @@ record Daemon(Folder folder, String name) {
         List<Daemon> killed = new ArrayList<>();
         for (Daemon daemon : daemons) {
             if (daemon.isRunning()) {
-                ProcessHandle.of(daemon.pid()).ifPresent(ProcessHandle::destroyForcibly);
+                ProcessHandle.of(requireNonNull(daemon.pid())).ifPresent(ProcessHandle::destroyForcibly);
                 killed.add(daemon);
             }
         }

@@ -1,4 +1,6 @@
-package dev.tercet.e2e;
+package dev.tercet.benchmarks;
+
+import static java.util.Objects.requireNonNull;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
@@ -126,8 +128,8 @@ final class RingTrial {
                 .filter(ring -> ring.stamp != 0
                         ? ring.stamp > answer.since() && ring.stamp <= answer.watermark()
                         : ring.members.stream()
-                                .allMatch(member ->
-                                        before.get(member) == 0 && after.get(member) == ring.members.size() - 1))
+                                .allMatch(member -> requireNonNull(before.get(member)) == 0
+                                        && requireNonNull(after.get(member)) == ring.members.size() - 1))
                 .toList();
     }
 
