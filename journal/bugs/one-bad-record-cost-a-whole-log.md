@@ -12,4 +12,5 @@ And on opening, the last file was cut at its first bad record, as if that could 
 status reported both after 21 s and was whole 1.7 s later. A recount then gave the same 58,411 edges and 78,608 triangles.
 
 **What the real run added.** One of the two damaged files was still there a minute later. Its node waited for another site to be durable through its own *newest* epoch, which
-gossip reports a moment late, so the outcome depended on the phase of two timers. It now waits only for the epochs that the file held.
+gossip reports a moment late, so the outcome depended on the phase of two timers. It now waits only for the epochs that the file held. In a second run the damage was reported after 19 s,
+and 2.0 s later both logs were verified and both damaged files gone.
