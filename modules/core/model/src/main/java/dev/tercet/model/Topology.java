@@ -59,6 +59,11 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
         public int electionPort() {
             return port + 4;
         }
+
+        /** Where calls and ledger traffic from other sites come in. It is the last of the node's run of ports. */
+        public int tunnelPort() {
+            return port + 5;
+        }
     }
 
     /** @param price of a byte on this link, in any unit that all links share; null for 1 */

@@ -66,14 +66,14 @@ final class TopologyRules {
     private void checkNode(Topology.Node node) {
         String name = checkName("node", node.name(), nodeNames);
         require(node.host() != null && !node.host().isBlank(), "node %s has no host", name);
-        int span = node.electionPort() - node.port();
+        int span = node.tunnelPort() - node.port();
         if (require(
                 node.port() > 0 && node.port() <= MAX_PORT - span,
                 "port of node %s must be 1 to %d",
                 name,
                 MAX_PORT - span)) {
             int port = node.port();
-            while (port <= node.electionPort() && claim(node, port)) {
+            while (port <= node.tunnelPort() && claim(node, port)) {
                 port++;
             }
         }
@@ -88,7 +88,7 @@ final class TopologyRules {
         String other = nodesByAddress.putIfAbsent(address, node.name());
         return require(
                 other == null,
-                "nodes %s and %s both listen on %s (a node uses port to port + 4, and http_port)",
+                "nodes %s and %s both listen on %s (a node uses port to port + 5, and http_port)",
                 other,
                 node.name(),
                 address);

@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -8,6 +9,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -34,6 +36,7 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
     private static final long WATCH_MILLIS = 100;
 
     private final LedgerIds ids;
+    private final Addresses addresses;
     private final EventLoopGroup sockets;
     private final OrderedExecutor callbacks;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -44,7 +47,8 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
     /** Nodes that have left are remembered, since old ledgers may still be on them. */
     private final Map<String, BookieLink> linkOfNode = new ConcurrentHashMap<>();
 
-    BookieLedgers(Topology topology, LedgerIds ids, Credentials credentials) throws IOException {
+    BookieLedgers(Topology topology, LedgerIds ids, Credentials credentials, Addresses addresses) throws IOException {
+        this.addresses = addresses;
         this.ids = ids;
         ClientConfiguration settings = BookieSettings.client(credentials).setNumIOThreads(2);
         sockets = EventLoopUtil.getClientEventLoopGroup(settings, new DefaultThreadFactory("ledger-io", true));
@@ -67,7 +71,8 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
         for (Topology.Site site : topology.sites()) {
             LongAdder sent = bytesSent.computeIfAbsent(site.name(), name -> new LongAdder());
             for (Topology.Node node : site.nodes()) {
-                BookieId bookie = BookieId.parse(node.host() + ":" + node.bookiePort());
+                InetSocketAddress address = addresses.of(site.name(), node, node.bookiePort());
+                BookieId bookie = BookieId.parse(address.getHostString() + ":" + address.getPort());
                 linkOfNode.put(
                         node.name(),
                         links.computeIfAbsent(bookie, id -> new BookieLink(client, node.name(), id, sent)));

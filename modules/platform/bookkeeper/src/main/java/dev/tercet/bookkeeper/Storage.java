@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -46,10 +47,11 @@ public final class Storage implements AutoCloseable {
      * @param secrets may be null
      * @param network must be listening already
      */
-    public static Storage start(Topology topology, String nodeName, Path data, Path secrets, Network network) {
+    public static Storage start(
+            Topology topology, String nodeName, Path data, Path secrets, Network network, Addresses addresses) {
         Storage storage = new Storage();
         try {
-            storage.open(topology, topology.node(nodeName).orElseThrow(), data, secrets, network);
+            storage.open(topology, topology.node(nodeName).orElseThrow(), data, secrets, network, addresses);
             return storage;
         } catch (IOException e) {
             storage.close();
@@ -64,7 +66,8 @@ public final class Storage implements AutoCloseable {
         }
     }
 
-    private void open(Topology topology, Topology.Node self, Path data, Path secrets, Network network)
+    private void open(
+            Topology topology, Topology.Node self, Path data, Path secrets, Network network, Addresses addresses)
             throws IOException, InterruptedException {
         Files.createDirectories(data);
         // Otherwise a second process would find the files unusable, and take them for damaged.
@@ -91,7 +94,7 @@ public final class Storage implements AutoCloseable {
         voter = voterFolder.map(folder ->
                 own(new Voter(voters, self, folder, credentials, identity, network, registry, failure::complete)));
         LedgerIds ids = new LedgerIds(quorum);
-        ledgers = own(new BookieLedgers(topology, ids, credentials));
+        ledgers = own(new BookieLedgers(topology, ids, credentials, addresses));
         identity.confirm(registry);
         LocalBookie bookie =
                 own(new LocalBookie(self, bookieFolders, identity.label(), credentials, ids, failure::complete));

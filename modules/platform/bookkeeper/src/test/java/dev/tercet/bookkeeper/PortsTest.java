@@ -4,6 +4,7 @@ import static dev.tercet.bookkeeper.Outcomes.answer;
 import static dev.tercet.bookkeeper.Outcomes.failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Ledgers;
@@ -49,8 +50,8 @@ class PortsTest {
         writer.append(new byte[] {1}).join();
 
         for (Optional<Password> guess : List.of(Optional.<Password>empty(), Optional.of(new Password("guess")))) {
-            try (BookieLedgers bookies =
-                            new BookieLedgers(cluster.topology, null, new Credentials(Optional.empty(), guess));
+            try (BookieLedgers bookies = new BookieLedgers(
+                            cluster.topology, null, new Credentials(Optional.empty(), guess), Addresses.DIRECT);
                     Quorum voters = new Quorum(new Voters(cluster.topology).nearestFirst("host-0"), guess)) {
                 CompletableFuture<?> write = new ZooRegistry(voters).write("key", new byte[1], Registry.ABSENT);
                 assertThat(failure(bookies.fence("host-1", writer.id()))).isEqualTo(ErrorCode.NO_REPLY);

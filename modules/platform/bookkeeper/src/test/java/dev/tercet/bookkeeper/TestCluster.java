@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -66,7 +67,7 @@ final class TestCluster implements AutoCloseable {
 
     private static int freePorts() {
         while (true) {
-            int first = NEXT_PORT.getAndAdd(5);
+            int first = NEXT_PORT.getAndAdd(6);
             if (IntStream.range(first, first + 5).allMatch(TestCluster::isFree)) {
                 return first;
             }
@@ -92,7 +93,8 @@ final class TestCluster implements AutoCloseable {
             nodes.put(node, threads.submit(() -> {
                 // A start that was cancelled takes a moment to let go of the folder.
                 synchronized (folderInUse) {
-                    return Storage.start(topology, name(node), data(node), secrets, new Calls(name(node)));
+                    return Storage.start(
+                            topology, name(node), data(node), secrets, new Calls(name(node)), Addresses.DIRECT);
                 }
             }));
         }

@@ -4,6 +4,7 @@ import static dev.tercet.bookkeeper.Outcomes.answer;
 import static dev.tercet.bookkeeper.Outcomes.failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Registry;
@@ -52,7 +53,8 @@ class TlsTest {
                     Optional.of(new Certificates(members.authority(), stranger.certificate(), stranger.key())),
                     Optional.empty());
             for (Credentials credentials : List.of(Credentials.NONE, forged)) {
-                try (BookieLedgers intruder = new BookieLedgers(cluster.topology, null, credentials)) {
+                try (BookieLedgers intruder =
+                        new BookieLedgers(cluster.topology, null, credentials, Addresses.DIRECT)) {
                     assertThat(failure(intruder.read("host-1", writer.id(), 0))).isEqualTo(ErrorCode.NO_REPLY);
                 }
             }

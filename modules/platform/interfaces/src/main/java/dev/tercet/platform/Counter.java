@@ -12,9 +12,17 @@ public enum Counter {
     CLOCK_REFUSALS("Attempts to stamp a batch that were refused because the time was in doubt"),
 
     // Links and feeds.
+    SLOW_LINKS("Times that a link to another site was found too slow, and avoided"),
+    FAILED_LINK_PROBES("Probes which showed that an avoided link was still too slow"),
+    FEED_REROUTES("Times that a feed moved to another node or route"),
+    LOCAL_COPY_FAILURES("Times that this site's copy of a lane could not be read, so the edges were fetched again"),
+    DETOURED_CALLS("Calls that went through a third site, because the direct link was down or slow"),
+    RELAYED_PATHS("Times that a peer could not be reached directly, and a relay took over"),
 
     // Logs.
     SEGMENT_REPAIRS("Segments of a log that were copied to a new ledger because one copy was lost or damaged"),
+    BOOKIE_FAILOVERS("Times that a log moved to other bookies, because its own were slow, failed or restarted"),
+    LEDGER_READ_RETRIES("Reads of a ledger that failed or were slow, and were tried again"),
 
     // Ingest.
     ADMISSION_NORMAL("Times that admission returned to its normal state"),

@@ -1,5 +1,6 @@
 package dev.tercet.jvm;
 
+import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -70,9 +71,10 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     }
 
     /** @param tlsFolder holds ca.pem, NODE.pem and NODE.key; without it, traffic is in the clear */
-    public static GrpcNetwork listen(HostScheduler scheduler, Topology topology, String node, Optional<Path> tlsFolder)
+    public static GrpcNetwork listen(
+            HostScheduler scheduler, Topology topology, String node, Optional<Path> tlsFolder, Addresses addresses)
             throws IOException {
-        Sockets sockets = new Sockets(node, tlsFolder);
+        Sockets sockets = new Sockets(node, tlsFolder, addresses);
         try {
             return new GrpcNetwork(scheduler, topology, node, sockets);
         } catch (IOException | RuntimeException e) {

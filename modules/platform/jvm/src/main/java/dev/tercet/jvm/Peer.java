@@ -13,7 +13,7 @@ record Peer(Topology.Node address, String site, Connection calls, Connection bul
     private static final long BULK_PATIENCE_MILLIS = 15_000;
 
     static Peer at(Topology.Node address, String site, String ownSite, Sockets sockets) {
-        Supplier<ManagedChannel> dialer = () -> sockets.dial(address, site.equals(ownSite));
+        Supplier<ManagedChannel> dialer = () -> sockets.dial(site, address, site.equals(ownSite));
         return new Peer(
                 address,
                 site,

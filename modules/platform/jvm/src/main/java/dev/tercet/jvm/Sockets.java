@@ -1,5 +1,7 @@
 package dev.tercet.jvm;
 
+import dev.tercet.jvm.tunnel.ConnectionLimit;
+import dev.tercet.model.Addresses;
 import dev.tercet.model.Topology;
 import io.grpc.ChannelCredentials;
 import io.grpc.HandlerRegistry;
@@ -10,14 +12,15 @@ import io.grpc.Server;
 import io.grpc.ServerCredentials;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.TlsServerCredentials;
-import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
-import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
-import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
-import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
-import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
+import io.grpc.netty.NettyChannelBuilder;
+import io.grpc.netty.NettyServerBuilder;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -45,8 +48,7 @@ final class Sockets implements AutoCloseable {
     private static final int KEEPALIVE_SECONDS = 10;
 
     /** Warns, with a stack trace, whenever a reader closes a stream that has data queued, which here is routine. */
-    private static final Logger STREAM_ERRORS =
-            Logger.getLogger("io.grpc.netty.shaded.io.grpc.netty.NettyServerHandler");
+    private static final Logger STREAM_ERRORS = Logger.getLogger("io.grpc.netty.NettyServerHandler");
 
     static {
         STREAM_ERRORS.setLevel(Level.SEVERE);
@@ -59,10 +61,12 @@ final class Sockets implements AutoCloseable {
     final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
             THREADS, Thread.ofPlatform().daemon().name("net-", 0).factory(), NioIoHandler.newFactory());
 
+    private final Addresses addresses;
     private final ChannelCredentials asClient;
     private final ServerCredentials asServer;
 
-    Sockets(String node, Optional<Path> tlsFolder) throws IOException {
+    Sockets(String node, Optional<Path> tlsFolder, Addresses addresses) throws IOException {
+        this.addresses = addresses;
         if (tlsFolder.isEmpty()) {
             asClient = InsecureChannelCredentials.create();
             asServer = InsecureServerCredentials.create();
@@ -85,7 +89,8 @@ final class Sockets implements AutoCloseable {
     Server listen(Topology.Node self, HandlerRegistry handlers) throws IOException {
         return NettyServerBuilder.forAddress(
                         new InetSocketAddress(InetAddress.getByName(self.host()), self.port()), asServer)
-                .channelType(NioServerSocketChannel.class)
+                .channelFactory(Sockets::limitedListener)
+                .handshakeTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .bossEventLoopGroup(loops)
                 .workerEventLoopGroup(loops)
                 .executor(callbacks)
@@ -100,9 +105,17 @@ final class Sockets implements AutoCloseable {
                 .start();
     }
 
-    /** The host name is resolved through InetAddress, afresh for each channel. */
-    ManagedChannel dial(Topology.Node peer, boolean sameSite) {
-        return NettyChannelBuilder.forAddress(peer.host(), peer.port(), asClient)
+    private static ServerChannel limitedListener() {
+        ServerChannel listener = new NioServerSocketChannel();
+        listener.pipeline().addLast(new ConnectionLimit(ConnectionLimit.shareOfDescriptors()));
+        return listener;
+    }
+
+    /** The name is resolved afresh for each channel. The certificate must name the peer, even through a tunnel. */
+    ManagedChannel dial(String site, Topology.Node peer, boolean sameSite) {
+        InetSocketAddress address = addresses.of(site, peer, peer.port());
+        return NettyChannelBuilder.forAddress(address.getHostString(), address.getPort(), asClient)
+                .overrideAuthority(authorityOf(peer))
                 .channelType(NioSocketChannel.class)
                 .eventLoopGroup(loops)
                 .executor(callbacks)
@@ -112,6 +125,11 @@ final class Sockets implements AutoCloseable {
                 .maxInboundMessageSize(Protocol.MAX_MESSAGE_BYTES)
                 .flowControlWindow(sameSite ? NEAR_WINDOW_BYTES : FAR_WINDOW_BYTES)
                 .build();
+    }
+
+    private static String authorityOf(Topology.Node peer) {
+        boolean isBareIpv6 = peer.host().contains(":") && !peer.host().startsWith("[");
+        return (isBareIpv6 ? "[" + peer.host() + "]" : peer.host()) + ":" + peer.port();
     }
 
     @Override

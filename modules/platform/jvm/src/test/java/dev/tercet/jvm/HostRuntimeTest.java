@@ -141,8 +141,8 @@ class HostRuntimeTest extends RuntimeContract {
     @Test
     void aConnectionThatSwallowsEverythingIsReplaced() throws IOException {
         stopFar();
-        ServerSocket blackHole =
-                new ServerSocket(topology.node("b-1").orElseThrow().port(), 1, InetAddress.getByName("localhost"));
+        ServerSocket blackHole = new ServerSocket(
+                topology.node("b-1").orElseThrow().tunnelPort(), 1, InetAddress.getByName("localhost"));
         near().network().call("b-1", RPC, SMALL, LONG_MILLIS);
         try (var _ = blackHole.accept()) {
             blackHole.close();

@@ -1,5 +1,6 @@
 package dev.tercet.jvm;
 
+import dev.tercet.jvm.tunnel.Tunnels;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
@@ -14,17 +15,20 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The real runtime of one node, in the test's own process. */
-record RealNode(HostScheduler scheduler, GrpcNetwork network, Platform platform) implements AutoCloseable {
+record RealNode(HostScheduler scheduler, Tunnels tunnels, GrpcNetwork network, Platform platform)
+        implements AutoCloseable {
     /** Below the storage tests' ports, and those that the kernel may hand out while a node is stopped. */
-    private static final AtomicInteger NEXT_PORT = new AtomicInteger(1_100 + new Random().nextInt(2_800));
+    private static final AtomicInteger NEXT_PORT = new AtomicInteger(1_100 + new Random().nextInt(2_300));
 
     static RealNode start(Topology topology, String name, Path data, Optional<Path> tls) {
         try {
             HostScheduler scheduler = new HostScheduler(() -> 0, () -> {});
-            GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, name, tls);
+            Tunnels tunnels = Tunnels.listen(topology, name);
+            GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, name, tls, tunnels);
             Disk disk = new FileDisk(data.resolve(name));
             return new RealNode(
                     scheduler,
+                    tunnels,
                     network,
                     new Platform(scheduler, scheduler.scope(), network, null, null, disk, 1, 0, network::bytesSent));
         } catch (IOException e) {
@@ -41,11 +45,13 @@ record RealNode(HostScheduler scheduler, GrpcNetwork network, Platform platform)
         return new Topology.Site(name, "1", 1, 1, 0, List.of(new Topology.Node(name + "-1", "localhost", port, 0)));
     }
 
-    /** Never the same one twice. */
+    /** A node's port whose tunnel port is free too, and never the same one twice. */
     static int freePort() {
         while (true) {
-            try (ServerSocket socket = new ServerSocket(NEXT_PORT.getAndIncrement())) {
-                return socket.getLocalPort();
+            Topology.Node node = new Topology.Node("any", "localhost", NEXT_PORT.getAndAdd(6), 0);
+            try (ServerSocket _ = new ServerSocket(node.port());
+                    ServerSocket _ = new ServerSocket(node.tunnelPort())) {
+                return node.port();
             } catch (BindException taken) {
                 // The next one, then.
             } catch (IOException e) {
@@ -57,6 +63,7 @@ record RealNode(HostScheduler scheduler, GrpcNetwork network, Platform platform)
     @Override
     public void close() {
         network.close();
+        tunnels.close();
         scheduler.close();
     }
 }

@@ -3,42 +3,56 @@ package dev.tercet.cluster;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Calls what {@link Membership#network} serves at other sites, through a third site when the link is down or choked. */
+/** Makes calls to other sites, through a third site if {@link LinkHealth} knows no good direct link. */
 public final class Courier {
-    private static final int CHOKED_EXTRA_MILLIS = 1_000;
-
     private final Platform platform;
-    private final Membership membership;
+    private final ClusterState state;
+    private final Peers peers;
+    private final LinkHealth links;
+    private final Mesh mesh;
 
     public Courier(Platform platform, Membership membership) {
         this.platform = platform;
-        this.membership = membership;
+        this.state = membership.state();
+        this.peers = membership.peers();
+        this.links = membership.links();
+        this.mesh = membership.mesh();
     }
 
     /** Like {@link Network#call}, but fails at once with SITE_UNREACHABLE if no way there is known to work. */
     public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
-        Topology topology = membership.record().topology();
+        Topology topology = state.record().topology();
         int site = topology.siteOf(node);
-        int roundTripMillis = membership.roundTripMillis(membership.site(), site);
-        if (roundTripMillis < 0
-                || roundTripMillis > topology.roundTripMs(membership.site(), site) + CHOKED_EXTRA_MILLIS) {
-            for (int via : membership.detours(site)) {
-                List<String> relays = membership.liveNodes(via);
-                if (!relays.isEmpty()) {
-                    String relay = relays.get(platform.scheduler().random().nextInt(relays.size()));
-                    return membership.mesh().callThrough(relay, node, rpc, request, timeoutMillis);
-                }
-            }
+        List<String> relays = site == state.site() ? List.of() : relaysTo(site);
+        if (!relays.isEmpty()) {
+            platform.counters().increment(Counter.DETOURED_CALLS);
+            String relay = relays.get(platform.scheduler().random().nextInt(relays.size()));
+            return mesh.callThrough(relay, node, rpc, request, timeoutMillis);
         }
-        if (roundTripMillis < 0 && membership.isSettled()) {
+        if (!links.isLinkUp(state.site(), site) && peers.isSettled()) {
             return CompletableFuture.failedFuture(new TercetException(
                     ErrorCode.SITE_UNREACHABLE, "site " + topology.siteName(site) + " is out of reach"));
         }
-        return membership.network().call(node, rpc, request, timeoutMillis);
+        return mesh.call(node, rpc, request, timeoutMillis);
+    }
+
+    /** The live nodes of the third site on the best route. There are none if that route is the direct one. */
+    private List<String> relaysTo(int site) {
+        for (LinkHealth.Route route : links.routes(site)) {
+            if (route.nextSite() == site && !links.delaysCalls(site)) {
+                break;
+            }
+            if (route.nextSite() != site && !peers.liveNodes(route.nextSite()).isEmpty()) {
+                return peers.liveNodes(route.nextSite());
+            }
+        }
+        return List.of();
     }
 }

@@ -1,26 +1,111 @@
 package dev.tercet.cluster;
 
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Backoff;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.LinkTuning;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** What is known of the links between sites, and of the paths between nodes. */
+/**
+ * This node's one view of the network. Feeds, logs and calls report their failures here, and ask it which way to go.
+ * It combines three sources:
+ *
+ * <ul>
+ *   <li>Gossip says which links between sites are up, and what their round trips are.
+ *   <li>A {@link SiteLink} says whether a link that is up is suspect or slow. Only logs avoid a suspect link. A slow one
+ *       is gossiped and everything at both ends avoids it; otherwise each stage of the data's path would find it out in
+ *       turn, and T would wait for them all.
+ *   <li>{@link Paths} says which single nodes can be reached only through a relay.
+ * </ul>
+ */
 public final class LinkHealth {
+    /** Stands for the time of a failure that has not happened, or no longer counts. */
+    public static final long NEVER = Long.MIN_VALUE;
+
+    /**
+     * A way to another site.
+     *
+     * @param nextSite the destination itself, or a third site that passes traffic on
+     * @param failedAtMillis when it failed, while it is being avoided, or else {@link #NEVER}
+     */
+    public record Route(int nextSite, long failedAtMillis) {}
+
+    private final Scheduler scheduler;
+    private final LinkTuning tuning;
     private final ClusterState state;
     private final Peers peers;
     private final Paths paths;
-    private final SlowLinks slowLinks;
+    private final LinkProbe probe;
+    private final SiteLink[] links;
+    /** By destination, and then by the third site. */
+    private final Backoff[][] detours;
 
-    LinkHealth(ClusterState state, Peers peers, Paths paths, SlowLinks slowLinks) {
+    private final long[][] reportedSlowUntilMillis;
+
+    LinkHealth(Platform platform, ClusterState state, Peers peers, Mesh mesh) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().links();
         this.state = state;
         this.peers = peers;
-        this.paths = paths;
-        this.slowLinks = slowLinks;
+        this.paths = mesh.paths();
+        this.probe = new LinkProbe(platform, state, peers, mesh);
+        int sites = state.record().sites();
+        links = new SiteLink[sites];
+        Arrays.setAll(
+                links,
+                site -> new SiteLink(
+                        platform,
+                        topology().siteName(site),
+                        () -> isUpAtBothEnds(state.site(), site),
+                        () -> probe.passes(site)));
+        detours = new Backoff[sites][sites];
+        Stream.of(detours).forEach(row -> Arrays.setAll(row, _ -> SiteLink.newBackoff(platform)));
+        reportedSlowUntilMillis = new long[sites][sites];
+        Stream.of(reportedSlowUntilMillis).forEach(row -> Arrays.fill(row, NEVER));
     }
 
-    public SlowLinks slowLinks() {
-        return slowLinks;
+    void start() {
+        probe.serve();
+    }
+
+    /**
+     * The ways to another site, best first: those without a slow link, and of those the shortest. If all have failed,
+     * the one that did so longest ago comes first. The direct route is left out only if it is down and there is another.
+     */
+    public List<Route> routes(int to) {
+        int here = state.site();
+        List<Integer> thirdSites = IntStream.range(0, links.length)
+                .filter(via -> via != here && via != to && isUpAtBothEnds(here, via) && isUpAtBothEnds(via, to))
+                .boxed()
+                .sorted(Comparator.comparingDouble(
+                        via -> topology().roundTripMs(here, via) + topology().roundTripMs(via, to)))
+                .toList();
+        boolean hasDirect = isUpAtBothEnds(here, to) || thirdSites.isEmpty();
+        return Stream.concat(hasDirect ? Stream.of(to) : Stream.empty(), thirdSites.stream())
+                .map(next -> new Route(next, failedAtMillis(to, next)))
+                .sorted(Comparator.comparingLong(Route::failedAtMillis)
+                        .thenComparing(route -> isSlow(here, route.nextSite) || isSlow(route.nextSite, to)))
+                .toList();
+    }
+
+    /** Reports that a feed by this route fell silent or lost ground. */
+    public void routeFailed(int to, int nextSite) {
+        if (nextSite == to) {
+            links[to].foundSlow();
+        } else if (!detours[to][nextSite].isWaiting()) {
+            // Either of a detour's two links may be at fault, and each has direct feeds that will say so.
+            detours[to][nextSite].fail();
+        }
+    }
+
+    /** Reports that a write to a node at another site failed or was slow. */
+    public void writeFailed(int site, String node) {
+        links[site].writeFailed(node);
     }
 
     /** As measured from the first site; negative if the direct link is down. */
@@ -39,45 +124,58 @@ public final class LinkHealth {
         return roundTripMillis(from, to) >= 0;
     }
 
-    /** The two ends differ when only one site's leader has lost the link, since the other end then calls another node. */
-    public boolean isLinkUpAtBothEnds(int one, int other) {
-        return isLinkUp(one, other) && isLinkUp(other, one);
-    }
-
-    /** Whether a relay is needed to reach the node from this one, which the bookies' protocol cannot use. */
-    public boolean needsRelay(String node) {
-        Topology topology = state.record().topology();
-        return !node.equals(state.self())
-                && topology.node(node).isPresent()
-                && (paths.isBroken(node) || paths.hasLost(topology.siteOf(node)));
-    }
-
-    public boolean isHardToReach(String node) {
-        return needsRelay(node) || !node.equals(state.self()) && isStranded(node);
+    /** Whether a node at either end says so. */
+    public boolean isSlow(int one, int other) {
+        return Math.max(reportedSlowUntilMillis[one][other], reportedSlowUntilMillis[other][one])
+                > scheduler.monotonicMillis();
     }
 
     /**
-     * Both ends of a broken path see it. The one with broken paths to several sites, and to more than a neighbour has,
-     * is at fault. It may be unable to write a log, since no relay carries the registry's or the bookies' traffic.
+     * For sorting sites that a log could write to: {@link #NEVER} if nothing speaks against the direct link, and higher
+     * the more recently it failed. The death of the node whose write failed clears the link of suspicion.
+     */
+    public long suspectSinceMillis(int site) {
+        SiteLink link = links[site];
+        if (link.state() == SiteLink.State.SLOW
+                || (link.state() == SiteLink.State.SUSPECT && peers.isAlive(link.failedNode()))) {
+            return link.failedAtMillis();
+        }
+        return isSlow(state.site(), site) ? NEVER + 1 : NEVER;
+    }
+
+    /** Whether the last failed write to the site went to this node, and no probe has got through since. */
+    public boolean isSuspect(int site, String node) {
+        return links[site].state() != SiteLink.State.HEALTHY && node.equals(links[site].failedNode());
+    }
+
+    /** Whether this node can reach the other only through a relay, which BookKeeper's protocol cannot use. */
+    public boolean needsRelay(String node) {
+        return !node.equals(state.self())
+                && topology().node(node).isPresent()
+                && (paths.isBroken(node) || paths.hasLost(topology().siteOf(node)));
+    }
+
+    public boolean isHardToReach(String node) {
+        return needsRelay(node) || (!node.equals(state.self()) && isStranded(node));
+    }
+
+    /**
+     * Whether the node is partly partitioned. Both ends of a broken path see it, so the node at fault is taken to be the
+     * one with broken paths to several sites, and to more than a neighbour has. It may be unable to write a log, since
+     * no relay carries ZooKeeper's or BookKeeper's traffic.
      */
     public boolean isStranded(String node) {
         ClusterRecord record = state.record();
         int broken = brokenSites(node);
         return broken >= Math.min(2, record.sites() - record.retired().size() - 1)
-                && peers.liveNodes(record.topology().siteOf(node)).stream()
-                        .anyMatch(other -> brokenSites(other) < broken);
+                && peers.liveNodes(topology().siteOf(node)).stream().anyMatch(other -> brokenSites(other) < broken);
     }
 
-    /** The third sites through which this one can reach another, shortest detour first. */
-    public List<Integer> detours(int to) {
-        Topology topology = state.record().topology();
-        int site = state.site();
-        return IntStream.range(0, state.record().sites())
-                .filter(via -> via != site && via != to && isLinkUpAtBothEnds(site, via) && isLinkUpAtBothEnds(via, to))
-                .boxed()
-                .sorted(Comparator.comparingDouble(
-                        via -> topology.roundTripMs(site, via) + topology.roundTripMs(via, to)))
-                .toList();
+    /** Whether the direct link is down or has a long queue at this moment. Calls cannot wait for it to be found slow. */
+    boolean delaysCalls(int to) {
+        int roundTripMillis = roundTripMillis(state.site(), to);
+        return roundTripMillis < 0
+                || roundTripMillis > topology().roundTripMs(state.site(), to) + tuning.congestedMillis;
     }
 
     /** For this node's own report. */
@@ -85,12 +183,40 @@ public final class LinkHealth {
         return paths.brokenSites();
     }
 
-    /** Takes note of what another node's report says about links. */
+    /** For this node's own report. */
+    List<Integer> slowSites() {
+        return IntStream.range(0, links.length)
+                .filter(site -> links[site].state() == SiteLink.State.SLOW)
+                .boxed()
+                .toList();
+    }
+
+    /** Takes note of what a node's report says about links. */
     void hear(Report report) {
-        slowLinks.hear(state.record().topology().siteOf(report.node()), report.slowSites());
+        for (int site : report.slowSites()) {
+            reportedSlowUntilMillis[topology().siteOf(report.node())][site] =
+                    scheduler.monotonicMillis() + tuning.slowReportMillis;
+        }
+    }
+
+    private long failedAtMillis(int to, int nextSite) {
+        if (nextSite == to) {
+            return links[to].state() == SiteLink.State.SLOW ? links[to].failedAtMillis() : NEVER;
+        }
+        Backoff detour = detours[to][nextSite];
+        return detour.isWaiting() ? detour.failedAtMillis() : NEVER;
+    }
+
+    /** The two ends differ when only one site's leader has lost the link, since the other end then calls another node. */
+    private boolean isUpAtBothEnds(int one, int other) {
+        return isLinkUp(one, other) && isLinkUp(other, one);
     }
 
     private int brokenSites(String node) {
         return peers.report(node).map(Report::brokenSites).orElse(0);
+    }
+
+    private Topology topology() {
+        return state.record().topology();
     }
 }

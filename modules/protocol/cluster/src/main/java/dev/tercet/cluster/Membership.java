@@ -29,7 +29,7 @@ public final class Membership {
         peers = new Peers(platform, state);
         clock = new AgreedClock(platform);
         mesh = new Mesh(platform, state, peers);
-        links = new LinkHealth(state, peers, mesh.paths(), new SlowLinks(platform.scheduler(), record.sites()));
+        links = new LinkHealth(platform, state, peers, mesh);
         scrubber = new Scrubber(platform.scheduler());
         reporter = new Reporter(platform, state, clock, links, scrubber, boot);
         memory = new MemoryBudget(platform, state, clock, reporter::memoryBytes);
@@ -39,6 +39,7 @@ public final class Membership {
     public void start() {
         mesh.learn(state.record().topology());
         mesh.start(platform.scope());
+        links.start();
         platform.scope().spawn("disk watch", reporter::watchDisk);
         new Gossip(platform, mesh, state, peers, links, reporter, new ClockSync(platform, state, clock)).start();
     }
@@ -119,10 +120,6 @@ public final class Membership {
         state.learn(committed);
     }
 
-    public SlowLinks slowLinks() {
-        return links.slowLinks();
-    }
-
     public boolean isSettled() {
         return peers.isSettled();
     }
@@ -171,10 +168,6 @@ public final class Membership {
         return links.isLinkUp(from, to);
     }
 
-    public boolean isLinkUpAtBothEnds(int one, int other) {
-        return links.isLinkUpAtBothEnds(one, other);
-    }
-
     public boolean needsRelay(String node) {
         return links.needsRelay(node);
     }
@@ -185,10 +178,6 @@ public final class Membership {
 
     public boolean isStranded(String node) {
         return links.isStranded(node);
-    }
-
-    public List<Integer> detours(int to) {
-        return links.detours(to);
     }
 
     public boolean hasVerifiedCopy(Part part, long epoch) {

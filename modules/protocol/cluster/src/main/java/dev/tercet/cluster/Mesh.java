@@ -17,18 +17,19 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The network, mended: when two nodes cannot reach each other but a neighbour reaches both, calls and streams go
- * through the neighbour. So the rest of the protocol needs to know only of dead nodes and dead links between sites.
+ * A {@link Network} that relays calls and streams through one other node while the direct path between two nodes is
+ * broken. It cannot carry BookKeeper's or ZooKeeper's traffic, so logs and lanes still avoid nodes that need a relay.
  */
 final class Mesh implements Network {
-    record Parcel(String node, String rpc, byte[] request, long timeoutMillis) {}
+    record Envelope(String node, String rpc, byte[] request, long timeoutMillis) {}
 
-    private static final Rpc<Boolean, Boolean> PROBE = new Rpc<>("mesh.probe", Boolean.class, Boolean.class);
-    private static final Rpc<Parcel, byte[]> CALL = new Rpc<>("mesh.call", Parcel.class, byte[].class);
-    private static final Rpc<Parcel, byte[]> STREAM = new Rpc<>("mesh.stream", Parcel.class, byte[].class);
-    private static final Rpc<Parcel, byte[]> FORWARD = new Rpc<>("mesh.forward", Parcel.class, byte[].class);
+    private static final Rpc<Boolean, Boolean> PING = new Rpc<>("mesh.probe", Boolean.class, Boolean.class);
+    private static final Rpc<Envelope, byte[]> CALL = new Rpc<>("mesh.call", Envelope.class, byte[].class);
+    private static final Rpc<Envelope, byte[]> STREAM = new Rpc<>("mesh.stream", Envelope.class, byte[].class);
+    private static final Rpc<Envelope, byte[]> FORWARD = new Rpc<>("mesh.forward", Envelope.class, byte[].class);
 
     private final Network direct;
     private final Scheduler scheduler;
@@ -42,13 +43,13 @@ final class Mesh implements Network {
         this.scheduler = platform.scheduler();
         this.self = state.self();
         this.paths = new Paths(
-                scheduler, state, peers, (node, relay, timeoutMillis) -> call(node, relay, PROBE, true, timeoutMillis));
+                platform, state, peers, (node, relay, timeoutMillis) -> call(node, relay, PING, true, timeoutMillis));
     }
 
     void start(Scope scope) {
         direct.serve(CALL, this::carry);
         direct.serveStream(STREAM, this::carryStream);
-        serve(PROBE, alive -> alive);
+        serve(PING, alive -> alive);
         serve(FORWARD, this::forward);
         scope.spawn("path watch", paths::keepWatch);
     }
@@ -67,9 +68,9 @@ final class Mesh implements Network {
         return reply;
     }
 
-    /** By way of a node of the caller's choice. Either leg is mended if need be. */
+    /** Calls by way of a node of the caller's choice. Either leg may itself be relayed. */
     <Q, R> CompletableFuture<R> callThrough(String stop, String node, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
-        return call(stop, FORWARD, new Parcel(node, rpc.name(), Wire.encode(request), timeoutMillis), timeoutMillis)
+        return call(stop, FORWARD, new Envelope(node, rpc.name(), Wire.encode(request), timeoutMillis), timeoutMillis)
                 .thenApply(reply -> Wire.decode(reply, rpc.reply()));
     }
 
@@ -79,8 +80,9 @@ final class Mesh implements Network {
         if (relay == null) {
             return new Watched<>(node, null, direct.open(node, rpc, request), message -> message);
         }
-        Parcel parcel = new Parcel(node, rpc.name(), Wire.encode(request), 0);
-        return new Watched<>(node, relay, direct.open(relay, STREAM, parcel), bytes -> Wire.decode(bytes, rpc.reply()));
+        Envelope envelope = new Envelope(node, rpc.name(), Wire.encode(request), 0);
+        return new Watched<>(
+                node, relay, direct.open(relay, STREAM, envelope), bytes -> Wire.decode(bytes, rpc.reply()));
     }
 
     @Override
@@ -103,58 +105,59 @@ final class Mesh implements Network {
         direct.learn(topology);
     }
 
-    private <Q, R> CompletableFuture<R> call(String node, String relay, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
+    private <Q, R> CompletableFuture<R> call(
+            String node, @Nullable String relay, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
         return relay == null
                 ? direct.call(node, rpc, request, timeoutMillis)
                 : direct.call(
                                 relay,
                                 CALL,
-                                new Parcel(node, rpc.name(), Wire.encode(request), timeoutMillis),
+                                new Envelope(node, rpc.name(), Wire.encode(request), timeoutMillis),
                                 timeoutMillis)
                         .thenApply(reply -> Wire.decode(reply, rpc.reply()));
     }
 
-    /** A relay goes on only directly, so that paths cannot loop. */
-    private byte[] carry(Parcel parcel) {
-        return parcel.node.equals(self)
-                ? served(handlers, parcel).apply(parcel.request)
-                : scheduler.await(direct.call(parcel.node, CALL, parcel, parcel.timeoutMillis));
+    /** A relay forwards only over a direct path, so that paths cannot loop. */
+    private byte[] carry(Envelope envelope) {
+        return envelope.node.equals(self)
+                ? served(handlers, envelope).apply(envelope.request)
+                : scheduler.await(direct.call(envelope.node, CALL, envelope, envelope.timeoutMillis));
     }
 
-    private void carryStream(Parcel parcel, Consumer<byte[]> out) {
-        if (parcel.node.equals(self)) {
-            served(streamHandlers, parcel).accept(parcel.request, out);
+    private void carryStream(Envelope envelope, Consumer<byte[]> out) {
+        if (envelope.node.equals(self)) {
+            served(streamHandlers, envelope).accept(envelope.request, out);
             return;
         }
-        try (Inbound<byte[]> stream = direct.open(parcel.node, STREAM, parcel)) {
+        try (Inbound<byte[]> stream = direct.open(envelope.node, STREAM, envelope)) {
             while (true) {
                 out.accept(stream.next(Scheduler.FOREVER));
             }
         }
     }
 
-    private byte[] forward(Parcel parcel) {
-        return parcel.node.equals(self)
-                ? carry(parcel)
-                : scheduler.await(call(parcel.node, FORWARD, parcel, parcel.timeoutMillis));
+    private byte[] forward(Envelope envelope) {
+        return envelope.node.equals(self)
+                ? carry(envelope)
+                : scheduler.await(call(envelope.node, FORWARD, envelope, envelope.timeoutMillis));
     }
 
-    private <H> H served(Map<String, H> byName, Parcel parcel) {
-        H handler = byName.get(parcel.rpc);
+    private <H> H served(Map<String, H> byName, Envelope envelope) {
+        H handler = byName.get(envelope.rpc);
         if (handler == null) {
-            throw new TercetException(ErrorCode.NOT_READY, self + " does not serve " + parcel.rpc);
+            throw new TercetException(ErrorCode.NOT_READY, self + " does not serve " + envelope.rpc);
         }
         return handler;
     }
 
-    /** Breaks off when its path has changed, so that the reader opens it again. */
+    /** A stream that fails when its path has changed, so that the reader opens it again. */
     private final class Watched<M, R> implements Inbound<R> {
         private final String node;
-        private final String relay;
+        private final @Nullable String relay;
         private final Inbound<M> stream;
         private final Function<M, R> unwrap;
 
-        Watched(String node, String relay, Inbound<M> stream, Function<M, R> unwrap) {
+        Watched(String node, @Nullable String relay, Inbound<M> stream, Function<M, R> unwrap) {
             this.node = node;
             this.relay = relay;
             this.stream = stream;

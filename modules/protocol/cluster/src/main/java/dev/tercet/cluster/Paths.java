@@ -1,7 +1,13 @@
 package dev.tercet.cluster;
 
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Backoff;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.Deadlines;
+import dev.tercet.platform.tuning.LinkTuning;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -12,51 +18,53 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Finds out which of the peers that this node talks to it cannot reach directly, and which neighbour still can.
  *
- * <p>Silence alone proves nothing, for the peer may be dead or this node slow. Only a reply that comes round about
- * while none comes directly counts as a broken path.
+ * <p>Silence alone proves nothing, since the peer may be dead or this node slow. A path counts as broken only if a ping
+ * through a relay is answered while direct pings are not.
  */
 final class Paths {
     private static final Logger LOG = LoggerFactory.getLogger(Paths.class);
-    private static final long TICK_MILLIS = 100;
-    private static final long PROBE_MILLIS = 400;
-    private static final long GRACE_MILLIS = 300;
-    private static final long PROBE_TIMEOUT_MILLIS = 1_500;
-    private static final long MAX_SEARCH_PAUSE_MILLIS = 2_000;
-    private static final long FORGET_MILLIS = 10_000;
     private static final int RELAYS_PER_SITE = 2;
 
-    interface Prober {
+    interface Pinger {
         /** @param relay null to go directly */
-        CompletableFuture<?> probe(String node, String relay, long timeoutMillis);
+        CompletableFuture<?> ping(String node, @Nullable String relay, long timeoutMillis);
     }
 
     private final Scheduler scheduler;
+    private final Deadlines deadlines;
+    private final LinkTuning tuning;
+    private final Counters counters;
     private final ClusterState state;
     private final Peers peers;
-    private final Prober prober;
+    private final Pinger pinger;
     private final Map<String, Path> paths = new TreeMap<>();
-    private final int[] scouted;
+    private final int[] sampledNodes;
 
-    Paths(Scheduler scheduler, ClusterState state, Peers peers, Prober prober) {
-        this.scheduler = scheduler;
+    Paths(Platform platform, ClusterState state, Peers peers, Pinger pinger) {
+        this.scheduler = platform.scheduler();
+        this.deadlines = platform.tuning().deadlines();
+        this.tuning = platform.tuning().links();
+        this.counters = platform.counters();
         this.state = state;
         this.peers = peers;
-        this.prober = prober;
-        this.scouted = new int[state.record().sites()];
+        this.pinger = pinger;
+        this.sampledNodes = new int[state.record().sites()];
     }
 
     /** The relay to use, or null for the direct way. The path is watched for a while from now on. */
+    @Nullable
     String relayTo(String node) {
         return node.equals(state.self()) || state.record().topology().node(node).isEmpty() ? null : watch(node).relay;
     }
 
-    /** Watches a direct call, whose reply makes a probe needless. */
+    /** Notes a direct call. Its reply shows that the path works, and saves a ping. */
     void calling(String node, CompletableFuture<?> reply) {
         Path path = paths.get(node);
         if (path != null) {
@@ -86,23 +94,23 @@ final class Paths {
 
     void keepWatch() {
         while (true) {
-            for (int site = 0; site < scouted.length; site++) {
+            for (int site = 0; site < sampledNodes.length; site++) {
                 if (site != state.site() && !state.record().isRetired(site)) {
-                    scout(site);
+                    watchSite(site);
                 }
             }
-            paths.values().removeIf(path -> ageMillis(path.wantedMillis) > FORGET_MILLIS);
+            paths.values().removeIf(path -> ageMillis(path.wantedMillis) > tuning.idlePeerMillis);
             paths.values().forEach(Path::tend);
-            scheduler.sleep(TICK_MILLIS);
+            scheduler.sleep(deadlines.pollMillis);
         }
     }
 
-    /** Keeps an eye on the site's voter, and while that is silent, looks for another node there that is not. */
-    private void scout(int site) {
+    /** Pings the site's voter and, while that is silent, the site's other nodes in turn until one answers. */
+    private void watchSite(int site) {
         List<String> nodes = state.record().topology().nodeNames(site);
         if (watch(nodes.getFirst()).isSilent()
-                && watch(nodes.get(scouted[site])).isSilent()) {
-            scouted[site] = (scouted[site] + 1) % nodes.size();
+                && watch(nodes.get(sampledNodes[site])).isSilent()) {
+            sampledNodes[site] = (sampledNodes[site] + 1) % nodes.size();
         }
     }
 
@@ -116,46 +124,48 @@ final class Paths {
         return scheduler.monotonicMillis() - atMillis;
     }
 
-    private static boolean succeeded(CompletableFuture<?> reply) {
+    private static boolean succeeded(@Nullable CompletableFuture<?> reply) {
         return reply != null && reply.isDone() && !reply.isCompletedExceptionally();
     }
 
     private final class Path {
         private final String node;
         private final int site;
-        private final long patienceMillis;
+        private final long silenceMillis;
+        private final Backoff searchPause = new Backoff(scheduler, deadlines.pollMillis, tuning.maxSearchPauseMillis);
         private final Map<String, CompletableFuture<?>> relayed = new LinkedHashMap<>();
-        private CompletableFuture<?> probe;
-        private CompletableFuture<?> call;
-        private String relay;
+        private @Nullable CompletableFuture<?> ping;
+        private @Nullable CompletableFuture<?> call;
+        private @Nullable String relay;
         private long wantedMillis;
         private long answeredMillis = scheduler.monotonicMillis();
-        private long probedMillis = answeredMillis - PROBE_MILLIS;
-        private long searchedMillis = probedMillis;
+        private long pingedMillis = answeredMillis - tuning.pingMillis;
 
         Path(String node) {
             Topology topology = state.record().topology();
             this.node = node;
             this.site = topology.siteOf(node);
-            this.patienceMillis = PROBE_MILLIS + GRACE_MILLIS + 2 * (long) topology.roundTripMs(state.site(), site);
+            this.silenceMillis =
+                    tuning.pingMillis + tuning.graceMillis + 2 * (long) topology.roundTripMs(state.site(), site);
         }
 
         boolean isSilent() {
-            return ageMillis(answeredMillis) > patienceMillis;
+            return ageMillis(answeredMillis) > silenceMillis;
         }
 
         void tend() {
-            if (succeeded(probe) || succeeded(call)) {
+            if (succeeded(ping) || succeeded(call)) {
                 answeredMillis = scheduler.monotonicMillis();
-                probedMillis = answeredMillis;
-                probe = null;
+                pingedMillis = answeredMillis;
+                ping = null;
                 call = null;
+                searchPause.reset();
                 relayed.clear();
                 use(null);
             }
-            if ((probe == null || probe.isDone()) && ageMillis(probedMillis) >= PROBE_MILLIS) {
-                probedMillis = scheduler.monotonicMillis();
-                probe = prober.probe(node, null, PROBE_TIMEOUT_MILLIS);
+            if ((ping == null || ping.isDone()) && ageMillis(pingedMillis) >= tuning.pingMillis) {
+                pingedMillis = scheduler.monotonicMillis();
+                ping = pinger.ping(node, null, deadlines.nodeSilenceMillis);
             }
             if (isSilent()) {
                 search();
@@ -174,39 +184,43 @@ final class Paths {
                 use(null);
                 relayed.clear();
             }
-            if (relayed.isEmpty() && ageMillis(searchedMillis) >= searchPauseMillis()) {
-                searchedMillis = scheduler.monotonicMillis();
+            if (relayed.isEmpty() && isSearchDue()) {
+                if (relay != null) {
+                    searchPause.reset();
+                }
+                searchPause.fail();
                 for (String candidate : relay != null ? List.of(relay) : candidates()) {
                     relayed.put(
                             candidate,
-                            prober.probe(
-                                    node, candidate, relay != null ? PROBE_TIMEOUT_MILLIS : promptMillis(candidate)));
+                            pinger.ping(
+                                    node,
+                                    candidate,
+                                    relay != null ? deadlines.nodeSilenceMillis : promptMillis(candidate)));
                 }
             }
         }
 
-        /** The longer that nothing has worked, the likelier it is that the peer is simply dead. */
-        private long searchPauseMillis() {
-            return relay != null
-                    ? PROBE_MILLIS
-                    : Math.clamp(ageMillis(answeredMillis) / 3, PROBE_MILLIS, MAX_SEARCH_PAUSE_MILLIS);
+        /** The longer nothing works, the likelier it is that the peer is dead. A relay in use is pinged regularly. */
+        private boolean isSearchDue() {
+            return !searchPause.isWaiting()
+                    && searchPause.failedAtMillis() <= scheduler.monotonicMillis() - tuning.pingMillis;
         }
 
-        /** On a choked link some probes get through by luck, but late. */
+        /** A new relay must answer promptly, because on a starved link some pings get through by luck, but late. */
         private long promptMillis(String candidate) {
             Topology topology = state.record().topology();
             int stop = topology.siteOf(candidate);
-            return GRACE_MILLIS
+            return tuning.graceMillis
                     + 2 * (long) (topology.roundTripMs(state.site(), stop) + topology.roundTripMs(stop, site));
         }
 
-        /** Going round a link between two sites is a matter for routes, so a third site serves only inside one. */
+        /** A third site relays only between two nodes of one site. {@link LinkHealth} handles links between sites. */
         private List<String> candidates() {
             IntStream sites = site != state.site()
                     ? IntStream.of(state.site(), site)
                     : IntStream.concat(
                             IntStream.of(site),
-                            IntStream.range(0, scouted.length).filter(other -> other != site));
+                            IntStream.range(0, sampledNodes.length).filter(other -> other != site));
             return sites.boxed().flatMap(this::someAt).toList();
         }
 
@@ -217,8 +231,9 @@ final class Paths {
             return nodes.stream().limit(RELAYS_PER_SITE);
         }
 
-        private void use(String next) {
+        private void use(@Nullable String next) {
             if (next != null && !next.equals(relay)) {
+                counters.increment(Counter.RELAYED_PATHS);
                 LOG.info("{} cannot be reached directly; going through {}", node, next);
             }
             relay = next;

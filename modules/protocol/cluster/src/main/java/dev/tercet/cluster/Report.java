@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param boot grows with every start of the node
  * @param scrubbed what the node stores, and whether that is verified
  * @param brokenSites at how many sites there is a node that it can reach only through a relay
- * @param slowSites those to which its feeds have lately found the link too slow
+ * @param slowSites those to which it has found the link too slow, until a probe gets through
  * @param siteSummary only from the site leader
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)

@@ -83,7 +83,7 @@ public final class Reporter {
                 clock.state(topology.settings().stampOf(sealed + 1)),
                 sentBySite,
                 links.brokenSites(),
-                links.slowLinks().complaints(),
+                links.slowSites(),
                 siteSummary);
     }
 }

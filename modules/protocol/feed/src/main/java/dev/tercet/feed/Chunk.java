@@ -10,9 +10,6 @@ import java.util.List;
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record Chunk(long through, List<Item> items) {
-    /** A chunk ends with the epoch that takes it past this size. */
-    public static final int TARGET_BYTES = 1 << 20;
-
     /** @param payload {@link Sections} */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     public record Item(long epoch, byte[] payload) {}

@@ -2,23 +2,27 @@ package dev.tercet.feed;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Signal;
+import dev.tercet.platform.tuning.FeedTuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The epochs after {@link #start} and through {@link #through}, in memory. */
 public final class EpochBuffer implements FeedSource {
     private final TreeMap<Long, byte[]> payloads = new TreeMap<>();
     private final Signal grown;
+    private final FeedTuning tuning;
     private long start;
     private long through;
     private long bytes;
 
-    public EpochBuffer(Scheduler scheduler, long start) {
-        this.grown = new Signal(scheduler);
+    public EpochBuffer(Platform platform, long start) {
+        this.grown = new Signal(platform.scheduler());
+        this.tuning = platform.tuning().feed();
         this.start = start;
         this.through = start;
     }
@@ -72,7 +76,7 @@ public final class EpochBuffer implements FeedSource {
 
     @Override
     public Chunk read(long after, long tags, int referencesFor) {
-        grown.await(() -> through > after, WAIT_MILLIS);
+        grown.await(() -> through > after, tuning.heartbeatMillis);
         if (after < start) {
             throw new TercetException(ErrorCode.TRIMMED, "epochs through " + start + " are gone");
         }
@@ -81,7 +85,7 @@ public final class EpochBuffer implements FeedSource {
         for (Map.Entry<Long, byte[]> entry : payloads.tailMap(after, false).entrySet()) {
             items.add(new Chunk.Item(entry.getKey(), entry.getValue()));
             size += entry.getValue().length;
-            if (size >= Chunk.TARGET_BYTES) {
+            if (size >= tuning.chunkBytes) {
                 return new Chunk(entry.getKey(), items).select(tags);
             }
         }
@@ -89,7 +93,7 @@ public final class EpochBuffer implements FeedSource {
     }
 
     /** The payload of one epoch, or null. */
-    byte[] payload(long epoch) {
+    byte @Nullable [] payload(long epoch) {
         return payloads.get(epoch);
     }
 

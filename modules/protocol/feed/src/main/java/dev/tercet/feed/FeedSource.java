@@ -2,12 +2,11 @@ package dev.tercet.feed;
 
 /** The serving end of a feed. */
 public interface FeedSource {
-    long WAIT_MILLIS = 400;
     int NO_SITE = -1;
 
     /**
-     * The next epochs, with only the sections that have one of the tags. If there are none within {@link #WAIT_MILLIS},
-     * an empty chunk through {@code after}, which serves as a heartbeat.
+     * The next epochs, with only the sections that have one of the tags. If there are none within a heartbeat's time,
+     * it returns an empty chunk through {@code after}.
      *
      * @param referencesFor the site at which {@link References} will be resolved, or {@link #NO_SITE}
      * @throws TercetException TRIMMED if epochs after {@code after} are gone for good; any other code makes the reader

@@ -1,6 +1,9 @@
 package dev.tercet.feed;
 
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Peers;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
@@ -9,20 +12,28 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A node's way to offer feeds and to read them. */
 public final class Feeds {
     private final Platform platform;
-    private final Membership membership;
+    private final ClusterState state;
+    private final Peers peers;
+    private final LinkHealth links;
+    private final Network network;
     private final Gateway gateway;
     private final Map<FeedId, FeedSource> sources = new ConcurrentHashMap<>();
     private References references = (chunk, _) -> chunk;
 
     public Feeds(Platform platform, Membership membership) {
         this.platform = platform;
-        this.membership = membership;
-        this.gateway = new Gateway(this, platform.scope());
-        membership.network().serveStream(Pull.RPC, (pull, out) -> {
+        this.state = membership.state();
+        this.peers = membership.peers();
+        this.links = membership.links();
+        this.network = membership.network();
+        this.gateway = new Gateway(platform, state, this);
+        network.serveStream(Pull.RPC, (pull, out) -> {
             try (LocalStream local = new LocalStream(pull)) {
                 while (true) {
                     long after = local.cursor;
@@ -51,15 +62,13 @@ public final class Feeds {
 
     /** Starts an empty merge of the epochs after the given one. It ends with the scope, or when closed. */
     public Merge merge(Scope scope, long after) {
-        return new Merge(this, scope.child(), after);
+        return new Merge(platform, this, scope.child(), after);
     }
 
-    Scheduler scheduler() {
-        return platform.scheduler();
-    }
-
-    Membership membership() {
-        return membership;
+    /** @param servesAs what the reader is to others; null if it consumes the feed itself */
+    Subscription subscribe(FeedId feed, long tags, long after, Pull.@Nullable Role servesAs, Consumer<Chunk> sink) {
+        Routes routes = new Routes(platform, state, peers, links, feed, servesAs);
+        return new Subscription(platform, state, this, routes, tags, after, sink);
     }
 
     References references() {
@@ -67,13 +76,11 @@ public final class Feeds {
     }
 
     Network.Inbound<Chunk> connect(String node, Pull pull) {
-        return node.equals(membership.self())
-                ? new LocalStream(pull)
-                : membership.network().open(node, Pull.RPC, pull);
+        return node.equals(state.self()) ? new LocalStream(pull) : network.open(node, Pull.RPC, pull);
     }
 
     private TercetException notHere(FeedId feed) {
-        return new TercetException(ErrorCode.NOT_READY, membership.self() + " does not serve " + feed);
+        return new TercetException(ErrorCode.NOT_READY, state.self() + " does not serve " + feed);
     }
 
     private final class LocalStream implements Network.Inbound<Chunk> {

@@ -1,44 +1,46 @@
 package dev.tercet.feed;
 
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.Sections;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
+import dev.tercet.platform.tuning.FeedTuning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches feeds from other sites once, for however many readers. It is only a cache: any node can stand in, and a
  * reader that is far from the others gets a window of its own.
  *
- * <p>A reader keeps its place for as long as its stream is open. While it catches up it may not read for a long time,
- * and be minutes of epochs from its neighbours, only because of what is buffered on the way to each.
+ * <p>A reader keeps its place for as long as its stream is open. During a catch-up, the buffers on the way to a reader
+ * can hold minutes of epochs, so a healthy reader may ask for nothing for a long time.
  */
 final class Gateway {
-    private static final long READ_AHEAD_BYTES = 4 << 20;
-    private static final long KEEP_BYTES = 24 << 20;
-    private static final long KEEP_MILLIS = 15_000;
-    private static final long NEARLY_THERE_MILLIS = 2_000;
-    private static final long IDLE_MILLIS = 5_000;
-
     private final Feeds feeds;
-    private final Scope scope;
+    private final Platform platform;
+    private final ClusterState state;
     private final Scheduler scheduler;
+    private final FeedTuning tuning;
     private final List<Window> windows = new ArrayList<>();
 
-    Gateway(Feeds feeds, Scope scope) {
+    Gateway(Platform platform, ClusterState state, Feeds feeds) {
+        this.platform = platform;
+        this.state = state;
         this.feeds = feeds;
-        this.scope = scope;
-        this.scheduler = feeds.scheduler();
-        scope.spawn("gateway", this::closeIdleWindows);
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().feed();
+        platform.scope().spawn("gateway", this::closeIdleWindows);
     }
 
     /** One stream's place in the windows. */
     final class Reader {
         private final Pull pull;
-        private Window window;
+        private @Nullable Window window;
         private long cursor;
 
         Reader(Pull pull) {
@@ -66,9 +68,10 @@ final class Gateway {
 
     private void closeIdleWindows() {
         while (true) {
-            scheduler.sleep(1_000);
+            scheduler.sleep(tuning.idleFetchMillis / 5);
             for (Window window : List.copyOf(windows)) {
-                if (window.readers.isEmpty() && scheduler.monotonicMillis() - window.readMillis > IDLE_MILLIS) {
+                if (window.readers.isEmpty()
+                        && scheduler.monotonicMillis() - window.readMillis > tuning.idleFetchMillis) {
                     window.close();
                 }
             }
@@ -78,21 +81,22 @@ final class Gateway {
     private final class Window {
         private final Pull pull;
         private final EpochBuffer buffer;
-        private final Scope upstream = scope.child();
+        private final Scope upstream = platform.scope().child();
         private final Signal wasRead = new Signal(scheduler);
         private final List<Reader> readers = new ArrayList<>();
         private long furthestReader;
         private long agedMillis = scheduler.monotonicMillis();
         private long agedThrough;
         private long readMillis;
-        private TercetException trimmed;
+        private @Nullable TercetException trimmed;
 
         Window(Pull pull, long after) {
             this.pull = pull;
-            this.buffer = new EpochBuffer(scheduler, after);
+            this.buffer = new EpochBuffer(platform, after);
             windows.add(this);
             upstream.spawn("fetch " + pull.feed(), () -> {
-                trimmed = new Subscription(feeds, pull.feed(), pull.tags(), after, pull.role(), this::accept).run();
+                trimmed = feeds.subscribe(pull.feed(), pull.tags(), after, pull.role(), this::accept)
+                        .run();
                 close();
             });
         }
@@ -102,7 +106,7 @@ final class Gateway {
                     && pull.tags() == other.tags()
                     && pull.role() == other.role()
                     && after >= buffer.start()
-                    && after <= buffer.through() + feeds.membership().record().epochs(NEARLY_THERE_MILLIS);
+                    && after <= buffer.through() + state.record().epochs(tuning.joinAheadMillis);
         }
 
         Chunk read(long after) {
@@ -125,13 +129,13 @@ final class Gateway {
         private void accept(Chunk chunk) {
             buffer.append(chunk);
             dropAged();
-            buffer.shrink(KEEP_BYTES, furthestReader);
-            wasRead.await(() -> buffer.bytesAfter(furthestReader) < READ_AHEAD_BYTES);
+            buffer.shrink(tuning.cacheBytes, furthestReader);
+            wasRead.await(() -> buffer.bytesAfter(furthestReader) < 2 * tuning.readAheadBytes);
         }
 
-        /** What was read stays a while for readers that are yet to come, and until those that are here have had it. */
+        /** Epochs stay cached for a while, for readers that connect later, and until all present readers have them. */
         private void dropAged() {
-            if (scheduler.monotonicMillis() - agedMillis >= KEEP_MILLIS) {
+            if (scheduler.monotonicMillis() - agedMillis >= tuning.cacheMillis) {
                 buffer.dropThrough(
                         readers.stream().mapToLong(reader -> reader.cursor).reduce(agedThrough, Math::min));
                 agedThrough = Math.min(furthestReader, buffer.through());

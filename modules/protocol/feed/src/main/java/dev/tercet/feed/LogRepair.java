@@ -29,6 +29,7 @@ public final class LogRepair {
     private final LogFolder folder;
     private final LogFolder unlabelled;
     private final Counters counters;
+    private final int chunkBytes;
     /** Damaged files, and copies that a crash kept from taking their place. */
     private final TreeSet<String> setAside = new TreeSet<>();
 
@@ -40,6 +41,7 @@ public final class LogRepair {
         this.folder = log.folder();
         this.unlabelled = folder.unlabelled();
         this.counters = platform.counters();
+        this.chunkBytes = platform.tuning().feed().chunkBytes;
         folder.list().stream().filter(name -> name.matches("\\d{1,18}\\..+")).forEach(setAside::add);
     }
 
@@ -98,7 +100,7 @@ public final class LogRepair {
 
     private Patch fromLog(Gap gap) {
         try {
-            return Patch.of(gap, log.read(gap.after(), Chunk.TARGET_BYTES));
+            return Patch.of(gap, log.read(gap.after(), chunkBytes));
         } catch (TercetException damage) {
             return log.gaps().stream()
                     .filter(own -> own.after() <= gap.after() && gap.after() < own.through())
@@ -117,7 +119,7 @@ public final class LogRepair {
             }
             long resumesAfter = segment.resumesAfter(gap.after());
             return resumesAfter == gap.after()
-                    ? Patch.of(gap, segment.read(gap.after(), Chunk.TARGET_BYTES))
+                    ? Patch.of(gap, segment.read(gap.after(), chunkBytes))
                     : Patch.askAgainAfter(resumesAfter);
         } catch (TercetException moreDamage) {
             scanned.remove(name);
@@ -191,7 +193,7 @@ public final class LogRepair {
         private void copyIntactRecordsBefore(long epoch) {
             long after = original.resumesAfter(copy.through());
             while (after < epoch) {
-                copy.append(after, log.read(original, after, Chunk.TARGET_BYTES));
+                copy.append(after, log.read(original, after, chunkBytes));
                 after = original.resumesAfter(copy.through());
             }
         }

@@ -1,16 +1,16 @@
 package dev.tercet.feed;
 
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads several feeds in step. An epoch comes out only when every feed has reached it; nothing advances by timeout. */
 public final class Merge implements AutoCloseable {
-    private static final long READ_AHEAD_BYTES = 2 << 20;
-
     /** @param payloads one for each feed that has something in the epoch, in the order that the feeds were added */
     public record Epoch(long epoch, List<byte[]> payloads) {}
 
@@ -18,28 +18,31 @@ public final class Merge implements AutoCloseable {
     public record Step(long through, List<Epoch> epochs) {}
 
     private final Feeds feeds;
+    private final Platform platform;
     private final Scope scope;
     private final Signal moved;
     private final List<EpochBuffer> inputs = new ArrayList<>();
-    private final Stride stride = new Stride();
+    private final StepSize stepSize;
     private long cursor;
-    private TercetException failure;
+    private @Nullable TercetException failure;
 
-    Merge(Feeds feeds, Scope scope, long after) {
+    Merge(Platform platform, Feeds feeds, Scope scope, long after) {
         this.feeds = feeds;
+        this.platform = platform;
+        this.stepSize = new StepSize(platform.tuning().feed());
         this.scope = scope;
-        this.moved = new Signal(feeds.scheduler());
+        this.moved = new Signal(platform.scheduler());
         this.cursor = after;
     }
 
     /** Adds a feed, wherever it is served. */
     public Merge add(FeedId feed, long tags) {
-        Subscription subscription = new Subscription(feeds, feed, tags, cursor, null, sinkOf(newInput()));
+        Subscription subscription = feeds.subscribe(feed, tags, cursor, null, sinkOf(newInput()));
         scope.spawn("read " + feed, () -> fail(subscription.run()));
         return this;
     }
 
-    /** Adds one source on this node, for which no replica may stand in. */
+    /** Adds one source on this node, for which no other replica may stand in. */
     public Merge add(FeedSource source, long tags) {
         EpochBuffer input = newInput();
         Consumer<Chunk> sink = sinkOf(input);
@@ -62,7 +65,8 @@ public final class Merge implements AutoCloseable {
      * @throws TercetException TRIMMED if a feed no longer has them, or whatever a local source threw
      */
     public Step next(long maxBytes, long timeoutMillis) {
-        long limitBytes = Math.min(maxBytes, stride.nextBytes(feeds.scheduler().monotonicMillis()));
+        long limitBytes =
+                Math.min(maxBytes, stepSize.nextBytes(platform.scheduler().monotonicMillis()));
         moved.await(() -> complete() > cursor || failure != null, timeoutMillis);
         if (failure != null) {
             throw failure;
@@ -87,7 +91,7 @@ public final class Merge implements AutoCloseable {
                 epochs.add(new Epoch(cursor, payloads));
             }
         }
-        stride.began(feeds.scheduler().monotonicMillis(), bytes);
+        stepSize.began(platform.scheduler().monotonicMillis(), bytes);
         moved.fire();
         return new Step(cursor, epochs);
     }
@@ -102,7 +106,7 @@ public final class Merge implements AutoCloseable {
     }
 
     private EpochBuffer newInput() {
-        inputs.add(new EpochBuffer(feeds.scheduler(), cursor));
+        inputs.add(new EpochBuffer(platform, cursor));
         return inputs.getLast();
     }
 
@@ -112,7 +116,7 @@ public final class Merge implements AutoCloseable {
             if (complete() > cursor) {
                 moved.fire();
             }
-            moved.await(() -> input.bytes() < READ_AHEAD_BYTES);
+            moved.await(() -> input.bytes() < platform.tuning().feed().readAheadBytes);
         };
     }
 

@@ -1,10 +1,12 @@
 package dev.tercet.feed;
 
-import dev.tercet.cluster.Membership;
-import dev.tercet.cluster.SlowLinks;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.LinkHealth;
+import dev.tercet.cluster.Peers;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.FeedTuning;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,139 +14,166 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The ways by which one reader can get a feed, best first, and which of them have lately let it down. */
+/** Chooses the node from which one reader gets a feed. {@link LinkHealth} says through which site. */
 final class Routes {
-    private static final long BEHIND_MILLIS = 1_000;
-    private static final long FIRST_PATH_PENALTY_MILLIS = 20_000;
-    private static final long MAX_PATH_PENALTY_MILLIS = 300_000;
-
     /** @param site of the node */
     record Route(String node, int site, Pull.Role role) {}
 
-    private record Host(String node, long head) {}
+    private record Candidate(Route route, long failedAtMillis) {}
+
+    /** @param head the newest epoch that it has reported */
+    private record Source(String node, long head) {}
 
     private final Scheduler scheduler;
-    private final Membership membership;
+    private final FeedTuning tuning;
+    private final ClusterState state;
+    private final Peers peers;
+    private final LinkHealth links;
     private final FeedId feed;
-    private final Pull.Role servesAs;
-    private final Map<String, Long> nodesShunnedUntil = new HashMap<>();
-    private final long[] pathsShunnedUntil;
-    private final long[] pathPenaltiesMillis;
+    private final Pull.@Nullable Role servesAs;
+    private final Map<String, Long> avoidedUntilMillis = new HashMap<>();
 
-    /** @param servesAs what the reader is to others; null for a final consumer */
-    Routes(Scheduler scheduler, Membership membership, FeedId feed, Pull.Role servesAs) {
-        this.scheduler = scheduler;
-        this.membership = membership;
+    /** @param servesAs what the reader is to others; null if it consumes the feed itself */
+    Routes(
+            Platform platform,
+            ClusterState state,
+            Peers peers,
+            LinkHealth links,
+            FeedId feed,
+            Pull.@Nullable Role servesAs) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().feed();
+        this.state = state;
+        this.peers = peers;
+        this.links = links;
         this.feed = feed;
         this.servesAs = servesAs;
-        this.pathsShunnedUntil = new long[membership.record().sites()];
-        this.pathPenaltiesMillis = new long[pathsShunnedUntil.length];
-        Arrays.fill(pathsShunnedUntil, Long.MIN_VALUE);
     }
 
-    /** The first route that is not shunned, or else one over the path that failed longest ago. */
+    FeedId feed() {
+        return feed;
+    }
+
+    boolean crossesWan(Route route) {
+        return route.site != state.site();
+    }
+
+    boolean isAlive(Route route) {
+        return peers.isAlive(route.node);
+    }
+
+    boolean beginsWithSlowLink(Route route) {
+        return links.isSlow(state.site(), route.site);
+    }
+
+    /** Empty while no node is known to serve the feed. */
     Optional<Route> best() {
         long now = scheduler.monotonicMillis();
-        return candidates().stream()
-                .min(Comparator.comparingLong((Route route) -> pathShunnedSince(route.site, now))
-                        .thenComparingLong(route -> Math.max(now, nodesShunnedUntil.getOrDefault(route.node, now))));
+        return candidates()
+                .min(Comparator.comparingLong(Candidate::failedAtMillis)
+                        .thenComparingLong(
+                                candidate -> Math.max(now, avoidedUntilMillis.getOrDefault(candidate.route.node, now))))
+                .map(Candidate::route);
     }
 
-    private long pathShunnedSince(int site, long now) {
-        return pathsShunnedUntil[site] > now ? pathsShunnedUntil[site] - pathPenaltiesMillis[site] : Long.MIN_VALUE;
+    boolean hasBetterThan(Route route) {
+        return !best().orElse(route).equals(route);
     }
 
-    /** The newest epoch that any host is known to have. */
-    long head() {
-        return hosts().stream().mapToLong(Host::head).max().orElse(0);
+    /** Whether a source is known to be well ahead of the cursor. */
+    boolean isBehind(long cursor) {
+        return head(sources()) - cursor > state.record().epochs(tuning.behindMillis);
     }
 
     /** Whether the route leads to a replica that has nothing after the cursor, while the other replica has. */
-    boolean hasRunDry(Route route, long cursor) {
-        return head() > cursor
-                && hosts().stream().anyMatch(host -> host.node.equals(route.node) && host.head <= cursor);
+    boolean leadsToStalledReplica(Route route, long cursor) {
+        List<Source> sources = sources();
+        return head(sources) > cursor
+                && sources.stream().anyMatch(source -> source.node.equals(route.node) && source.head <= cursor);
     }
 
-    void shunNode(Route route, long millis) {
-        nodesShunnedUntil.put(route.node, scheduler.monotonicMillis() + millis);
+    void avoidNode(Route route, long millis) {
+        avoidedUntilMillis.put(route.node, scheduler.monotonicMillis() + millis);
     }
 
-    /** Avoids the link to the route's site, for longer each time that it fails again soon after being forgiven. */
-    void shunPath(Route route) {
-        long now = scheduler.monotonicMillis();
-        boolean again = pathsShunnedUntil[route.site] > now - FIRST_PATH_PENALTY_MILLIS;
-        pathPenaltiesMillis[route.site] = again
-                ? Math.min(2 * pathPenaltiesMillis[route.site], MAX_PATH_PENALTY_MILLIS)
-                : FIRST_PATH_PENALTY_MILLIS;
-        pathsShunnedUntil[route.site] = now + pathPenaltiesMillis[route.site];
-        if (route.role == Pull.Role.SOURCE) {
-            membership.slowLinks().complain(route.site, pathPenaltiesMillis[route.site]);
+    /** Blames the links that the route crosses. */
+    void reportSlow(Route route) {
+        List<Source> sources = sources();
+        if (!sources.isEmpty()) {
+            links.routeFailed(route.role == Pull.Role.SOURCE ? route.site : siteOf(sources), route.site);
         }
     }
 
-    private List<Route> candidates() {
-        List<Host> hosts = hosts();
-        if (hosts.isEmpty()) {
-            return List.of();
+    /** In order of preference. */
+    private Stream<Candidate> candidates() {
+        List<Source> sources = sources();
+        if (sources.isEmpty()) {
+            return Stream.empty();
         }
-        int home = membership.record().topology().siteOf(hosts.getFirst().node);
-        long current = head() - membership.record().epochs(BEHIND_MILLIS);
-        List<Route> direct = hosts.stream()
-                .sorted(Comparator.comparing((Host host) -> host.head < current)
-                        .thenComparing(host -> membership.isHardToReach(host.node))
-                        .thenComparing(host -> !host.node.equals(membership.self())))
-                .map(host -> new Route(host.node, home, Pull.Role.SOURCE))
-                .toList();
-        if (home == membership.site() || servesAs == Pull.Role.RELAY) {
-            return direct;
+        int home = siteOf(sources);
+        if (home == state.site() || servesAs == Pull.Role.RELAY) {
+            return direct(sources).map(route -> new Candidate(route, LinkHealth.NEVER));
         }
         if (servesAs == null) {
-            return spread(membership.site(), Pull.Role.GATEWAY);
+            return spread(state.site(), Pull.Role.GATEWAY).map(route -> new Candidate(route, LinkHealth.NEVER));
         }
-        List<Route> detours = membership.detours(home).stream()
-                .flatMap(via -> spread(via, Pull.Role.RELAY).stream())
-                .toList();
-        boolean hasLink = membership.isLinkUpAtBothEnds(membership.site(), home) || detours.isEmpty();
-        return Stream.concat(hasLink ? direct.stream() : Stream.empty(), detours.stream())
-                .sorted(Comparator.comparing(route -> crossesSlowLink(route, home)))
-                .toList();
+        return links.routes(home).stream()
+                .flatMap(way -> (way.nextSite() == home ? direct(sources) : spread(way.nextSite(), Pull.Role.RELAY))
+                        .map(route -> new Candidate(route, way.failedAtMillis())));
     }
 
-    private boolean crossesSlowLink(Route route, int home) {
-        SlowLinks links = membership.slowLinks();
-        return links.isSlow(membership.site(), route.site) || links.isSlow(route.site, home);
+    private Stream<Route> direct(List<Source> sources) {
+        long current = head(sources) - state.record().epochs(tuning.behindMillis);
+        int home = siteOf(sources);
+        return sources.stream()
+                .sorted(Comparator.comparing((Source source) -> source.head < current)
+                        .thenComparing(source -> links.isHardToReach(source.node))
+                        .thenComparing(source -> !source.node.equals(state.self())))
+                .map(source -> new Route(source.node, home, Pull.Role.SOURCE));
     }
 
     /** A site's live nodes, in an order that all readers agree on and that differs from feed to feed. */
-    private List<Route> spread(int site, Pull.Role role) {
-        List<String> nodes = new ArrayList<>(membership.record().topology().nodeNames(site));
+    private Stream<Route> spread(int site, Pull.Role role) {
+        List<String> nodes = new ArrayList<>(state.record().topology().nodeNames(site));
         Collections.rotate(
                 nodes,
-                feed.site() * membership.record().settings().lanesPerSite()
+                feed.site() * state.record().settings().lanesPerSite()
                         + feed.index()
-                        + feed.kind().ordinal());
+                        + List.of(FeedId.Kind.values()).indexOf(feed.kind()));
         return nodes.stream()
-                .filter(membership::isAlive)
-                .sorted(Comparator.comparing(membership::isHardToReach))
-                .map(node -> new Route(node, site, role))
-                .toList();
+                .filter(peers::isAlive)
+                .sorted(Comparator.comparing(links::isHardToReach))
+                .map(node -> new Route(node, site, role));
     }
 
-    private List<Host> hosts() {
-        Stream<Host> hosts = switch (feed.kind()) {
-            case LANE ->
-                membership.lane(feed.site(), feed.index()).stream()
-                        .map(lane -> new Host(lane.node(), lane.report().sealed()));
-            case FIRST_SEEN ->
-                membership.slices(feed.part()).stream()
-                        .map(slice -> new Host(slice.node(), slice.report().deduplicated()));
-            case CREDITS ->
-                membership.slices(feed.part()).stream()
-                        .map(slice -> new Host(slice.node(), slice.report().applied()));
-        };
-        List<Host> replicas = hosts.toList();
-        // Sites favour different replicas, so a difference between replicas shows when the tallies compare totals.
-        return membership.site() % 2 == 0 ? replicas : replicas.reversed();
+    private List<Source> sources() {
+        List<Source> sources = (switch (feed.kind()) {
+                    case LANE ->
+                        peers.lane(feed.site(), feed.index()).stream()
+                                .map(lane ->
+                                        new Source(lane.node(), lane.report().sealed()));
+                    case FIRST_SEEN ->
+                        peers.slices(feed.part()).stream()
+                                .map(slice ->
+                                        new Source(slice.node(), slice.report().deduplicated()));
+                    case CREDITS ->
+                        peers.slices(feed.part()).stream()
+                                .map(slice ->
+                                        new Source(slice.node(), slice.report().applied()));
+                })
+                .toList();
+        // Sites prefer different replicas, so a difference between the two shows when the tallies compare totals.
+        return state.site() % 2 == 0 ? sources : sources.reversed();
+    }
+
+    /** A lane is served from another site than its own while that one is away. */
+    private int siteOf(List<Source> sources) {
+        return state.record().topology().siteOf(sources.getFirst().node);
+    }
+
+    private static long head(List<Source> sources) {
+        return sources.stream().mapToLong(Source::head).max().orElse(0);
     }
 }

@@ -98,6 +98,19 @@ class FeedsTest {
     }
 
     @Test
+    void aStarvedLinkIsProbedWithoutDelayingTheFeedAndIsUsedAgainOnceRepaired() {
+        world.starveLink(0, 1, 0.8);
+        world.runFor(15_000);
+        assertThat(worstLagEpochs(180_000)).isLessThan(5);
+
+        world.heal();
+        assertThat(worstLagEpochs(310_000)).isLessThan(5);
+        long before = sentToB();
+        world.runFor(10_000);
+        assertThat(sentToB() - before).isBetween(1_900_000L, 2_200_000L);
+    }
+
+    @Test
     void eitherNodeCanBeTheGateway() {
         for (String paused : List.of("b-1", "b-2")) {
             world.machine(paused).pause();
@@ -122,7 +135,7 @@ class FeedsTest {
     }
 
     private void write(Platform platform, Membership membership, Feeds feeds) {
-        EpochBuffer buffer = new EpochBuffer(platform.scheduler(), 0);
+        EpochBuffer buffer = new EpochBuffer(platform, 0);
         byte[] payload = Sections.of(0, new byte[20_000], 20_000);
         feeds.offer(platform.scope(), LANE, buffer);
         membership.reporter().lanes(() -> List.of(new LaneReport(0, 0, 1, sealed, 0, 0, "c-1", true)));

@@ -81,7 +81,7 @@ class ReplicaFeedTest {
         membership.start();
         Feeds feeds = new Feeds(platform, membership);
         if (machine.site() == 0) {
-            EpochBuffer buffer = new EpochBuffer(platform.scheduler(), 0);
+            EpochBuffer buffer = new EpochBuffer(platform, 0);
             credits.put(machine.name(), buffer);
             feeds.offer(platform.scope(), FeedId.credits(PART), buffer);
             membership.reporter().slices(() -> List.of(new SliceReport(PART, 0, 0, buffer.through(), false, 0, 0)));

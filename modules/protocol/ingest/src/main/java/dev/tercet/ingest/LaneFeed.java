@@ -30,6 +30,7 @@ final class LaneFeed implements FeedSource {
 
     private final Scheduler scheduler;
     private final IngestTuning tuning;
+    private final long heartbeatMillis;
     private final long cachedEpochs;
     private final IntFunction<List<String>> liveNodes;
     private final ReplicatedLog log;
@@ -41,6 +42,7 @@ final class LaneFeed implements FeedSource {
     LaneFeed(Platform platform, long cachedEpochs, IntFunction<List<String>> liveNodes, ReplicatedLog log) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().ingest();
+        this.heartbeatMillis = platform.tuning().feed().heartbeatMillis;
         this.cachedEpochs = cachedEpochs;
         this.liveNodes = liveNodes;
         this.log = log;
@@ -65,7 +67,7 @@ final class LaneFeed implements FeedSource {
 
     @Override
     public Chunk read(long after, long tags, int referencesFor) {
-        if (!grown.await(() -> sealed() > after, WAIT_MILLIS)) {
+        if (!grown.await(() -> sealed() > after, heartbeatMillis)) {
             return Chunk.empty(after);
         }
         Function<List<SealedEpochs.Piece>, byte[]> toPayload = pieces -> payload(pieces, tags, referencesFor);
@@ -99,7 +101,7 @@ final class LaneFeed implements FeedSource {
 
     private void fill(Replay replay) {
         SealedEpochs epochs = replay.epochs;
-        long deadlineMillis = scheduler.monotonicMillis() + WAIT_MILLIS;
+        long deadlineMillis = scheduler.monotonicMillis() + heartbeatMillis;
         do {
             long sealedBefore = sealed();
             LogRecord record = replay.reader.next();

@@ -121,7 +121,7 @@ final class LaneGate {
     }
 
     private boolean logHasRoom() {
-        return stamper.stalledMillis() < tuning.stalledMillis && stamper.unconfirmedBytes() < windowBytes;
+        return stamper.stalledMillis() < tuning.logStalledMillis && stamper.unconfirmedBytes() < windowBytes;
     }
 
     private TercetException refusal() {

@@ -2,9 +2,11 @@ package dev.tercet.log;
 
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Ledgers;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
+import dev.tercet.platform.tuning.LogTuning;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -15,12 +17,13 @@ import java.util.concurrent.CompletableFuture;
  * that a ledger leaves unconfirmed are sent again to the next.
  */
 final class Appender {
-    /** @param done null for all but a record's last entry */
+    /** @param done fails if the log closes first, and is completed by the record's last entry */
     private record Pending(Entry entry, byte[] record, CompletableFuture<LogRecord> done) {}
 
     private record Sent(Pending pending, long entryId, long atMillis, CompletableFuture<Void> confirmed) {}
 
     private final Scheduler scheduler;
+    private final LogTuning tuning;
     private final Scope scope;
     private final Signal sent;
     private final Deque<Pending> waiting = new ArrayDeque<>();
@@ -33,11 +36,14 @@ final class Appender {
     private long nextEntryId;
     private long offsetBytes;
     private long mark;
+    private long confirmedMillis;
     private boolean broken;
 
     /** Continues a ledger that holds exactly the given segment. */
-    Appender(Scheduler scheduler, Scope scope, Ledgers.Writer writer, Segment segment, long windowBytes) {
-        this.scheduler = scheduler;
+    Appender(Platform platform, Scope scope, Ledgers.Writer writer, Segment segment, long windowBytes) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().log();
+        this.confirmedMillis = scheduler.monotonicMillis();
         this.scope = scope;
         this.sent = new Signal(scheduler);
         offsetBytes = segment.offsetBytes();
@@ -51,9 +57,9 @@ final class Appender {
         }
         mark = recordMark;
         CompletableFuture<LogRecord> done = new CompletableFuture<>();
-        for (Entry entry : Entry.split(record, mark, offsetBytes)) {
+        for (Entry entry : Entry.split(record, mark, offsetBytes, tuning.entryBytes)) {
             offsetBytes = entry.offsetBytes();
-            waiting.add(new Pending(entry, record, entry.endsRecord() ? done : null));
+            waiting.add(new Pending(entry, record, done));
         }
         fillWindow();
         return done;
@@ -64,7 +70,7 @@ final class Appender {
         Segment ended = confirmed;
         leaveLedger();
         use(next, ended.next(next.id(), copies), 0, nextWindowBytes);
-        send(new Pending(Entry.opening(ended), null, null));
+        send(new Pending(Entry.opening(ended), new byte[0], new CompletableFuture<>()));
         fillWindow();
         return ended;
     }
@@ -82,19 +88,20 @@ final class Appender {
         return broken;
     }
 
-    /** How long the oldest entry in flight has waited for its bookies. */
-    long delayMillis() {
-        return inFlight.isEmpty() || inFlight.getFirst().confirmed().isDone()
-                ? 0
-                : scheduler.monotonicMillis() - inFlight.getFirst().atMillis();
+    /** Whether the oldest entry in flight has waited too long. It gets more time while earlier ones keep being confirmed. */
+    boolean isSlow(long timeoutMillis) {
+        if (inFlight.isEmpty() || inFlight.getFirst().confirmed().isDone()) {
+            return false;
+        }
+        long sentMillis = inFlight.getFirst().atMillis();
+        long graceMillis = Math.clamp(confirmedMillis - sentMillis, 0, tuning.progressGraceMillis);
+        return scheduler.monotonicMillis() - sentMillis > timeoutMillis + graceMillis;
     }
 
     void close(TercetException reason) {
         leaveLedger();
         broken = true;
-        waiting.stream()
-                .filter(pending -> pending.done() != null)
-                .forEach(pending -> pending.done().completeExceptionally(reason));
+        waiting.forEach(pending -> pending.done().completeExceptionally(reason));
         waiting.clear();
     }
 
@@ -149,8 +156,9 @@ final class Appender {
             inFlight.removeFirst();
             Entry entry = oldest.pending().entry();
             inFlightBytes -= entry.encoded().length;
+            confirmedMillis = scheduler.monotonicMillis();
             confirmed = confirmed.through(oldest.entryId(), entry);
-            if (oldest.pending().done() != null) {
+            if (entry.endsRecord()) {
                 LogRecord.Place place = LogRecord.Place.of(confirmed, oldest.entryId(), entry.parts());
                 oldest.pending()
                         .done()

@@ -25,7 +25,6 @@ import java.util.stream.Stream;
  */
 final class Catalog {
     private static final int FORMAT = 1;
-    private static final long RETRY_MILLIS = 200;
 
     /**
      * @param trimmed the last segment that was trimmed away
@@ -151,7 +150,7 @@ final class Catalog {
         saving = true;
         try {
             while (!trySave()) {
-                platform.scheduler().sleep(RETRY_MILLIS);
+                platform.scheduler().sleep(platform.tuning().deadlines().retryMillis);
             }
         } finally {
             saving = false;

@@ -34,7 +34,7 @@ final class Draft {
                             .create(author, copies.get(0).node(), copies.get(1).node()));
         } catch (TercetException failed) {
             if (failed.code() != ErrorCode.NO_QUORUM) {
-                bookies.blame(copies);
+                bookies.reportFailure(copies);
             }
             throw failed;
         }
@@ -71,8 +71,8 @@ final class Draft {
     private void awaitOldest() {
         Sent oldest = inFlight.removeFirst();
         inFlightBytes -= oldest.bytes();
-        if (!Futures.succeeds(platform.scheduler(), oldest.confirmed(), bookies.patienceMillis())) {
-            bookies.blame(copies);
+        if (!Futures.succeeds(platform.scheduler(), oldest.confirmed(), bookies.timeoutMillis())) {
+            bookies.reportFailure(copies);
             throw new TercetException(ErrorCode.NO_REPLY, "the bookies " + copies + " do not confirm");
         }
     }

@@ -20,17 +20,18 @@ import java.util.List;
  */
 record Entry(int part, int parts, long mark, long offsetBytes, byte[] encoded) {
     static final int HEADER_BYTES = 21;
-    static final int MAX_BODY_BYTES = 256 << 10;
     private static final byte VERSION = 1;
 
     /** Cuts a record into entries that follow the given offset. */
-    static List<Entry> split(byte[] record, long mark, long afterBytes) {
-        int parts = Math.max(1, Math.ceilDiv(record.length, MAX_BODY_BYTES));
+    static List<Entry> split(byte[] record, long mark, long afterBytes, int maxBodyBytes) {
+        // The header has two bytes for the number of parts.
+        int bodyBytes = Math.max(maxBodyBytes, Math.ceilDiv(record.length, Short.MAX_VALUE));
+        int parts = Math.max(1, Math.ceilDiv(record.length, bodyBytes));
         List<Entry> entries = new ArrayList<>(parts);
         long offsetBytes = afterBytes;
         for (int part = 0; part < parts; part++) {
-            int from = part * MAX_BODY_BYTES;
-            int length = Math.min(MAX_BODY_BYTES, record.length - from);
+            int from = part * bodyBytes;
+            int length = Math.min(bodyBytes, record.length - from);
             offsetBytes += HEADER_BYTES + length;
             entries.add(of(part, parts, mark, offsetBytes, ByteBuffer.wrap(record, from, length)));
         }

@@ -66,14 +66,14 @@ final class Repair {
     }
 
     /**
-     * Newest first, since the oldest are the first to be trimmed. A segment that cannot be mended now is left for
+     * Newest first, since the oldest are the first to be trimmed. A segment that cannot be repaired now is left for
      * later.
      */
-    void mendAll() {
+    void repairAll() {
         for (Segment segment : List.copyOf(catalog.closed().values()).reversed()) {
             try {
                 if (catalog.closed().containsKey(segment.number())) {
-                    mend(segment);
+                    repair(segment);
                 }
             } catch (TercetException failed) {
                 if (failed.code() == ErrorCode.FENCED) {
@@ -83,7 +83,7 @@ final class Repair {
         }
     }
 
-    private void mend(Segment segment) {
+    private void repair(Segment segment) {
         List<Copy> checked = new ArrayList<>();
         for (Copy copy : segment.copies()) {
             Copy present = bookies.restarted(copy).orElse(copy);

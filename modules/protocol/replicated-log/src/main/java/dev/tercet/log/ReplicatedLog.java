@@ -4,9 +4,11 @@ import dev.tercet.cluster.Membership;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Cancelled;
+import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
+import dev.tercet.platform.tuning.LogTuning;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -29,9 +31,6 @@ public final class ReplicatedLog implements AutoCloseable {
     public static final long NO_MARK = -1;
 
     private static final Logger LOG = LoggerFactory.getLogger(ReplicatedLog.class);
-    private static final long CHECK_MILLIS = 100;
-    private static final long UPKEEP_MILLIS = 1_000;
-    private static final long SWEEP_AFTER_MILLIS = 20_000;
     private static final int SEGMENTS_PER_DOUBLING = 16;
 
     /** When a healthy ledger is closed, so that it can be trimmed. */
@@ -47,7 +46,7 @@ public final class ReplicatedLog implements AutoCloseable {
     private final Appender appender;
     private final Repair repair;
     private long openedMillis;
-    private long blamedLedger = -1;
+    private long failedLedger = -1;
     private long sweepAtMillis;
 
     private ReplicatedLog(
@@ -60,17 +59,18 @@ public final class ReplicatedLog implements AutoCloseable {
         this.bookies = bookies;
         catalog = taken.catalog();
         appender = new Appender(
-                scheduler,
+                platform,
                 scope,
                 taken.writer(),
                 taken.segment(),
                 bookies.windowBytes(taken.segment().copies()));
         repair = new Repair(platform, bookies, catalog);
+        LogTuning tuning = platform.tuning().log();
         openedMillis = scheduler.monotonicMillis();
-        sweepAtMillis = openedMillis + SWEEP_AFTER_MILLIS;
-        repeat("log-move", CHECK_MILLIS, this::moveIfDue);
-        repeat("log-repair", UPKEEP_MILLIS, repair::mendAll);
-        repeat("log-collect", UPKEEP_MILLIS, this::collectGarbage);
+        sweepAtMillis = openedMillis + tuning.sweepAfterMillis;
+        repeat("log-move", platform.tuning().deadlines().pollMillis, this::moveIfDue);
+        repeat("log-repair", tuning.upkeepMillis, repair::repairAll);
+        repeat("log-collect", tuning.upkeepMillis, this::collectGarbage);
     }
 
     /**
@@ -87,7 +87,7 @@ public final class ReplicatedLog implements AutoCloseable {
             String key,
             Rolling rolling,
             Consumer<List<String>> waitingFor) {
-        Bookies bookies = new Bookies(platform, membership);
+        Bookies bookies = new Bookies(platform, membership.state(), membership.peers(), membership.links());
         Takeover.Result taken = new Takeover(platform, bookies, waitingFor).run(scope, key);
         ReplicatedLog log = new ReplicatedLog(platform, scope.child(), key, rolling, bookies, taken);
         membership.scrubber().register(log.scope, key, log::scrub);
@@ -146,7 +146,7 @@ public final class ReplicatedLog implements AutoCloseable {
         return bookies.areSound(open.copies()) && !repair.isDamaged(open) && repair.isWhole();
     }
 
-    /** Also true once this writer has learnt that another has taken over. */
+    /** Also true once this writer has learned that another has taken over. */
     public boolean isClosed() {
         return scope.isClosed();
     }
@@ -197,20 +197,23 @@ public final class ReplicatedLog implements AutoCloseable {
 
     private void moveIfDue() {
         Segment present = appender.confirmed();
-        boolean failing = appender.isBroken() || appender.delayMillis() > bookies.patienceMillis();
-        if (failing && blamedLedger != present.ledger()) {
-            blamedLedger = present.ledger();
-            bookies.blame(present.copies());
+        boolean failing = appender.isBroken() || appender.isSlow(bookies.timeoutMillis());
+        if (failing && failedLedger != present.ledger()) {
+            failedLedger = present.ledger();
+            bookies.reportFailure(present.copies());
         }
         boolean old = scheduler.monotonicMillis() - openedMillis >= rollMillis();
         boolean large = present.offsetBytes() - catalog.open().getFirst().offsetBytes() >= rolling.afterBytes();
-        boolean suspect = blamedLedger == present.ledger() || !bookies.areSound(present.copies());
+        boolean suspect = failedLedger == present.ledger() || !bookies.areSound(present.copies());
         if (appender.isBroken()
                 || repair.isDamaged(present)
                 || old
                 || large
                 || (suspect && !bookies.best().orElse(present.copies()).equals(present.copies()))) {
             move();
+            if (suspect) {
+                platform.counters().increment(Counter.BOOKIE_FAILOVERS);
+            }
         }
     }
 
@@ -243,7 +246,7 @@ public final class ReplicatedLog implements AutoCloseable {
         scope.spawn("log-save", this::saveOrClose);
     }
 
-    /** Until the move is saved, a takeover would have to ask the old bookies too. */
+    /** Saves the move at once, since until then a takeover would have to ask the old bookies too. */
     private void saveOrClose() {
         try {
             catalog.save();

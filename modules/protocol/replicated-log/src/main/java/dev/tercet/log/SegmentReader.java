@@ -2,8 +2,11 @@ package dev.tercet.log;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Backoff;
+import dev.tercet.platform.Counter;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.LogTuning;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -14,11 +17,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads a segment's entries, ahead of the caller, from the nearer copy, and from the other when that one fails. */
 final class SegmentReader {
-    private static final long READ_AHEAD_BYTES = 8 << 20;
     private static final int MAX_READ_AHEAD = 1_024;
     private static final int SCAN_ENTRIES = 48;
     private static final int PROBES = 16;
-    private static final long FIRST_PATIENCE_MILLIS = 1_500;
     private static final int ATTEMPTS = 4;
 
     private final Platform platform;
@@ -32,7 +33,7 @@ final class SegmentReader {
         this.platform = platform;
         this.ledger = segment.ledger();
         long entryBytes = Math.max(1, catalog.bytesOf(segment) / Math.max(1, segment.last()));
-        readAhead = (int) Math.min(READ_AHEAD_BYTES / entryBytes, MAX_READ_AHEAD);
+        readAhead = (int) Math.min(platform.tuning().log().readAheadBytes / entryBytes, MAX_READ_AHEAD);
         this.nodes = new ArrayList<>(nodes);
     }
 
@@ -75,22 +76,26 @@ final class SegmentReader {
     /** Fails with NOT_FOUND only if every bookie has said that it lacks the entry. */
     private Entry readFirstOf(long entryId, long step, long last) {
         Set<String> lacking = new HashSet<>();
-        for (int attempt = 0; ; attempt++) {
+        LogTuning tuning = platform.tuning().log();
+        Backoff timeout = new Backoff(platform.scheduler(), tuning.slowMillis, tuning.maxSlowMillis);
+        while (true) {
             for (long id = reads.isEmpty() ? entryId : reads.lastKey() + step; id <= last; id += step) {
                 reads.put(id, read(platform.ledgers(), nodes.getFirst(), ledger, id));
             }
             try {
-                Entry entry = platform.scheduler().await(reads.get(entryId), FIRST_PATIENCE_MILLIS << attempt);
+                Entry entry = platform.scheduler().await(reads.get(entryId), timeout.millis());
                 reads.remove(entryId);
                 return entry;
             } catch (TercetException failed) {
+                timeout.fail();
+                platform.counters().increment(Counter.LEDGER_READ_RETRIES);
                 reads.clear();
                 boolean lacks = failed.code() == ErrorCode.NOT_FOUND;
                 if (lacks && lacking.add(nodes.getFirst()) && lacking.size() == nodes.size()) {
                     throw failed;
                 }
                 Collections.rotate(nodes, 1);
-                if (attempt + 1 == ATTEMPTS) {
+                if (timeout.failures() == ATTEMPTS) {
                     throw lacks ? new TercetException(ErrorCode.NO_REPLY, failed.getMessage()) : failed;
                 }
             }

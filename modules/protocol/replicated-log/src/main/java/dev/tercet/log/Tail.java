@@ -31,15 +31,14 @@ import org.slf4j.LoggerFactory;
  */
 final class Tail {
     private static final Logger LOG = LoggerFactory.getLogger(Tail.class);
-    private static final int TRIES_BEFORE_WARNING = 50;
     private static final int READ_AHEAD = 48;
-    private static final long RETRY_MILLIS = 200;
 
     private final Platform platform;
     private final Scheduler scheduler;
+    private final long retryMillis;
     private final Bookies bookies;
     private final Segment segment;
-    private final Signal learnt;
+    private final Signal learned;
     private final TreeMap<Long, Entry> found = new TreeMap<>();
     private final Map<String, Map<Long, Ledgers.Presence>> missing = new TreeMap<>();
     private final Set<String> lost = new TreeSet<>();
@@ -50,12 +49,13 @@ final class Tail {
     Tail(Platform platform, Scope scope, Bookies bookies, Segment segment) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
+        this.retryMillis = platform.tuning().deadlines().retryMillis;
         this.bookies = bookies;
         this.segment = segment;
-        this.learnt = new Signal(scheduler);
+        this.learned = new Signal(scheduler);
         for (String node : segment.nodes()) {
             missing.put(node, new TreeMap<>());
-            scope.spawn("log-fence", () -> interrogate(node));
+            scope.spawn("log-fence", () -> fenceAndRead(node));
         }
     }
 
@@ -71,8 +71,8 @@ final class Tail {
      * @param waitingFor is told, again and again, which absent nodes the wait cannot end without
      */
     End awaitEnd(Consumer<List<String>> waitingFor) {
-        for (int tries = 1; !learnt.await(this::hasEnded, RETRY_MILLIS); tries++) {
-            if (tries == TRIES_BEFORE_WARNING) {
+        for (int tries = 1; !learned.await(this::hasEnded, retryMillis); tries++) {
+            if (tries == platform.tuning().log().takeoverWarningMillis / retryMillis) {
                 LOG.warn(
                         "Only {} know where ledger {} ends; its lane waits until both are running",
                         segment.nodes(),
@@ -93,7 +93,7 @@ final class Tail {
 
     /** Only for a ledger that was used. */
     Entry awaitOpening() {
-        learnt.await(() -> found.containsKey(0L));
+        learned.await(() -> found.containsKey(0L));
         return found.get(0L);
     }
 
@@ -121,7 +121,7 @@ final class Tail {
         return gap > hint && unsure > 0 && unsure + silentForGood == 2;
     }
 
-    private void interrogate(String node) {
+    private void fenceAndRead(String node) {
         while (true) {
             try {
                 long confirmed = scheduler.await(platform.ledgers().fence(node, segment.ledger()));
@@ -129,10 +129,10 @@ final class Tail {
                 advance();
                 while (true) {
                     readOn(node);
-                    learnt.await(() -> !missing.get(node).containsKey(gap));
+                    learned.await(() -> !missing.get(node).containsKey(gap));
                 }
             } catch (TercetException unreachable) {
-                scheduler.sleep(RETRY_MILLIS);
+                scheduler.sleep(retryMillis);
             }
         }
     }
@@ -159,6 +159,6 @@ final class Tail {
         while (found.containsKey(gap)) {
             gap++;
         }
-        learnt.fire();
+        learned.fire();
     }
 }

@@ -18,8 +18,6 @@ import java.util.function.Consumer;
  * <p>Fencing stops the old writer's appends, and the claim stops it from moving to a ledger that is not fenced.
  */
 final class Takeover {
-    private static final long RETRY_MILLIS = 200;
-
     record Result(Catalog catalog, Ledgers.Writer writer, Segment segment) {}
 
     private final Platform platform;
@@ -35,7 +33,7 @@ final class Takeover {
         this.bookies = bookies;
     }
 
-    /** An old writer that is still alive may be moving to a new ledger. Unlike a rival, it is not given way to. */
+    /** Retries if the old writer won the compare-and-set, as it may while it moves to a new ledger. Gives up if the term has changed, because another node is then taking over. */
     Result run(Scope parent, String key) {
         Catalog catalog = new Catalog(platform, key);
         while (true) {
@@ -115,7 +113,7 @@ final class Takeover {
                 return segment;
             } catch (TercetException failed) {
                 discardDraft();
-                scheduler.sleep(RETRY_MILLIS);
+                scheduler.sleep(platform.tuning().deadlines().retryMillis);
             }
         }
     }

@@ -9,6 +9,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Ledgers;
+import dev.tercet.platform.tuning.Tuning;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -135,7 +136,7 @@ class ReplicatedLogTest {
     @Test
     void aScrubMendsEachCopyFromTheOther() {
         try (Writers writers = new Writers(9, Topologies.of(3, 2))) {
-            writers.rolling = new ReplicatedLog.Rolling(3_600_000, 4L * Entry.MAX_BODY_BYTES);
+            writers.rolling = new ReplicatedLog.Rolling(3_600_000, 4L * Tuning.SHIPPED.log().entryBytes);
             Writers.Writer writer = writers.takeOver("a-2");
             writers.write(writer, 0, 140);
             Machine partner = writers.world.machine(writer.log().partner());

@@ -11,6 +11,7 @@ import dev.tercet.model.Generation;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,7 +54,7 @@ final class Writers implements AutoCloseable {
 
     /** Every fiftieth record needs three entries. */
     static byte[] content(long mark) {
-        byte[] bytes = new byte[mark % 50 == 49 ? 2 * Entry.MAX_BODY_BYTES + 5 : (int) (mark % 50)];
+        byte[] bytes = new byte[mark % 50 == 49 ? 2 * Tuning.SHIPPED.log().entryBytes + 5 : (int) (mark % 50)];
         new SplittableRandom(mark).nextBytes(bytes);
         return bytes;
     }

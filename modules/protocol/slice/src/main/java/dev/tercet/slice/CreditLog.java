@@ -49,7 +49,7 @@ final class CreditLog implements FeedSource {
         this.generation = generation;
         this.folder = folder;
         this.onDamage = onDamage;
-        this.recent = new EpochBuffer(scheduler, membership.record().firstEpoch());
+        this.recent = new EpochBuffer(platform, membership.record().firstEpoch());
     }
 
     /** Must come before the first append. */
@@ -99,7 +99,7 @@ final class CreditLog implements FeedSource {
             throw new TercetException(ErrorCode.TRIMMED, "the credits after epoch " + after + " are gone");
         }
         try {
-            return spilled.read(after, Chunk.TARGET_BYTES).select(tags);
+            return spilled.read(after, platform.tuning().feed().chunkBytes).select(tags);
         } catch (TercetException e) {
             if (e.code() != ErrorCode.TRIMMED) {
                 LOG.error("Counting again what {} held: {}", folder, e.getMessage());

@@ -12,6 +12,7 @@ import dev.tercet.model.Sections;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.FeedTuning;
 import dev.tercet.platform.tuning.SliceTuning;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ final class FirstSeenLog implements FeedSource {
 
     private final Scheduler scheduler;
     private final SliceTuning tuning;
+    private final FeedTuning feedTuning;
     private final EpochLog log;
     private final LogRepair repair;
     private final EpochBuffer recent;
@@ -30,9 +32,10 @@ final class FirstSeenLog implements FeedSource {
     FirstSeenLog(Platform platform, EpochLog log, LogRepair repair) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().slice();
+        this.feedTuning = platform.tuning().feed();
         this.log = log;
         this.repair = repair;
-        this.recent = new EpochBuffer(scheduler, log.through());
+        this.recent = new EpochBuffer(platform, log.through());
     }
 
     long through() {
@@ -72,7 +75,7 @@ final class FirstSeenLog implements FeedSource {
         try {
             return after >= recent.start()
                     ? recent.read(after, tags, referencesFor)
-                    : log.read(after, Chunk.TARGET_BYTES).select(tags);
+                    : log.read(after, feedTuning.chunkBytes).select(tags);
         } catch (TercetException e) {
             if (e.code() == ErrorCode.TRIMMED) {
                 // The epochs left memory during the wait. The next read finds them on disk.
@@ -87,7 +90,7 @@ final class FirstSeenLog implements FeedSource {
         try {
             return read(after, tags, referencesFor);
         } catch (TercetException inGap) {
-            scheduler.sleep(WAIT_MILLIS);
+            scheduler.sleep(feedTuning.heartbeatMillis);
             return Chunk.empty(after);
         }
     }

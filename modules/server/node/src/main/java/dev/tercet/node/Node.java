@@ -9,6 +9,7 @@ import dev.tercet.http.Limits;
 import dev.tercet.jvm.FileDisk;
 import dev.tercet.jvm.GrpcNetwork;
 import dev.tercet.jvm.HostScheduler;
+import dev.tercet.jvm.tunnel.Tunnels;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -101,8 +102,10 @@ public final class Node {
         try (ApiServer server = serveClients(data);
                 ClockOffset offset = new ClockOffset(options.clockOffsetFile());
                 HostScheduler scheduler = new HostScheduler(offset);
-                GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, self.name(), tlsFolder);
-                Storage storage = Storage.start(topology, self.name(), data.storage(), options.secrets(), network);
+                Tunnels tunnels = Tunnels.listen(topology, self.name());
+                GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, self.name(), tlsFolder, tunnels);
+                Storage storage =
+                        Storage.start(topology, self.name(), data.storage(), options.secrets(), network, tunnels);
                 // Closed first, so that no task finds its storage or network gone.
                 HostScheduler _ = scheduler) {
             storage.failure().thenAccept(scheduler::halt);
@@ -116,7 +119,7 @@ public final class Node {
                     new FileDisk(data.files()),
                     threads(),
                     memoryBytes(),
-                    () -> sum(network.bytesSent(), storage.bytesSent()));
+                    () -> sum(sum(network.bytesSent(), storage.bytesSent()), tunnels.resentBytes()));
             server.expose(platform.counters());
             Engine engine = new Engine(platform, topology, self.name());
             platform.scope()

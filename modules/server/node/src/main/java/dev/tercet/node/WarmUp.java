@@ -10,6 +10,7 @@ import dev.tercet.http.Tokens;
 import dev.tercet.jvm.FileDisk;
 import dev.tercet.jvm.GrpcNetwork;
 import dev.tercet.jvm.HostScheduler;
+import dev.tercet.model.Addresses;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Ledgers;
@@ -117,7 +118,7 @@ final class WarmUp implements AutoCloseable {
 
     private Backend startEngine(String name) throws IOException {
         HostScheduler scheduler = new HostScheduler(() -> 0);
-        GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, name, Optional.empty());
+        GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, name, Optional.empty(), Addresses.DIRECT);
         opened.addLast(network);
         opened.push(scheduler);
         Platform platform = new Platform(

@@ -1,5 +1,7 @@
 package dev.tercet.cli;
 
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import dev.tercet.workload.Figures;
 import dev.tercet.workload.Load;
 import dev.tercet.workload.Report;
@@ -15,6 +17,9 @@ final class AnalystOptions {
 
     @Option(names = "--analysts", paramLabel = "N", description = "Default: 40, shared among the drivers of a run.")
     private @Nullable Integer analysts;
+
+    @Option(names = "--producers", paramLabel = "N", description = "How many producers send at each site. Default: 64.")
+    private int producers = Load.USUAL_PRODUCERS;
 
     @Option(names = "--surges", description = "The analysts also ask for surges.")
     private boolean surges;
@@ -33,10 +38,13 @@ final class AnalystOptions {
             long rate,
             long startMs,
             Duration timeout) {
+        if (producers < 1) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "--producers must be at least 1");
+        }
         int count = analysts != null
                 ? analysts
                 : Math.ceilDiv(USUAL_ANALYSTS * sites.size(), spec.sites().size());
-        return new Load(spec, sites, fromRecord, untilRecord, rate, startMs, timeout, count, surges, rings);
+        return new Load(spec, sites, fromRecord, untilRecord, rate, startMs, timeout, producers, count, surges, rings);
     }
 
     Figures figures(Report report) {

@@ -64,7 +64,7 @@ final class Wan implements AutoCloseable {
         for (Topology.Node from : layout.nodes()) {
             for (Topology.Node to : layout.nodes()) {
                 if (layout.isEmulated(from, to) && routes.add(List.of(from.name(), to.name()))) {
-                    for (int port = to.port(); port <= to.electionPort(); port++) {
+                    for (int port = to.port(); port <= to.tunnelPort(); port++) {
                         binding.add(listen(layout, from, to, port));
                     }
                 }

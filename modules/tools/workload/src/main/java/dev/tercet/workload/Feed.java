@@ -27,9 +27,6 @@ final class Feed {
     private static final int MAX_IN_FLIGHT = 128;
 
     private static final int MAX_IN_FLIGHT_UNPACED = 24;
-    /** A producer uses one lane, so it takes several to use them all. */
-    private static final int PRODUCERS = 64;
-
     private static final long RETRY_MS = 200;
 
     private final Load load;
@@ -117,8 +114,8 @@ final class Feed {
         private int refusals;
 
         Delivery(long index, long firstRecord, int records, long dueMs) {
-            this.producer = "load-" + runId + "-" + index % PRODUCERS;
-            this.sequence = index / PRODUCERS;
+            this.producer = "load-" + runId + "-" + index % load.producers();
+            this.sequence = index / load.producers();
             this.firstRecord = firstRecord;
             this.records = records;
             this.dueMs = dueMs;

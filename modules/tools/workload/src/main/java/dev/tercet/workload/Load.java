@@ -14,6 +14,7 @@ import java.util.function.Consumer;
  * @param fromRecord a position in the stream of all sites, as is {@code untilRecord}
  * @param recordsPerS over all sites, driven here or not; 0 for as fast as the cluster takes them
  * @param patience how long a batch is retried, and the last answer is waited for
+ * @param producers how many names each site sends under; one producer uses one lane
  */
 public record Load(
         Spec spec,
@@ -23,9 +24,13 @@ public record Load(
         long recordsPerS,
         long startMs,
         Duration patience,
+        int producers,
         int analysts,
         boolean surges,
         boolean rings) {
+    /** Enough to use all the lanes of a site. */
+    public static final int USUAL_PRODUCERS = 64;
+
     /** @param slowestAckMs since the last report */
     public record Progress(
             long elapsedMs, long savedRecords, long refusals, long slowestAckMs, long watermark, long triangles) {}

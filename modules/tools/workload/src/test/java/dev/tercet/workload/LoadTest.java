@@ -92,7 +92,18 @@ class LoadTest {
     private History drive(
             ToyCluster cluster, Spec spec, List<Integer> sites, long from, long until, long rate, Duration patience)
             throws Exception {
-        return new Load(spec, sites, from, until, rate, System.currentTimeMillis(), patience, 40, false, false)
+        return new Load(
+                        spec,
+                        sites,
+                        from,
+                        until,
+                        rate,
+                        System.currentTimeMillis(),
+                        patience,
+                        Load.USUAL_PRODUCERS,
+                        40,
+                        false,
+                        false)
                 .drive(cluster.nodes(spec), Files.createTempFile(folder, "load", History.SUFFIX), _ -> {});
     }
 }

@@ -87,6 +87,7 @@ final class RingTrial {
                 rate,
                 System.currentTimeMillis() + 2_000,
                 Duration.ofMinutes(1),
+                Load.USUAL_PRODUCERS,
                 1,
                 false,
                 false);

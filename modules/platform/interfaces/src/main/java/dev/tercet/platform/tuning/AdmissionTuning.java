@@ -41,8 +41,12 @@ public final class AdmissionTuning extends DerivedSection {
     /** A failover must end this soon for T to stay fresh. A longer stall is an overload, or else an outage. */
     public final long failoverMillis = deadlines.freshMillis * 2 / 3;
 
-    /** A log may have as much in flight as it confirms in this time. A longer queue makes a narrow link look dead. */
-    public final long windowMillis = 700;
+    /** A log may have as much in flight as it confirms in this time. A longer queue makes a narrow link look dead,
+     * and a shorter one throttles a lossy link, where an append often takes three round trips. */
+    public final long windowMillis = 1_000;
+
+    /** While the oldest append has waited this long, no more are let in, since the log may be about to fail over. */
+    public final long logStalledMillis = deadlines.nodeSilenceMillis;
 
     /** The window of a new or very slow log: a quarter of a second at 0.5 Mbit/s. */
     public final long minWindowBytes = shrink(16 << 10, 300);

@@ -2,7 +2,74 @@ package dev.tercet.platform.tuning;
 
 /** Feeds between sites and between nodes. */
 public final class FeedTuning extends DerivedSection {
+    /** A source with nothing new sends an empty chunk this often, so that silence always means a fault. */
+    public final long heartbeatMillis = 400;
+
+    /** How often a reader looks for a better route, whether its stream is flowing or silent. */
+    public final long reviewMillis = vary(250, 200, 300);
+
+    /** A replica or a reader that trails the newest epoch by more than this is behind. */
+    public final long behindMillis = 1_000;
+
+    /** The silence after which a reader leaves a link that is already known to be slow. */
+    public final long slowLinkSilenceMillis = 1_000;
+
+    /** The silence after which a reader leaves a stream from another site. It allows for TCP's first resends. */
+    public final long wanSilenceMillis = deadlines.freshMillis / 6;
+
+    /** The silence timeouts double up to this factor, so that a chunk gets through even if every route is narrow. */
+    public final int maxSilenceFactor = 16;
+
+    /** Throughput is judged over two such spells. Three stages may reroute in turn, and T must stay fresh. */
+    public final long throughputMillis = deadlines.freshMillis / 10;
+
+    /** The spells double up to this, since each change of route wastes what was in flight. */
+    public final long maxThroughputMillis = 4 * throughputMillis;
+
+    /** How long a reader avoids a node that fell silent or stalled. By then gossip knows whether it is down. */
+    public final long avoidSilentNodeMillis = deadlines.nodeSilenceMillis + 500;
+
+    /** How long a reader avoids a node that refused it, most likely because its role is just starting. */
+    public final long avoidRefusingNodeMillis = 500;
+
+    /** How long edges are fetched in full after this site's own copy of a lane could not be read. */
+    public final long inlineMillis = vary(5_000, 2_000, 10_000);
+
+    /** A reader's steps are sized to take this long. T moves only between steps. */
+    public final long stepMillis = 500;
+
+    /** A smaller step would be mostly overhead. */
+    public final long minStepBytes = shrink(64 << 10, 1_000);
+
+    /** A chunk ends with the epoch that takes it past this size. */
+    public final int chunkBytes = shrink(1 << 20, 1_000);
+
+    /** Chunks cross a link in pieces of this size, because on a narrow link a large message looks like silence. */
+    public final int pieceBytes = shrink(32 << 10, 200);
+
+    /** What a merge buffers of each feed: one chunk to work on and one on its way. A gateway buffers twice that. */
+    public final long readAheadBytes = 2L * chunkBytes;
+
+    /** A gateway keeps what was read, up to this size, for readers at its site that are a little behind. */
+    public final long cacheBytes = shrink(24 << 20, 2_000);
+
+    /** It also keeps it for at least this long, which covers any reader while T is fresh. */
+    public final long cacheMillis = shrink(deadlines.freshMillis, 3_000);
+
+    /** A reader this little ahead of a gateway's fetch waits for it, and does not start a second one. */
+    public final long joinAheadMillis = 2_000;
+
+    /** A fetch without readers goes on this long, since they may be just reconnecting. */
+    public final long idleFetchMillis = deadlines.refusalMillis;
+
     FeedTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
+        requireOrder(
+                "a healthy stream is never silent for long enough to be left",
+                2 * heartbeatMillis,
+                slowLinkSilenceMillis,
+                deadlines.nodeSilenceMillis,
+                wanSilenceMillis,
+                deadlines.lateMillis);
     }
 }

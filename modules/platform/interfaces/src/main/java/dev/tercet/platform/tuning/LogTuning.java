@@ -2,7 +2,51 @@ package dev.tercet.platform.tuning;
 
 /** The replicated log that holds a lane. */
 public final class LogTuning extends DerivedSection {
+    /** Bookies that confirm or return nothing for this long are left. It doubles while the next ones are slow too. */
+    public final long slowMillis = deadlines.nodeSilenceMillis;
+
+    /**
+     * Bookies that keep confirming get this much longer for any one append. On a lossy link the odd append is slow, and
+     * a failover, which starts on cold connections, costs far more.
+     */
+    public final long progressGraceMillis = 1_000;
+
+    /** A takeover that waits this long for bookies says so in the log. */
+    public final long takeoverWarningMillis = 10_000;
+
+    /** The most that it doubles to. Beyond this T is no longer fresh anyway. */
+    public final long maxSlowMillis = 8 * slowMillis;
+
+    /** Failures of bookies that lie further apart than this are taken to have different causes. */
+    public final long failureMemoryMillis = 20_000;
+
+    /** The copies on a node that has been down for this long are made again elsewhere. Most restarts are quicker. */
+    public final long replaceAfterMillis = deadlines.freshMillis;
+
+    /** How often a writer repairs segments and deletes unused ledgers. Neither is urgent. */
+    public final long upkeepMillis = vary(1_000, 500, 2_000);
+
+    /** A new writer waits this long before it lists stray ledgers, so that the last one's requests have all ended. */
+    public final long sweepAfterMillis = 20_000;
+
+    /** The most that one log has in flight, which fills 1.5 Gbit/s at a round trip of 250 ms. */
+    public final long maxWindowBytes = 48 << 20;
+
+    /** A record is cut into entries of this size, so that a narrow link still confirms something now and then. */
+    public final int entryBytes = shrink(256 << 10, 300);
+
+    /** A bookie with less free disk than this gets no new ledgers. */
+    public final long minFreeBytes = 64 << 20;
+
+    /** What a reader has in flight, which fills 250 Mbit/s at a round trip of 250 ms. */
+    public final long readAheadBytes = shrink(8 << 20, 2_000);
+
     LogTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
+        requireOrder(
+                "a slow bookie is replaced before T is late",
+                slowMillis + progressGraceMillis + deadlines.pollMillis,
+                deadlines.lateMillis);
+        requireOrder("a slow bookie is left before its copies are", maxSlowMillis, replaceAfterMillis);
     }
 }

@@ -2,10 +2,11 @@ package dev.tercet.feed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.platform.tuning.Tuning;
 import org.junit.jupiter.api.Test;
 
-class StrideTest {
-    private final Stride stride = new Stride();
+class StepSizeTest {
+    private final StepSize stepSize = new StepSize(Tuning.SHIPPED.feed());
     private long nowMillis;
 
     @Test
@@ -20,8 +21,8 @@ class StrideTest {
     }
 
     private long step(long bytes, long millis) {
-        stride.began(nowMillis, bytes);
+        stepSize.began(nowMillis, bytes);
         nowMillis += millis;
-        return stride.nextBytes(nowMillis);
+        return stepSize.nextBytes(nowMillis);
     }
 }

@@ -1,0 +1,270 @@
+package dev.tercet.jvm.tunnel;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sending half of one direction of a tunnel. It has no thread, socket or clock of its own.
+ *
+ * <p>TCP still does the congestion control, and delivers every frame in the end. This class only makes it sooner:
+ *
+ * <ol>
+ *   <li>Each piece goes on the stripe with the least in flight. No stripe is given more than it has lately carried in
+ *       about two round trips, so a backlog waits here, where new stripes can still share it.
+ *   <li>A piece that is late is sent again on a stripe that is not, so a lost packet costs about one round trip however
+ *       TCP fares with it.
+ *   <li>While pieces are late, it asks for enough stripes that each carries no more than a fresh connection may send at
+ *       once. A clean link is never late, and keeps its one stripe.
+ * </ol>
+ *
+ * <p>On a link that is simply too narrow, everything is late and neither remedy helps. So resends are rationed, and
+ * stripes are added quickly only while some full frames still arrive on time.
+ */
+final class Sender {
+    interface Wire {
+        void write(int stripe, Frame.Data data);
+    }
+
+    /** About TCP's initial window of ten packets. CUBIC's window seldom falls below that, even at 1% loss. */
+    private static final int STRIPE_BYTES = 16 << 10;
+
+    /** Allows for jitter, and for an acknowledgement that waits for the receiver's next tick. */
+    private static final long SLACK_MILLIS = 2 * Tunnel.TICK_MILLIS;
+
+    private static final int MIN_WINDOW_BYTES = 3 * Frame.MAX_PAYLOAD_BYTES;
+
+    /** The queue that a stripe may have beyond one round trip. A shorter one would let a busy processor throttle it. */
+    private static final long QUEUE_MILLIS = 200;
+
+    private static final int SENT_BYTES_PER_RESENT_BYTE = 4;
+    private static final int MAX_RESEND_BUDGET_BYTES = 1 << 20;
+    private static final int MAX_GROWTH = 8;
+    private static final int FEW_STRIPES = 3;
+    private static final long SLOW_GROWTH_MILLIS = 10_000;
+
+    /** The shortest round trip is forgotten at this rate, in case the link's route has become longer. */
+    private static final double FORGETTING = 0.001;
+
+    private static final class Piece {
+        final Frame.Data data;
+        final long firstSentMillis;
+        long lastSentMillis;
+        boolean arrived;
+
+        Piece(Frame.Data data, long firstSentMillis) {
+            this.firstSentMillis = firstSentMillis;
+            this.data = data;
+        }
+
+        int bytes() {
+            return data.payload().length;
+        }
+    }
+
+    /** @param aheadBytes what was in flight on its stripe once it was sent, itself included */
+    private record Copy(Piece piece, long sentMillis, int aheadBytes) {}
+
+    private static final class Stripe {
+        final int index;
+        final Deque<Copy> inFlight = new ArrayDeque<>();
+        int inFlightBytes;
+        long windowBytes = MIN_WINDOW_BYTES;
+        int acknowledged;
+
+        Stripe(int index) {
+            this.index = index;
+        }
+    }
+
+    private final Wire wire;
+    private final Map<Integer, Stripe> stripes = new TreeMap<>();
+    private final Deque<byte[]> waiting = new ArrayDeque<>();
+    private final Deque<Piece> unacknowledged = new ArrayDeque<>();
+    private long nextNumber;
+    private long consumed;
+    private double shortestMillis = Double.POSITIVE_INFINITY;
+    private long tickedMillis;
+    private long resendBudgetBytes = MAX_RESEND_BUDGET_BYTES;
+    private long resentBytes;
+    private int stripesWanted = 1;
+    private long grownMillis;
+    private long arrivedMillis;
+    private long promptMillis;
+    private boolean linkHasRoom = true;
+
+    Sender(Wire wire, long nowMillis) {
+        this.wire = wire;
+        this.tickedMillis = nowMillis;
+        this.grownMillis = nowMillis;
+    }
+
+    void addStripe(int index, long nowMillis) {
+        stripes.put(index, new Stripe(index));
+        sendWaiting(nowMillis);
+    }
+
+    void send(byte[] payload, long nowMillis) {
+        waiting.add(payload);
+        sendWaiting(nowMillis);
+    }
+
+    /** Whether pieces are waiting for room, in which case the caller should offer no more. */
+    boolean isFull() {
+        return !waiting.isEmpty();
+    }
+
+    int stripesWanted() {
+        return stripesWanted;
+    }
+
+    long resentBytes() {
+        return resentBytes;
+    }
+
+    /** Acknowledgements may come in any order. */
+    void acknowledge(Frame.Ack ack, long nowMillis) {
+        for (Stripe stripe : stripes.values()) {
+            while (stripe.index < ack.received().length
+                    && ack.received()[stripe.index] - stripe.acknowledged > 0
+                    && !stripe.inFlight.isEmpty()) {
+                arrived(stripe, nowMillis);
+            }
+        }
+        while (!unacknowledged.isEmpty() && unacknowledged.getFirst().arrived) {
+            unacknowledged.removeFirst();
+        }
+        consumed = Math.clamp(ack.consumed(), consumed, nextNumber);
+        resendLate(nowMillis);
+        sendWaiting(nowMillis);
+    }
+
+    void tick(long nowMillis) {
+        shortestMillis += (nowMillis - tickedMillis) * FORGETTING;
+        // A byte for each millisecond, so that a stream that is stuck behind a dead stripe still earns a resend.
+        earn(nowMillis - tickedMillis);
+        tickedMillis = nowMillis;
+        if (resendLate(nowMillis)) {
+            grow(nowMillis);
+        }
+    }
+
+    /** Returns whether any piece was late. */
+    private boolean resendLate(long nowMillis) {
+        boolean anyLate = false;
+        for (Piece piece : unacknowledged) {
+            if (!piece.arrived && isLate(piece.lastSentMillis, nowMillis)) {
+                anyLate = true;
+                Stripe stripe = leastLoaded(nowMillis);
+                if (stripe == null
+                        || isStalled(stripe, nowMillis)
+                        || isCongested()
+                        || piece.bytes() > resendBudgetBytes) {
+                    break;
+                }
+                // Half of the budget is reserved for the pieces that have held the stream up longest.
+                if (resendBudgetBytes > MAX_RESEND_BUDGET_BYTES / 2
+                        || nowMillis - piece.firstSentMillis > 2 * lateMillis()) {
+                    resendBudgetBytes -= piece.bytes();
+                    resentBytes += piece.bytes();
+                    write(stripe, piece, nowMillis);
+                }
+            }
+        }
+        return anyLate;
+    }
+
+    private void sendWaiting(long nowMillis) {
+        while (!waiting.isEmpty() && nextNumber < consumed + Frame.WINDOW_FRAMES) {
+            Stripe stripe = leastLoaded(nowMillis);
+            if (stripe == null) {
+                return;
+            }
+            Piece piece = new Piece(new Frame.Data(nextNumber++, waiting.removeFirst()), nowMillis);
+            unacknowledged.add(piece);
+            earn(Math.ceilDiv(piece.bytes(), SENT_BYTES_PER_RESENT_BYTE));
+            write(stripe, piece, nowMillis);
+        }
+    }
+
+    private void write(Stripe stripe, Piece piece, long nowMillis) {
+        piece.lastSentMillis = nowMillis;
+        stripe.inFlightBytes += piece.bytes();
+        stripe.inFlight.add(new Copy(piece, nowMillis, stripe.inFlightBytes));
+        wire.write(stripe.index, piece.data);
+    }
+
+    private void arrived(Stripe stripe, long nowMillis) {
+        Copy copy = stripe.inFlight.removeFirst();
+        stripe.acknowledged++;
+        stripe.inFlightBytes -= copy.piece.bytes();
+        copy.piece.arrived = true;
+        long tookMillis = Math.max(1, nowMillis - copy.sentMillis);
+        shortestMillis = Math.min(shortestMillis, tookMillis);
+        double allowedMillis = 2 * shortestMillis + QUEUE_MILLIS;
+        long carriedBytes = (long) (copy.aheadBytes * allowedMillis / tookMillis);
+        stripe.windowBytes = Math.max(carriedBytes, tookMillis > allowedMillis ? MIN_WINDOW_BYTES : stripe.windowBytes);
+        arrivedMillis = nowMillis;
+        if (!isLate(copy.sentMillis, nowMillis)) {
+            promptMillis = nowMillis;
+        }
+        linkHasRoom |= copy.sentMillis >= grownMillis
+                && copy.piece.bytes() == Frame.MAX_PAYLOAD_BYTES
+                && !isLate(copy.sentMillis, nowMillis);
+    }
+
+    private void grow(long nowMillis) {
+        int inFlightBytes = stripes.values().stream()
+                .mapToInt(stripe -> stripe.inFlightBytes)
+                .sum();
+        int enough = isFull() ? Frame.MAX_STRIPES : Math.min(2 + inFlightBytes / STRIPE_BYTES, Frame.MAX_STRIPES);
+        boolean mayGrow =
+                linkHasRoom ? 2 * stripes.size() > stripesWanted : nowMillis - grownMillis >= SLOW_GROWTH_MILLIS;
+        if (enough > stripesWanted && mayGrow) {
+            stripesWanted = Math.min(enough, linkHasRoom ? MAX_GROWTH * stripesWanted : stripesWanted + 1);
+            grownMillis = nowMillis;
+            // Small frames say nothing about the link's width, but neither do a few stripes for them harm it.
+            linkHasRoom = stripesWanted <= FEW_STRIPES;
+        }
+    }
+
+    /** Null if no stripe has room. */
+    private @Nullable Stripe leastLoaded(long nowMillis) {
+        Stripe best = null;
+        for (Stripe stripe : stripes.values()) {
+            if (stripe.inFlightBytes < stripe.windowBytes
+                    && (best == null || load(stripe, nowMillis) < load(best, nowMillis))) {
+                best = stripe;
+            }
+        }
+        return best;
+    }
+
+    private int load(Stripe stripe, long nowMillis) {
+        return stripe.inFlightBytes + (isStalled(stripe, nowMillis) ? 2 * STRIPE_BYTES : 0);
+    }
+
+    /** It is probably recovering from a loss, and would hold up whatever is written behind it. */
+    private boolean isStalled(Stripe stripe, long nowMillis) {
+        return !stripe.inFlight.isEmpty() && isLate(stripe.inFlight.getFirst().sentMillis, nowMillis);
+    }
+
+    /** While frames keep arriving but none on time, the link has a queue, and a resend would only lengthen it. */
+    private boolean isCongested() {
+        return arrivedMillis - promptMillis > 2 * lateMillis();
+    }
+
+    private boolean isLate(long sentMillis, long nowMillis) {
+        return nowMillis - sentMillis > lateMillis();
+    }
+
+    private double lateMillis() {
+        return shortestMillis * 9 / 8 + SLACK_MILLIS;
+    }
+
+    private void earn(long bytes) {
+        resendBudgetBytes = Math.min(resendBudgetBytes + bytes, MAX_RESEND_BUDGET_BYTES);
+    }
+}

@@ -1,0 +1,230 @@
+package dev.tercet.jvm.tunnel;
+
+import dev.tercet.model.Addresses;
+import dev.tercet.model.Topology;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import jdk.net.ExtendedSocketOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's tunnels to and from other sites. Thread-safe.
+ *
+ * <p>With ordinary TCP, one connection over a long link with a little loss carries well under 1 MB/s. So gRPC and
+ * BookKeeper dial a local <i>entrance</i> in place of a distant node. What they write there is striped over several
+ * connections to that node's tunnel port, put back in order, and handed to the port that they wanted.
+ *
+ * <pre>
+ * gRPC ── entrance ═══ stripes ═══ tunnel port ── port for calls
+ * </pre>
+ *
+ * <p>A tunnel is trusted no more than the network is. TLS runs inside it, from end to end.
+ */
+public final class Tunnels implements Addresses, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Tunnels.class);
+
+    /** At most 128 MiB, whatever strangers send. */
+    private static final int MAX_HELD_FRAMES = 8 * Frame.WINDOW_FRAMES;
+
+    /** Left to itself, the kernel would queue many megabytes between the program and a slow link. */
+    private static final int PROGRAM_BUFFER_BYTES = 256 << 10;
+
+    /** Keeps idle stripes open in firewalls, and frees those whose other end has vanished. */
+    private static final int KEEPALIVE_SECONDS = 30;
+
+    private record Target(String host, int tunnelPort, int port) {}
+
+    private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(
+            1, Thread.ofPlatform().daemon().name("tunnels").factory(), NioIoHandler.newFactory());
+    private final Topology.Node self;
+    private final String ownSite;
+    private final InetAddress ownAddress;
+    private final Map<Target, InetSocketAddress> entrances = new ConcurrentHashMap<>();
+    private final Map<String, LongAdder> resentBytes = new ConcurrentHashMap<>();
+    private final Map<Tunnel, Dialler> outgoing = new HashMap<>();
+    private final Map<UUID, Tunnel> incoming = new HashMap<>();
+
+    private Tunnels(Topology topology, String node) throws IOException {
+        self = topology.node(node).orElseThrow();
+        ownSite = topology.siteName(topology.siteOf(node));
+        ownAddress = InetAddress.getByName(self.host());
+        topology.sites().forEach(site -> resentBytes.put(site.name(), new LongAdder()));
+    }
+
+    public static Tunnels listen(Topology topology, String node) throws IOException {
+        Tunnels tunnels = new Tunnels(topology, node);
+        try {
+            tunnels.start();
+            return tunnels;
+        } catch (IOException e) {
+            tunnels.close();
+            throw e;
+        }
+    }
+
+    private void start() throws IOException {
+        bind(
+                server(this::acceptStripe)
+                        .handler(new ConnectionLimit(ConnectionLimit.shareOfDescriptors()))
+                        .childOption(ChannelOption.SO_KEEPALIVE, true)
+                        .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_SECONDS),
+                new InetSocketAddress(ownAddress, self.tunnelPort()));
+        loop.scheduleWithFixedDelay(this::tick, 0, Tunnel.TICK_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public InetSocketAddress of(String site, Topology.Node peer, int port) {
+        if (site.equals(ownSite)) {
+            return DIRECT.of(site, peer, port);
+        }
+        return entrances.computeIfAbsent(new Target(peer.host(), peer.tunnelPort(), port), target -> {
+            try {
+                return bind(
+                        server(program -> enter(program, site, target))
+                                .childOption(ChannelOption.AUTO_READ, false)
+                                .option(ChannelOption.SO_RCVBUF, PROGRAM_BUFFER_BYTES),
+                        new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+    }
+
+    /** The bytes that were late and sent a second time, by the name of the receiving site. */
+    public Map<String, Long> resentBytes() {
+        Map<String, Long> totals = new TreeMap<>();
+        resentBytes.forEach((site, bytes) -> totals.put(site, bytes.sum()));
+        return totals;
+    }
+
+    /** The name is resolved afresh for each tunnel, and on another thread, since that may block. */
+    private void enter(Channel program, String site, Target target) {
+        Tunnel tunnel = new Tunnel(site);
+        tunnel.attachProgram(program);
+        CompletableFuture.supplyAsync(
+                        () -> new InetSocketAddress(target.host, target.tunnelPort), Thread::startVirtualThread)
+                .thenAcceptAsync(peer -> open(tunnel, peer, target.port), loop);
+    }
+
+    private void open(Tunnel tunnel, InetSocketAddress peer, int port) {
+        if (peer.isUnresolved()) {
+            tunnel.close();
+            return;
+        }
+        Bootstrap stripes = client(channel -> channel.pipeline().addLast(new FrameCodec()))
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, 5_000);
+        Dialler dialler = new Dialler(tunnel, stripes, peer, port, ownSite);
+        outgoing.put(tunnel, dialler);
+        dialler.open();
+    }
+
+    private void acceptStripe(Channel stripe) {
+        stripe.pipeline().addLast(new FrameCodec());
+        FirstFrame.await(stripe, first -> {
+            if (!(first instanceof Frame.Hello hello)) {
+                throw new IllegalStateException("a stripe must begin with a hello");
+            }
+            Tunnel tunnel = hello.stripe() == 0
+                    ? incoming.computeIfAbsent(hello.tunnel(), _ -> exitTo(hello.port(), hello.site()))
+                    : incoming.get(hello.tunnel());
+            if (tunnel == null) {
+                throw new IllegalStateException("there is no such tunnel");
+            }
+            tunnel.attachStripe(hello.stripe(), stripe);
+        });
+    }
+
+    private Tunnel exitTo(int port, String site) {
+        if (port != self.port() && port != self.bookiePort()) {
+            throw new IllegalStateException("no tunnel may lead to port " + port);
+        }
+        Tunnel tunnel = new Tunnel(site);
+        ChannelFuture connecting = client(_ -> {})
+                .option(ChannelOption.SO_RCVBUF, PROGRAM_BUFFER_BYTES)
+                .connect(ownAddress, port);
+        tunnel.attachProgram(connecting.channel());
+        connecting.addListener(_ -> tunnel.programConnected(connecting.isSuccess()));
+        return tunnel;
+    }
+
+    private void tick() {
+        outgoing.keySet().removeIf(Tunnel::isClosed);
+        incoming.values().removeIf(Tunnel::isClosed);
+        outgoing.keySet().forEach(this::tick);
+        incoming.values().forEach(this::tick);
+        outgoing.values().forEach(Dialler::addWantedStripes);
+        if (incoming.values().stream().mapToInt(Tunnel::heldFrames).sum() > MAX_HELD_FRAMES) {
+            Tunnel fullest = incoming.values().stream()
+                    .max(Comparator.comparingInt(Tunnel::heldFrames))
+                    .orElseThrow();
+            LOG.warn("Closing a tunnel that holds {} frames which it cannot deliver", fullest.heldFrames());
+            fullest.close();
+        }
+    }
+
+    private void tick(Tunnel tunnel) {
+        tunnel.tick();
+        LongAdder resent = resentBytes.get(tunnel.site());
+        if (resent != null) {
+            resent.add(tunnel.takeResentBytes());
+        }
+    }
+
+    private ServerBootstrap server(Consumer<Channel> accepted) {
+        return new ServerBootstrap()
+                .group(loop)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(initializer(accepted));
+    }
+
+    private Bootstrap client(Consumer<Channel> created) {
+        return new Bootstrap().group(loop).channel(NioSocketChannel.class).handler(initializer(created));
+    }
+
+    private static ChannelInitializer<Channel> initializer(Consumer<Channel> action) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                action.accept(channel);
+            }
+        };
+    }
+
+    private static InetSocketAddress bind(ServerBootstrap server, InetSocketAddress address) throws IOException {
+        ChannelFuture binding = server.bind(address).awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException("cannot listen at " + address + ": " + binding.cause(), binding.cause());
+        }
+        return (InetSocketAddress) binding.channel().localAddress();
+    }
+
+    @Override
+    public void close() {
+        loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+}

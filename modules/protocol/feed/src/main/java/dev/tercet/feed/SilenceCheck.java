@@ -1,0 +1,58 @@
+package dev.tercet.feed;
+
+import dev.tercet.platform.Backoff;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.FeedTuning;
+
+/**
+ * Tells how long a reader should wait for its next message. Silences from one site add up across streams that break
+ * early. The limit doubles each time that it is reached, so that a chunk gets through even if every route is narrow.
+ */
+final class SilenceCheck {
+    private final int ownSite;
+    private final Backoff nearLimit;
+    private final Backoff farLimit;
+    private final long[] silentMillis;
+
+    SilenceCheck(Platform platform, int ownSite, int sites) {
+        FeedTuning tuning = platform.tuning().feed();
+        long nearMillis = platform.tuning().deadlines().nodeSilenceMillis;
+        this.ownSite = ownSite;
+        this.nearLimit = new Backoff(platform.scheduler(), nearMillis, tuning.maxSilenceFactor * nearMillis);
+        this.farLimit = new Backoff(
+                platform.scheduler(), tuning.wanSilenceMillis, tuning.maxSilenceFactor * tuning.wanSilenceMillis);
+        this.silentMillis = new long[sites];
+    }
+
+    long remainingMillis(int site) {
+        return limit(site).millis() - silentMillis[site];
+    }
+
+    /** @param hadEpochs whether it was more than a heartbeat or part of an epoch */
+    void heard(int site, long waitedMillis, boolean hadEpochs) {
+        silentMillis[site] = 0;
+        if (hadEpochs && waitedMillis < limit(site).millis() / 4) {
+            limit(site).succeed();
+        }
+    }
+
+    /** Adds a wait that ended without a message, and returns whether the limit has been reached. */
+    boolean addSilence(int site, long waitedMillis) {
+        silentMillis[site] += waitedMillis;
+        if (remainingMillis(site) > 0) {
+            return false;
+        }
+        silentMillis[site] = 0;
+        limit(site).fail();
+        return true;
+    }
+
+    /** For a silence that says nothing about the route, such as a dead node's. */
+    void forget(int site) {
+        silentMillis[site] = 0;
+    }
+
+    private Backoff limit(int site) {
+        return site == ownSite ? nearLimit : farLimit;
+    }
+}
