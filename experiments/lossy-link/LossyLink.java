@@ -1,10 +1,12 @@
 import dev.tercet.jvm.tunnel.Tunnels;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counters;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -23,10 +25,10 @@ public final class LossyLink {
         Topology topology = new Topology(
                 List.of(site("a", new Topology.Node("sender", args[1], port + 6, 0)), site("b", receiver)), List.of(), null);
         if (args[0].equals("serve")) {
-            Tunnels.listen(topology, "receiver");
+            Tunnels.listen(topology, "receiver", new Counters());
             serve(new ServerSocket(port));
         }
-        try (Tunnels tunnels = Tunnels.listen(topology, "sender");
+        try (Tunnels tunnels = Tunnels.listen(topology, "sender", new Counters());
                 Socket socket = new Socket()) {
             socket.connect(
                     args[0].equals("tunnel") ? tunnels.of("b", receiver, port) : new InetSocketAddress(args[2], port));
@@ -64,7 +66,7 @@ public final class LossyLink {
         socket.setTcpNoDelay(true);
         long[] delays = new long[seconds * 1000 / PERIOD_MILLIS];
         AtomicInteger confirmed = new AtomicInteger();
-        byte[] burst = java.nio.ByteBuffer.allocate(burstBytes).putInt(burstBytes - Integer.BYTES).array();
+        byte[] burst = ByteBuffer.allocate(burstBytes).putInt(burstBytes - Integer.BYTES).array();
         long start = System.currentTimeMillis();
         Thread.startVirtualThread(() -> untilClosed(() -> {
             for (int i = 0; i < delays.length; i++) {

@@ -17,6 +17,7 @@ public enum Counter {
     FEED_REROUTES("Times that a feed moved to another node or route"),
     LOCAL_COPY_FAILURES("Times that this site's copy of a lane could not be read, so the edges were fetched again"),
     DETOURED_CALLS("Calls that went through a third site, because the direct link was down or slow"),
+    TUNNEL_RESENDS("Frames that were late on one connection between sites, and were sent again on another"),
     RELAYED_PATHS("Times that a peer could not be reached directly, and a relay took over"),
 
     // Logs.

@@ -2,6 +2,7 @@ package dev.tercet.jvm;
 
 import dev.tercet.jvm.tunnel.Tunnels;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counters;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
 import java.io.IOException;
@@ -23,7 +24,7 @@ record RealNode(HostScheduler scheduler, Tunnels tunnels, GrpcNetwork network, P
     static RealNode start(Topology topology, String name, Path data, Optional<Path> tls) {
         try {
             HostScheduler scheduler = new HostScheduler(() -> 0, () -> {});
-            Tunnels tunnels = Tunnels.listen(topology, name);
+            Tunnels tunnels = Tunnels.listen(topology, name, new Counters());
             GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, name, tls, tunnels);
             Disk disk = new FileDisk(data.resolve(name));
             return new RealNode(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.jvm.tunnel.ConnectionLimit;
 import dev.tercet.jvm.tunnel.Tunnels;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counters;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.DataOutputStream;
@@ -32,8 +33,8 @@ class TunnelsTest {
 
     @BeforeEach
     void start() throws IOException {
-        near = Tunnels.listen(topology, "a-1");
-        far = Tunnels.listen(topology, "b-1");
+        near = Tunnels.listen(topology, "a-1", new Counters());
+        far = Tunnels.listen(topology, "b-1", new Counters());
         program = new ServerSocket(target.port(), 8, InetAddress.getByName(target.host()));
     }
 

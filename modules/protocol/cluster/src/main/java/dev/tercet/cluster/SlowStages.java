@@ -107,7 +107,9 @@ final class SlowStages {
         for (int from = 0; from < record.sites(); from++) {
             for (int to = from + 1; to < record.sites(); to++) {
                 int millis = links.roundTripMillis(from, to);
-                boolean isBad = millis < 0 || millis > 2 * topology.roundTripMs(from, to) + congestedExtraMillis;
+                boolean isBad = millis < 0
+                        || links.isSlow(from, to)
+                        || millis > 2 * topology.roundTripMs(from, to) + congestedExtraMillis;
                 if (isBad && !record.isRetired(from) && !record.isRetired(to)) {
                     String detail = millis < 0 ? "down" : "congested: a round trip takes " + millis + " ms";
                     causes.add(new Cause("link", topology.siteName(from) + "-" + topology.siteName(to), detail));

@@ -14,8 +14,10 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
+import dev.tercet.platform.Counters;
 import dev.tercet.platform.FolderCheck;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.Tuning;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -99,10 +101,11 @@ public final class Node {
         FolderCheck.ownerOf(new FileDisk(data.files()), self.name());
         CompletableFuture<Void> warmUp = WarmUp.start(data.scratch(), threads(), Duration.ofSeconds(options.warmUpS()));
         Optional<Path> tlsFolder = secrets.tls() == null ? Optional.empty() : Optional.of(options.secrets());
+        Counters counters = new Counters();
         try (ApiServer server = serveClients(data);
                 ClockOffset offset = new ClockOffset(options.clockOffsetFile());
                 HostScheduler scheduler = new HostScheduler(offset);
-                Tunnels tunnels = Tunnels.listen(topology, self.name());
+                Tunnels tunnels = Tunnels.listen(topology, self.name(), counters);
                 GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, self.name(), tlsFolder, tunnels);
                 Storage storage =
                         Storage.start(topology, self.name(), data.storage(), options.secrets(), network, tunnels);
@@ -119,7 +122,9 @@ public final class Node {
                     new FileDisk(data.files()),
                     threads(),
                     memoryBytes(),
-                    () -> sum(sum(network.bytesSent(), storage.bytesSent()), tunnels.resentBytes()));
+                    () -> sum(sum(network.bytesSent(), storage.bytesSent()), tunnels.resentBytes()),
+                    Tuning.SHIPPED,
+                    counters);
             server.expose(platform.counters());
             Engine engine = new Engine(platform, topology, self.name());
             platform.scope()

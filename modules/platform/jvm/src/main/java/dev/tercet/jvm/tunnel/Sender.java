@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,7 @@ final class Sender {
     }
 
     private final Wire wire;
+    private final IntConsumer onResend;
     private final Map<Integer, Stripe> stripes = new TreeMap<>();
     private final Deque<byte[]> waiting = new ArrayDeque<>();
     private final Deque<Piece> unacknowledged = new ArrayDeque<>();
@@ -88,14 +90,15 @@ final class Sender {
     private double shortestMillis = Double.POSITIVE_INFINITY;
     private long tickedMillis;
     private long resendBudgetBytes = MAX_RESEND_BUDGET_BYTES;
-    private long resentBytes;
     private int stripesWanted = 1;
     private long grownMillis;
     private long arrivedMillis;
     private long promptMillis;
     private boolean linkHasRoom = true;
 
-    Sender(Wire wire, long nowMillis) {
+    /** @param onResend is told the size of each piece that is sent again */
+    Sender(Wire wire, IntConsumer onResend, long nowMillis) {
+        this.onResend = onResend;
         this.wire = wire;
         this.tickedMillis = nowMillis;
         this.grownMillis = nowMillis;
@@ -118,10 +121,6 @@ final class Sender {
 
     int stripesWanted() {
         return stripesWanted;
-    }
-
-    long resentBytes() {
-        return resentBytes;
     }
 
     /** Acknowledgements may come in any order. */
@@ -168,7 +167,7 @@ final class Sender {
                 if (resendBudgetBytes > MAX_RESEND_BUDGET_BYTES / 2
                         || nowMillis - piece.firstSentMillis > 2 * lateMillis()) {
                     resendBudgetBytes -= piece.bytes();
-                    resentBytes += piece.bytes();
+                    onResend.accept(piece.bytes());
                     write(stripe, piece, nowMillis);
                 }
             }

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,31 +24,23 @@ final class Tunnel {
     private static final Logger LOG = LoggerFactory.getLogger(Tunnel.class);
 
     private final String site;
-    private final Sender sender = new Sender(this::write, nowMillis());
+    private final Sender sender;
+    private final Channel program;
     private final Receiver receiver = new Receiver(this::deliver);
     private final TreeMap<Integer, Channel> stripes = new TreeMap<>();
     private final Set<Channel> unflushed = new LinkedHashSet<>();
-    private Channel program;
     private int stripesWantedThere;
     private int stripesAskedFor = 1;
     private int lastAckStripe;
-    private long reportedResentBytes;
     private boolean ackDue;
     private boolean closed;
 
     /** @param site of the other end */
-    Tunnel(String site) {
+    Tunnel(String site, Channel program, IntConsumer onResend) {
         this.site = site;
-    }
-
-    String site() {
-        return site;
-    }
-
-    /** Must come before any stripe. */
-    void attachProgram(Channel channel) {
-        program = channel;
-        channel.pipeline().addLast(new Handler<>(ByteBuf.class) {
+        this.program = program;
+        this.sender = new Sender(this::write, onResend, nowMillis());
+        program.pipeline().addLast(new Handler<>(ByteBuf.class) {
             @Override
             protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
                 while (bytes.isReadable()) {
@@ -58,7 +51,7 @@ final class Tunnel {
                 applyBackpressure();
             }
         });
-        closeWith(channel);
+        closeWith(program);
     }
 
     /** What arrives for the program while its socket is still connecting waits until this is called. */
@@ -113,13 +106,6 @@ final class Tunnel {
 
     int heldFrames() {
         return receiver.heldFrames();
-    }
-
-    /** Since the last call. */
-    long takeResentBytes() {
-        long bytes = sender.resentBytes() - reportedResentBytes;
-        reportedResentBytes += bytes;
-        return bytes;
     }
 
     boolean isClosed() {

@@ -2,6 +2,8 @@ package dev.tercet.jvm.tunnel;
 
 import dev.tercet.model.Addresses;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -62,6 +64,7 @@ public final class Tunnels implements Addresses, AutoCloseable {
     private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(
             1, Thread.ofPlatform().daemon().name("tunnels").factory(), NioIoHandler.newFactory());
     private final Topology.Node self;
+    private final Counters counters;
     private final String ownSite;
     private final InetAddress ownAddress;
     private final Map<Target, InetSocketAddress> entrances = new ConcurrentHashMap<>();
@@ -69,15 +72,16 @@ public final class Tunnels implements Addresses, AutoCloseable {
     private final Map<Tunnel, Dialler> outgoing = new HashMap<>();
     private final Map<UUID, Tunnel> incoming = new HashMap<>();
 
-    private Tunnels(Topology topology, String node) throws IOException {
+    private Tunnels(Topology topology, String node, Counters counters) throws IOException {
+        this.counters = counters;
         self = topology.node(node).orElseThrow();
         ownSite = topology.siteName(topology.siteOf(node));
         ownAddress = InetAddress.getByName(self.host());
         topology.sites().forEach(site -> resentBytes.put(site.name(), new LongAdder()));
     }
 
-    public static Tunnels listen(Topology topology, String node) throws IOException {
-        Tunnels tunnels = new Tunnels(topology, node);
+    public static Tunnels listen(Topology topology, String node, Counters counters) throws IOException {
+        Tunnels tunnels = new Tunnels(topology, node, counters);
         try {
             tunnels.start();
             return tunnels;
@@ -124,8 +128,7 @@ public final class Tunnels implements Addresses, AutoCloseable {
 
     /** The name is resolved afresh for each tunnel, and on another thread, since that may block. */
     private void enter(Channel program, String site, Target target) {
-        Tunnel tunnel = new Tunnel(site);
-        tunnel.attachProgram(program);
+        Tunnel tunnel = newTunnel(site, program);
         CompletableFuture.supplyAsync(
                         () -> new InetSocketAddress(target.host, target.tunnelPort), Thread::startVirtualThread)
                 .thenAcceptAsync(peer -> open(tunnel, peer, target.port), loop);
@@ -163,11 +166,10 @@ public final class Tunnels implements Addresses, AutoCloseable {
         if (port != self.port() && port != self.bookiePort()) {
             throw new IllegalStateException("no tunnel may lead to port " + port);
         }
-        Tunnel tunnel = new Tunnel(site);
         ChannelFuture connecting = client(_ -> {})
                 .option(ChannelOption.SO_RCVBUF, PROGRAM_BUFFER_BYTES)
                 .connect(ownAddress, port);
-        tunnel.attachProgram(connecting.channel());
+        Tunnel tunnel = newTunnel(site, connecting.channel());
         connecting.addListener(_ -> tunnel.programConnected(connecting.isSuccess()));
         return tunnel;
     }
@@ -175,8 +177,8 @@ public final class Tunnels implements Addresses, AutoCloseable {
     private void tick() {
         outgoing.keySet().removeIf(Tunnel::isClosed);
         incoming.values().removeIf(Tunnel::isClosed);
-        outgoing.keySet().forEach(this::tick);
-        incoming.values().forEach(this::tick);
+        outgoing.keySet().forEach(Tunnel::tick);
+        incoming.values().forEach(Tunnel::tick);
         outgoing.values().forEach(Dialler::addWantedStripes);
         if (incoming.values().stream().mapToInt(Tunnel::heldFrames).sum() > MAX_HELD_FRAMES) {
             Tunnel fullest = incoming.values().stream()
@@ -187,12 +189,13 @@ public final class Tunnels implements Addresses, AutoCloseable {
         }
     }
 
-    private void tick(Tunnel tunnel) {
-        tunnel.tick();
-        LongAdder resent = resentBytes.get(tunnel.site());
-        if (resent != null) {
-            resent.add(tunnel.takeResentBytes());
-        }
+    private Tunnel newTunnel(String site, Channel program) {
+        // The site's name may come from a stranger, so it must not make the map grow.
+        LongAdder resent = resentBytes.getOrDefault(site, new LongAdder());
+        return new Tunnel(site, program, bytes -> {
+            resent.add(bytes);
+            counters.increment(Counter.TUNNEL_RESENDS);
+        });
     }
 
     private ServerBootstrap server(Consumer<Channel> accepted) {

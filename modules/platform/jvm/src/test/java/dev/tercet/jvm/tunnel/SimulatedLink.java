@@ -21,7 +21,8 @@ final class SimulatedLink {
     private long scheduled;
     private long linkFreeMillis;
 
-    final Sender sender = new Sender(this::transmit, 0);
+    long resentBytes;
+    final Sender sender = new Sender(this::transmit, bytes -> resentBytes += bytes, 0);
     final Receiver receiver = new Receiver(this::deliver);
     final List<Long> delaysMillis = new ArrayList<>();
     int stripes = 1;

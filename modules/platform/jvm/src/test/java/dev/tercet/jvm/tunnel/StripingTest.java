@@ -15,7 +15,7 @@ class StripingTest {
     void aCleanLinkKeepsOneStripeAndSendsNothingTwice() {
         link.run(30_000, 60);
         assertThat(link.stripes).isEqualTo(1);
-        assertThat(link.sender.resentBytes()).isZero();
+        assertThat(link.resentBytes).isZero();
         assertThat(link.worstOfLast(link.sentFrames() * 3 / 4)).isEqualTo(ONE_WAY_MILLIS);
     }
 
@@ -55,7 +55,7 @@ class StripingTest {
         assertThat(link.stripes)
                 .as("one quick step, and one more each ten seconds")
                 .isLessThanOrEqualTo(10);
-        assertThat(link.sender.resentBytes()).isLessThan(link.sentFrames() * Frame.MAX_PAYLOAD_BYTES / 50);
+        assertThat(link.resentBytes).isLessThan(link.sentFrames() * Frame.MAX_PAYLOAD_BYTES / 50);
     }
 
     @Test

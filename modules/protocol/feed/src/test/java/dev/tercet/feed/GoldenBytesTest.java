@@ -1,0 +1,32 @@
+package dev.tercet.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.platform.Wire;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a reader and a source send. If one of these changes, two releases can no longer read each other. */
+class GoldenBytesTest {
+    @Test
+    void aRequest() {
+        assertGolden(
+                new Pull(new FeedId(FeedId.Kind.CREDITS, 1, 2, 3), 4, 5, Pull.Role.RELAY, 6, 7),
+                Pull.class,
+                "bf64666565649f6743524544495453010203ff6474616773046561667465720564726f6c656552454c41596d"
+                        + "7265666572656e636573466f72066a7069656365427974657307ff");
+    }
+
+    @Test
+    void aChunk() {
+        assertGolden(new Chunk(9, List.of(new Chunk.Item(8, new byte[] {1, 2}))), Chunk.class, "9f09819f08420102ffff");
+    }
+
+    private static <T> void assertGolden(T message, Class<T> type, String hex) {
+        assertThat(HexFormat.of().formatHex(Wire.encode(message))).isEqualTo(hex);
+        assertThat(Wire.decode(HexFormat.of().parseHex(hex), type))
+                .usingRecursiveComparison()
+                .isEqualTo(message);
+    }
+}
