@@ -6,7 +6,7 @@ faults are neither.
 
 | Fault | Then |
 |---|---|
-| A site's spokesman cannot reach three sites | The two ends disagreed about the links, so two sites took each other for a way round. T fell 20.8 s behind |
+| A site's leader cannot reach three sites | The two ends disagreed about the links, so two sites took each other for a way round. T fell 20.8 s behind |
 | A lane's owner cannot reach three sites | No report showed it. T and all ingest stood still for the whole fault, 46.9 s |
 | Two nodes of a site cannot hear each other | Two spokesmen, a lane that changed hands every 3 s, a needless recount, and 16.9 s |
 

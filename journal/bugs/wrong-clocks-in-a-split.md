@@ -30,9 +30,13 @@ that is the median, as before. With two wrong sites among three, the bounds are 
 A correction of more than 1.5 s waits 7.5 s, until every old reading has expired, and nothing is stamped meanwhile. Each node applies the bounds itself
 and no longer copies its site leader's time, which a slow reply had put off by 299 ms in one test.
 
+**What the first fix missed.** We saw that an old reading could also set the *first* time after a cold start, and judged that too unlikely to matter. The simulation
+found it within the hour (seed 1000027), and so did a random test of the clock alone. Waiting 7.5 s at every cold start would have cured it. `ClockSync` instead waits only
+until every reading has been taken again or has expired, which is a few rounds of gossip unless a node has just fallen silent.
+
 Each node reports whether it would refuse a batch for the clock, using the function that refuses it. Status is not FRESH while a lane's leader says so.
 
-**Held by** `AgreedClockTest` (8 of its 9 new tests fail without the fix) and `ClockFaultTest` (all 3), and with real processes by `ClockTest` and the split in `SiteFaultTest`.
+**Held by** `AgreedClockTest` (each row above fails without the fix) and `ClockFaultTest` (all 3), and with real processes by `ClockTest` and the split in `SiteFaultTest`.
 
-**Left open.** If *most* clocks are ahead for over 7.5 s, T follows them, and ingest later waits until true time has caught up. While time runs on without
+**Left open.** Wrong clocks that change places several times within seconds, while links fail too, could still add up to a quorum. If *most* clocks are ahead for over 7.5 s, T follows them, and ingest later waits until true time has caught up. While time runs on without
 a quorum, it drifts with the machine's monotonic clock, and no limit is put on how long that may last.

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * quorum of {@link ClockReadings} proves it wrong. Without such proof it runs on from the last agreed moment.
  *
  * <pre>
- * UNKNOWN  -> AGREED    the bounds are narrow, or another node that knows the time tells it
+ * UNKNOWN  -> AGREED    two rounds of readings give the same narrow bounds, or a node that knows the time tells it
  * AGREED   -> AGREED    the bounds exclude the time by a little; it is corrected at once
  * AGREED   -> STEPPING  they exclude it by a lot; the time runs on, but stamps nothing
  * STEPPING -> AGREED    they include it again, or are no longer heard; or they have excluded it for so long that no old
@@ -77,20 +77,16 @@ public final class AgreedClock {
         return known && !isStepping();
     }
 
-    /** Takes the time from a node that has it, if this one has none. */
+    /** Takes a time that has been agreed, if this node has none yet. */
     void adopt(long agreedMillis, long roundTripMillis) {
         if (!known && roundTripMillis <= tuning.clockRoundTripMillis) {
-            set(agreedMillis + roundTripMillis / 2);
+            offsetMillis = agreedMillis + roundTripMillis / 2 - scheduler.monotonicMillis();
+            known = true;
         }
     }
 
+    /** Only once the time is known. */
     void keepWithin(Bounds bounds) {
-        if (!known) {
-            if (bounds.latestMillis() - bounds.earliestMillis() <= tuning.clockAgreementMillis) {
-                set(bounds.earliestMillis());
-            }
-            return;
-        }
         long now = nowMillis();
         long corrected = Math.clamp(now, bounds.earliestMillis(), bounds.latestMillis());
         long monotonic = scheduler.monotonicMillis();
@@ -109,10 +105,5 @@ public final class AgreedClock {
 
     private boolean isStepping() {
         return scheduler.monotonicMillis() < steppingUntilMillis;
-    }
-
-    private void set(long millis) {
-        offsetMillis = millis - scheduler.monotonicMillis();
-        known = true;
     }
 }

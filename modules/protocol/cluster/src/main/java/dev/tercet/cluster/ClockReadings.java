@@ -5,6 +5,7 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ClusterTuning;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +31,11 @@ final class ClockReadings {
         }
     }
 
-    /** @param offsetsMillis of one or more clocks, from this node's monotonic clock */
-    private record Sample(List<Long> offsetsMillis, long takenMillis) {}
+    /**
+     * @param offsetsMillis of one or more clocks, from this node's monotonic clock
+     * @param readMillis none of those clocks was read before this moment
+     */
+    private record Sample(List<Long> offsetsMillis, long readMillis, long heardMillis) {}
 
     private record Reading(int site, long millis) {}
 
@@ -48,11 +52,11 @@ final class ClockReadings {
     }
 
     void heardNeighbour(String node, long wallMillis, long roundTripMillis) {
-        sample(List.of(wallMillis), roundTripMillis).ifPresent(sample -> neighbours.put(node, sample));
+        sample(List.of(wallMillis), 0, roundTripMillis).ifPresent(sample -> neighbours.put(node, sample));
     }
 
-    void heardSite(int site, List<Long> wallMillis, long roundTripMillis) {
-        sample(wallMillis, roundTripMillis).ifPresent(sample -> otherSites.put(site, sample));
+    void heardSite(int site, List<Long> wallMillis, long ageMillis, long roundTripMillis) {
+        sample(wallMillis, ageMillis, roundTripMillis).ifPresent(sample -> otherSites.put(site, sample));
     }
 
     /** What the clocks of this site show now, this node's included. */
@@ -61,6 +65,16 @@ final class ClockReadings {
                         Stream.of(scheduler.wallMillis()),
                         neighbours.values().stream().flatMap(this::presentMillis))
                 .toList();
+    }
+
+    /** The age of the oldest reading in {@link #ownSiteMillis}. */
+    long ownSiteAgeMillis() {
+        return oldestAgeMillis(neighbours.values());
+    }
+
+    /** The age of the oldest reading that still counts. */
+    long ageMillis() {
+        return Math.max(ownSiteAgeMillis(), oldestAgeMillis(otherSites.values()));
     }
 
     /** Empty unless a quorum of clocks has been heard lately. */
@@ -94,18 +108,30 @@ final class ClockReadings {
         return Optional.empty();
     }
 
-    private Optional<Sample> sample(List<Long> wallMillis, long roundTripMillis) {
+    private Optional<Sample> sample(List<Long> wallMillis, long ageMillis, long roundTripMillis) {
         long now = scheduler.monotonicMillis();
         List<Long> offsets = wallMillis.stream()
                 .map(millis -> millis + roundTripMillis / 2 - now)
                 .toList();
-        return roundTripMillis > tuning.clockRoundTripMillis ? Optional.empty() : Optional.of(new Sample(offsets, now));
+        return roundTripMillis > tuning.clockRoundTripMillis
+                ? Optional.empty()
+                : Optional.of(new Sample(offsets, now - roundTripMillis - ageMillis, now));
     }
 
     private Stream<Long> presentMillis(Sample sample) {
         long now = scheduler.monotonicMillis();
-        return now - sample.takenMillis < tuning.clockReadingLifeMillis
-                ? sample.offsetsMillis.stream().map(offset -> now + offset)
-                : Stream.empty();
+        return counts(sample) ? sample.offsetsMillis.stream().map(offset -> now + offset) : Stream.empty();
+    }
+
+    private long oldestAgeMillis(Collection<Sample> samples) {
+        return samples.stream()
+                .filter(this::counts)
+                .mapToLong(sample -> scheduler.monotonicMillis() - sample.readMillis)
+                .max()
+                .orElse(0);
+    }
+
+    private boolean counts(Sample sample) {
+        return scheduler.monotonicMillis() - sample.heardMillis < tuning.clockReadingLifeMillis;
     }
 }

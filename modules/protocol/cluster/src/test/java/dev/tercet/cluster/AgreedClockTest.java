@@ -2,11 +2,16 @@ package dev.tercet.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.fakes.Machine;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class AgreedClockTest {
+    private static final int SEEDS = 12;
     private static final long HOUR_MILLIS = 3_600_000;
 
     @Test
@@ -137,6 +142,19 @@ class AgreedClockTest {
     }
 
     @Test
+    void theLastReadingOfAClockThatIsRightAgainSetsNoTimeAtAColdStart() {
+        try (Gossipers cluster = new Gossipers(3, 1, Map.of("a-1", HOUR_MILLIS))) {
+            cluster.world.cutSite(2);
+            cluster.coldStart();
+            cluster.world.runFor(1_000);
+            cluster.world.cutSite(0);
+            setClocks(cluster, 0, "a-1");
+            setClocks(cluster, HOUR_MILLIS, "b-1");
+            assertUnknown(cluster, 10_000);
+        }
+    }
+
+    @Test
     void aSiteLeaderWithAWrongClockMayBePausedForAnyTime() {
         try (Gossipers cluster = new Gossipers(3, 2, Map.of("a-1", HOUR_MILLIS))) {
             for (long pauseMillis : List.of(100L, 2_000L, 4_000L, 20_000L)) {
@@ -161,6 +179,53 @@ class AgreedClockTest {
                 assertThat(node.clock().nowMillis() - cluster.world.nowMillis() - HOUR_MILLIS)
                         .isBetween(-100L, 100L);
             });
+        }
+    }
+
+    /** At every moment the wrong clocks are a minority, by machines or by sites, but which ones they are keeps changing. */
+    @Test
+    void noMixOfSplitsRestartsAndPausesLetsAMinorityMoveTheTime() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            Random random = new Random(seed);
+            int sites = 3 + random.nextInt(3);
+            try (Gossipers cluster = new Gossipers(sites, 1 + random.nextInt(3), Map.of())) {
+                String description = "seed " + seed;
+                boolean bySites = random.nextBoolean();
+                for (int step = 0; step < 40; step++) {
+                    strike(cluster, random, sites, bySites);
+                    cluster.throughout(
+                            random.nextInt(3_000),
+                            () -> cluster.running().stream()
+                                    .map(Membership::clock)
+                                    .filter(AgreedClock::isKnown)
+                                    .forEach(clock -> assertThat(clock.nowMillis() - cluster.world.nowMillis())
+                                            .as(description)
+                                            .isBetween(-1_000L, 1_000L)));
+                }
+            }
+        }
+    }
+
+    private static void strike(Gossipers cluster, Random random, int sites, boolean bySites) {
+        List<Machine> machines = new ArrayList<>(cluster.world.machines());
+        Collections.shuffle(machines, random);
+        Machine victim = machines.getFirst();
+        switch (random.nextInt(8)) {
+            case 0, 1 -> {
+                long offsetMillis = random.nextBoolean() ? HOUR_MILLIS : -HOUR_MILLIS;
+                machines.forEach(machine -> machine.setClockOffset(
+                        (bySites
+                                        ? Math.floorMod(machine.site() - victim.site(), sites) < (sites - 1) / 2
+                                        : machines.indexOf(machine) < (machines.size() - 1) / 2)
+                                ? offsetMillis
+                                : 0));
+            }
+            case 2 -> cluster.world.cutSite(victim.site());
+            case 3 -> cluster.world.heal();
+            case 4 -> cluster.boot(victim.name());
+            case 5 -> victim.pause();
+            case 6 -> machines.forEach(Machine::resume);
+            default -> machines.forEach(machine -> cluster.boot(machine.name()));
         }
     }
 

@@ -14,9 +14,11 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Recounts and backlogs on nodes that are short of memory. A real node far past its budget would be killed. */
+@Tag("slow")
 class MemoryTest {
     /** A node stops after the epoch that fills it, and here one epoch is about a hundredth of the graph. */
     private static final double MAX_SHARE = 1.03;

@@ -11,9 +11,11 @@ import dev.tercet.model.Topology;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Each test causes a wait that does not end by itself, does what status says, and sees the wait end. */
+@Tag("slow")
 class RemedyTest {
     private final Cluster cluster = new Cluster(5, Topologies.of(4, 3)).startAll();
     private final World world = cluster.world;
