@@ -1,0 +1,57 @@
+package dev.tercet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.model.Part;
+import dev.tercet.platform.Scrubber;
+import dev.tercet.platform.Wire;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Gossip is positional, so adding or moving a field breaks a rolling upgrade. These bytes make that a decision. */
+class GossipBytesTest {
+    @Test
+    void news() {
+        Part part = new Part(1, 2, 3);
+        Report report = new Report(
+                "a-1",
+                1,
+                2,
+                List.of(new LaneReport(0, 1, 2, 3, 4, 5, "b-1", true)),
+                List.of(new LaneWait(1, 0, List.of("b-2"))),
+                List.of(new SliceReport(part, 4, 5, 6, false, 7, 8)),
+                List.of(new TallyReport(part, 4, 5, true, 6, new byte[] {7, 8, 9, 10})),
+                List.of(new Scrubber.Result("slices/1-3", 1, 2, "damaged")),
+                3,
+                4,
+                -5,
+                ClockState.STEPPING,
+                List.of(6L, 7L),
+                8,
+                List.of(1),
+                new Report.SiteSummary(List.of("a-2"), List.of(0, 40)));
+        Progress progress = new Progress(1, 2, 3, 4, Map.of(3, 5L), List.of(2));
+        assertBytes(new Gossip.News("a-1", 0, 7, progress, List.of(report)), """
+                9f63612d310007bf6776657273696f6e016977617465726d61726b026a67656e65726174696f6e036861726368697665
+                64046774616c6c696564bf0305ff6864697370757465648102ff819f63612d310102819f00010203040563622d31f5ff
+                819f01008163622d32ff819f9f010203ff040506f40708ff819f9f010203ff0405f506440708090aff819f6a736c6963
+                65732f312d3301026764616d61676564ff030424685354455050494e478206070881019f8163612d3282001828ffffff
+                """);
+    }
+
+    @Test
+    void reply() {
+        ClockSync.Time time = new ClockSync.Time(List.of(1L, 2L), 3, 4L, new ClockReadings.Bounds(5, 6));
+        assertBytes(new Gossip.Reply("b-1", 7, time), "9f63622d31079f82010203049f0506ffffff");
+    }
+
+    private static void assertBytes(Object message, String lines) {
+        String hex = lines.replace("\n", "");
+        assertThat(HexFormat.of().formatHex(Wire.encode(message))).isEqualTo(hex);
+        assertThat(Wire.decode(HexFormat.of().parseHex(hex), message.getClass()))
+                .usingRecursiveComparison()
+                .isEqualTo(message);
+    }
+}
