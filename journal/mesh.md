@@ -18,7 +18,7 @@ the 42 that we looked at had all broken freshness.
 
 ## How
 
-`membership.Paths` probes the peers that a node has used in the last 10 s, and each site's voter, unless a call has just
+`cluster.Paths` probes the peers that a node has used in the last 10 s, and each site's voter, unless a call has just
 been answered. When one falls silent, it is probed through a few nodes of either site. **Only a reply that comes round about,
 while none comes directly, counts as a broken path.** A dead peer and a busy processor silence both alike, so they change
 nothing. `Mesh` then sends calls and streams through that relay until a direct probe is answered again.
