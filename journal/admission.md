@@ -23,7 +23,7 @@ Once one has been refused, those over the limit are refused at once for 5 s, and
 ## The controller
 
 When T is late for a reason that refusing would not cure, a lane may also admit at a rate, through a token bucket that
-holds 3 s. Each node has one `AdmissionController`, whose class comment is the table of transitions. Every transition is
+holds 3 s. Each node has one `AdmissionController`, which holds the table of transitions. Every transition is
 logged and counted. The *usual* rate is how fast T passed the lane's records before the trouble (`Throughput`). It
 comes from gossip, so the lane's next leader knows it too.
 
@@ -56,6 +56,9 @@ on the fake network, against stand-in counters of a set speed. T's worst age in 
 | A burst on an idle cluster | 6.6 s; 98 | 6.6 s; 99 |
 | One site's links at 2 Mbit/s | 8.3 s; 680 | 6.4 s; 682 |
 | Every link at 0.5 Mbit/s | 5.5 s; 655 | 6.3 s; 646 |
+
+The fault tests with real processes passed unchanged, one run each, on 32 cores at load averages of up to 122. The longest staleness
+was 5.3 s under the flood, 7.9 s with a node killed in the middle of it, and 6.9 s when no path was wide enough.
 
 Bucket4j and Netflix's concurrency-limits were considered and not tried. Neither looks at T, and the bucket is ten lines.
 The rule's earlier mistakes are in [narrow-everywhere](bugs/narrow-everywhere.md) and [overload-and-a-death](bugs/overload-and-a-death.md).

@@ -17,8 +17,8 @@ Each row is one run.
 | 3 | The others count on; first sights | Oregon, 200 s | 6 to 10 | 113 s | 10.0 |
 | 4 | The same | Oslo, 600 s | 3 to 6 | **about 425 s: failed** (127 s old at 300) | 9.4 |
 | 5 | Also snapshots, and the new admission (`5cd1ce7`) | Oslo, 600 s | 4 to 6.5 | **364 s: failed** (54 s old at 300) | 9.1 |
-| 6 | The same, with the ration halved | Oslo, 200 s | about 8 | 91 s | not measured |
-| 7 | A lane's ration is its share of the site's (`2705123`) | Oslo, 867 s | about 5 | 264 s | not measured |
+| 6 | The same, with the cap halved | Oslo, 200 s | about 8 | 91 s | not measured |
+| 7 | A lane's cap is its share of the site's (`2705123`) | Oslo, 867 s | about 5 | 264 s | not measured |
 | 8 | The same | Oslo, 643 s | not measured | **207 s** | not measured |
 
 Runs 1 to 3 and 6 were not checked by `tercet verify`. In runs 4 and 5 it recounted the watched subscribers at every answered T, and all 110,766 and 102,179

@@ -33,7 +33,7 @@ Four nodes a site still miss from cold: 2,311 ms after a warm-up of 28 s, with u
   The logs point to lanes: a node that joined early took both of its site's, and gave one back 30 s later. A new cluster now
   waits up to 8 s for all of a site's nodes, and each has taken one since. No run of over 25 s has been timed after that fix.
 - **Admission held the first batches**, for up to 1.3 s. When load begins, T has passed no records lately, which looked like
-  faltering. `Pace` now also asks whether T is losing time.
+  faltering. Admission was then made to ask whether T is losing time.
 - Nodes dial each other on joining, so that a first question does not pay for a connection. This was not measured alone.
 
 Compiling without uncommon traps, the parallel collector, and skipping bytecode verification showed no gain above the noise

@@ -21,6 +21,17 @@ Each wait had a timeout of its own. A lane could take 3 + 5 + 5 + 8 = 21 s over 
 
 `DeadlineTest` and `TercetClientTest` hold these. The simulation's `REPLIES_IN_TIME` holds the 5 s under every fault.
 
+With real processes on three sites, one or two runs each:
+
+| | Before | After |
+|---|---|---|
+| A batch for a lane that needs the absent machine | Refused after 8.1 s: "between owners" | Refused after 0.2 s: "waits for oslo-2" |
+| `tercet ingest`, whose first node is paused, with the start of its JVM | 17.2 and 17.3 s | 5.7 and 6.0 s |
+| A batch for a paused leader, sent to its neighbour | Saved after 3.2 and 3.7 s | In doubt after 3.9 s, twice; so retries now go on for 4.3 s |
+
+The 5 s start when the body has been read. Under a flood, with a node killed and a load average of 73, the checker's
+slowest reply took 7.8 s, with its upload, its parsing and the checker's own delays. So the checker reports this figure, and does not judge it.
+
 ## Wrong guesses
 
 We first kept a fixed second for the confirmation, which left 3.8 s to hold a batch. `AdmissionTest`'s unexplained pause

@@ -8,6 +8,9 @@ import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AdmissionTuning;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,22 +18,6 @@ import org.slf4j.LoggerFactory;
  * Decides how much a node's lanes may admit. A lane may always admit up to its {@link BacklogLimit}. When T is late for
  * a reason that refusing would not cure, it may also admit at a rate that depends on the state. The state belongs to
  * the node, so a lane's next leader already knows it.
- *
- * <pre>
- * From         To           When (the first that applies)
- * NORMAL       OUTAGE       T is stalled by an outage: a site is out of reach, or a role is missing and T is stale
- *              CATCHING_UP  T is stale, as it is when a node starts after an outage
- *              SHEDDING     a batch was refused
- *              FAILOVER     T is stalled by a lost node or a missing role, and is under 10 s old
- * SHEDDING     OUTAGE       T is stalled by an outage, and is stale (overload alone can make nodes look dead)
- *              NORMAL       no batch was refused for a period
- * FAILOVER     OUTAGE       T is stalled by an outage
- *              SHEDDING     a batch was refused
- *              NORMAL       T has caught up, or lost ground over a period
- * OUTAGE       CATCHING_UP  T is no longer stalled by an outage
- * CATCHING_UP  OUTAGE       T is stalled by an outage, and is stale
- *              NORMAL       T has caught up, or is under 10 s old and lost ground over a period
- * </pre>
  */
 final class AdmissionController {
     private static final Logger LOG = LoggerFactory.getLogger(AdmissionController.class);
@@ -48,6 +35,50 @@ final class AdmissionController {
             this.entered = entered;
         }
     }
+
+    private enum Condition {
+        /** T is stalled because a site is out of reach, or because a role is missing and T is stale. */
+        SITE_OUT,
+        /** T is stalled by a lost node or a missing role, and is young. */
+        NODE_OUT,
+        /** T is older than promised. */
+        STALE,
+        /** T is still young enough for a failover to explain it. */
+        YOUNG,
+        CAUGHT_UP,
+        /** T grew older over the last period, and no fault explains it. */
+        LOSING_GROUND,
+        /** A batch was refused within the last period. */
+        REFUSING,
+        NOT_REFUSING,
+        NO_SITE_OUT
+    }
+
+    private record Transition(State from, State to, Set<Condition> when) {
+        Transition(State from, State to, Condition... when) {
+            this(from, to, Set.of(when));
+        }
+    }
+
+    /** The first transition whose conditions all hold is taken. */
+    private static final List<Transition> TRANSITIONS = List.of(
+            new Transition(State.NORMAL, State.OUTAGE, Condition.SITE_OUT),
+            // This is how a node that starts after an outage learns of it.
+            new Transition(State.NORMAL, State.CATCHING_UP, Condition.STALE),
+            new Transition(State.NORMAL, State.SHEDDING, Condition.REFUSING),
+            new Transition(State.NORMAL, State.FAILOVER, Condition.NODE_OUT),
+            // Overload alone can make nodes look dead, so no fault is believed until T is stale anyway.
+            new Transition(State.SHEDDING, State.OUTAGE, Condition.SITE_OUT, Condition.STALE),
+            new Transition(State.SHEDDING, State.NORMAL, Condition.NOT_REFUSING),
+            new Transition(State.FAILOVER, State.OUTAGE, Condition.SITE_OUT),
+            new Transition(State.FAILOVER, State.SHEDDING, Condition.REFUSING),
+            new Transition(State.FAILOVER, State.NORMAL, Condition.CAUGHT_UP),
+            new Transition(State.FAILOVER, State.NORMAL, Condition.LOSING_GROUND),
+            new Transition(State.OUTAGE, State.CATCHING_UP, Condition.NO_SITE_OUT),
+            new Transition(State.CATCHING_UP, State.OUTAGE, Condition.SITE_OUT, Condition.STALE),
+            new Transition(State.CATCHING_UP, State.NORMAL, Condition.CAUGHT_UP),
+            // The outage's backlog is gone, so what is left is an overload.
+            new Transition(State.CATCHING_UP, State.NORMAL, Condition.LOSING_GROUND, Condition.YOUNG));
 
     private final Scheduler scheduler;
     private final Counters counters;
@@ -77,23 +108,24 @@ final class AdmissionController {
         boolean failover = stall != Stall.NONE && young;
         boolean caughtUp = stall == Stall.NONE && lagMillis < tuning.caughtUpMillis;
         boolean losing = isLosingGround(outage || failover || caughtUp);
-        State next = switch (state) {
-            case NORMAL -> {
-                if (outage || stale) {
-                    yield outage ? State.OUTAGE : State.CATCHING_UP;
-                }
-                yield isRefusing() ? State.SHEDDING : failover ? State.FAILOVER : state;
-            }
-            case SHEDDING -> outage && stale ? State.OUTAGE : isRefusing() ? state : State.NORMAL;
-            case FAILOVER ->
-                outage ? State.OUTAGE : isRefusing() ? State.SHEDDING : caughtUp || losing ? State.NORMAL : state;
-            case OUTAGE -> outage ? state : State.CATCHING_UP;
-            case CATCHING_UP -> outage && stale ? State.OUTAGE : caughtUp || (young && losing) ? State.NORMAL : state;
+        Predicate<Condition> holds = condition -> switch (condition) {
+            case SITE_OUT -> outage;
+            case NO_SITE_OUT -> !outage;
+            case NODE_OUT -> failover;
+            case STALE -> stale;
+            case YOUNG -> young;
+            case CAUGHT_UP -> caughtUp;
+            case LOSING_GROUND -> losing;
+            case REFUSING -> isRefusing();
+            case NOT_REFUSING -> !isRefusing();
         };
-        if (next != state) {
-            LOG.info("Admission goes from {} to {}; T is {} ms old", state, next, lagMillis);
-            counters.increment(next.entered);
-            state = next;
+        for (Transition transition : TRANSITIONS) {
+            if (transition.from == state && transition.when.stream().allMatch(holds)) {
+                LOG.info("Admission goes from {} to {}; T is {} ms old", state, transition.to, lagMillis);
+                state = transition.to;
+                counters.increment(state.entered);
+                return;
+            }
         }
     }
 
