@@ -1,5 +1,6 @@
 package dev.tercet.jvm;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.TercetException;
 import io.grpc.Attributes;
 import io.grpc.CallOptions;
@@ -15,10 +16,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
- * One TCP connection to a peer, replaced as soon as it is refused or falls silent.
+ * One gRPC connection to a peer, replaced as soon as it is refused or falls silent.
  *
- * <p>gRPC would back off for up to two minutes, and its keepalive cannot be set below ten seconds; TCP's own resends
- * back off too. A new channel has none of that history, so it gets through about a second after the fault has ended.
+ * <p>gRPC would back off for up to two minutes, and its keepalive cannot be set below ten seconds. TCP's own resends
+ * back off too. A new channel starts without any backoff, so it gets through about a second after the fault has ended.
  */
 final class Connection {
     /** Called in order, on the callback threads. */
@@ -34,19 +35,19 @@ final class Connection {
     private final String peer;
     private final String ownSite;
     private final Supplier<ManagedChannel> dialer;
-    private final long patienceMillis;
+    private final long timeoutMillis;
     private final AtomicInteger callsOpen = new AtomicInteger();
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile boolean usedLately;
     private volatile long heardNanos = System.nanoTime();
-    private ManagedChannel channel;
+    private @Nullable ManagedChannel channel;
     private long dialledNanos;
 
-    Connection(String peer, String ownSite, Supplier<ManagedChannel> dialer, long patienceMillis) {
+    Connection(String peer, String ownSite, Supplier<ManagedChannel> dialer, long timeoutMillis) {
         this.peer = peer;
         this.ownSite = ownSite;
         this.dialer = dialer;
-        this.patienceMillis = patienceMillis;
+        this.timeoutMillis = timeoutMillis;
     }
 
     /** @param credit how many messages the receiver takes before it asks the call for more */
@@ -86,7 +87,7 @@ final class Connection {
         }
     }
 
-    /** Pings a peer that is being waited for and has gone quiet, and reports it if that brings no word either. */
+    /** Pings a peer that has calls open and has gone quiet. Runs the action if nothing arrives before the ping times out. */
     void probe(Runnable whenSilent) {
         boolean waitedFor = usedLately || callsOpen.get() > 0;
         if (waitedFor && System.nanoTime() - heardNanos > QUIET_NANOS) {
@@ -100,11 +101,11 @@ final class Connection {
             return;
         }
         long askedNanos = System.nanoTime();
-        CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(patienceMillis, TimeUnit.MILLISECONDS);
+        CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeoutMillis, TimeUnit.MILLISECONDS);
         start(Protocol.PING, new byte[0], options, 1, new Receiver() {
             @Override
             public void message(byte[] bytes) {
-                // Having heard it is all that matters.
+                // The reply has no content. The tracer has already noted that something arrived.
             }
 
             @Override

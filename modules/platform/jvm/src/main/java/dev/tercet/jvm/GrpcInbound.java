@@ -1,5 +1,7 @@
 package dev.tercet.jvm;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
@@ -19,8 +21,8 @@ final class GrpcInbound<R> implements Network.Inbound<R>, Connection.Receiver {
     private final Class<R> type;
     private final Deque<R> messages = new ArrayDeque<>();
     private CompletableFuture<Void> news = new CompletableFuture<>();
-    private TercetException ended;
-    private ClientCall<?, ?> call;
+    private @Nullable TercetException ended;
+    private @Nullable ClientCall<?, ?> call;
 
     GrpcInbound(Scheduler scheduler, Class<R> type) {
         this.scheduler = scheduler;
@@ -48,10 +50,10 @@ final class GrpcInbound<R> implements Network.Inbound<R>, Connection.Receiver {
 
     private synchronized R take() {
         if (messages.isEmpty()) {
-            throw ended;
+            throw Objects.requireNonNull(ended);
         }
-        call.request(1);
-        return messages.poll();
+        Objects.requireNonNull(call).request(1);
+        return messages.remove();
     }
 
     @Override

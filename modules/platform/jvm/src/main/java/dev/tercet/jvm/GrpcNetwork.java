@@ -1,5 +1,6 @@
 package dev.tercet.jvm;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -32,7 +33,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Calls between nodes over gRPC. Messages are encoded and decoded while other tasks run. Thread-safe. */
+/** Calls between nodes over gRPC. Messages are encoded and decoded off the scheduler's turn, while other tasks run. Thread-safe. */
 public final class GrpcNetwork implements Network, AutoCloseable {
     private static final long PROBE_MILLIS = 250;
 
@@ -59,7 +60,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         });
         server = sockets.listen(topology.node(node).orElseThrow(), new HandlerRegistry() {
             @Override
-            public ServerMethodDefinition<?, ?> lookupMethod(String name, String authority) {
+            public @Nullable ServerMethodDefinition<?, ?> lookupMethod(String name, String authority) {
                 return methods.get(name);
             }
         });
@@ -179,7 +180,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         }
     }
 
-    /** Otherwise the first question to a distant node would also pay two round trips for the connection. */
+    /** Connects to every peer in advance, so that the first query to a distant node does not wait for the handshakes. */
     public void dialAll() {
         sockets.callbacks.execute(
                 () -> peers.values().forEach(peer -> peer.calls().ping(peer.calls()::drop)));

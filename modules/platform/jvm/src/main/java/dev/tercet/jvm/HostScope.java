@@ -1,5 +1,6 @@
 package dev.tercet.jvm;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Cancelled;
@@ -13,13 +14,13 @@ import java.util.function.Supplier;
 /** Thread-safe: each scope guards its own members, and calls no other scope while it does. */
 final class HostScope implements Scope {
     private final HostScheduler scheduler;
-    private final HostScope parent;
+    private final @Nullable HostScope parent;
     private final Set<HostTask> tasks = new HashSet<>();
     private final Set<HostScope> children = new HashSet<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
     private volatile boolean closed;
 
-    HostScope(HostScheduler scheduler, HostScope parent) {
+    HostScope(HostScheduler scheduler, @Nullable HostScope parent) {
         this.scheduler = scheduler;
         this.parent = parent;
     }

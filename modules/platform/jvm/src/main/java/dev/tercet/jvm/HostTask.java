@@ -1,5 +1,6 @@
 package dev.tercet.jvm;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Scope;
 
@@ -11,7 +12,7 @@ final class HostTask {
 
     private final String name;
     private final Scope scope;
-    private Thread blocked;
+    private @Nullable Thread blocked;
 
     HostTask(String name, Scope scope) {
         this.name = name;
@@ -37,7 +38,7 @@ final class HostTask {
         }
     }
 
-    private synchronized void setBlocked(Thread thread) {
+    private synchronized void setBlocked(@Nullable Thread thread) {
         blocked = thread;
     }
 

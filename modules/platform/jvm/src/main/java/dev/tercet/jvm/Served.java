@@ -1,5 +1,6 @@
 package dev.tercet.jvm;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Cancelled;
@@ -29,7 +30,7 @@ final class Served<Q, R> extends ServerCall.Listener<byte[]> {
     private final boolean isStream;
     private final LongConsumer countSent;
     private volatile CompletableFuture<Void> room = new CompletableFuture<>();
-    private Scope scope;
+    private @Nullable Scope scope;
 
     Served(
             HostScheduler scheduler,

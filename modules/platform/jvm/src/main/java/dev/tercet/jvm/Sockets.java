@@ -35,7 +35,7 @@ import java.util.logging.Logger;
 
 /**
  * The threads, credentials and limits that all of a node's connections share. Socket buffers are left to the kernel:
- * naming a size turns its tuning off, and is capped far lower.
+ * setting a size turns its autotuning off, and is subject to a much lower limit.
  */
 final class Sockets implements AutoCloseable {
     private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);

@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A node's way to offer feeds and to read them. */
+/** Serves this node's feeds to others, and reads feeds from wherever they are served. */
 public final class Feeds {
     private final Platform platform;
     private final ClusterState state;

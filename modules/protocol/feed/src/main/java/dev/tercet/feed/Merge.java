@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reads several feeds in step. An epoch comes out only when every feed has reached it; nothing advances by timeout. */
+/** Reads several feeds in step. An epoch is returned only when every feed has reached it, never because of a timeout. */
 public final class Merge implements AutoCloseable {
     /** @param payloads one for each feed that has something in the epoch, in the order that the feeds were added */
     public record Epoch(long epoch, List<byte[]> payloads) {}

@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * Cuts chunks into small messages, and joins them again. On a narrow link a large message looks like silence, and a
- * reader that gives up on it has gained nothing. A piece of an unfinished epoch is a chunk that stops short of its item.
+ * reader that gives up on it has gained nothing. A piece is itself a chunk: if its last item is of an epoch after {@code through}, that item continues in the next piece.
  */
 final class Pieces {
     private ByteArrayOutputStream unfinished = new ByteArrayOutputStream();

@@ -1,6 +1,6 @@
 package dev.tercet.feed;
 
-/** Lets a lane send, to the site that has its second copy, only where to find the edges. */
+/** The site that holds a lane's second copy already has its edges. So the lane sends that site only their places in the ledger. */
 public interface References {
     /**
      * Replaces references with the sections, of the given tags, that they point to. Sees every lane chunk that crossed

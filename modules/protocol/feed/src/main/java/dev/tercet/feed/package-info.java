@@ -1,5 +1,5 @@
 /**
- * Between the steps of the path: carries epochs from lanes to slices, among slices, and on to tallies, round whatever
- * is down. Read {@code Feeds} first.
+ * Carries epochs from lanes to slices, between slices, and on to tallies, by whichever nodes and links are working. Read
+ * {@code Feeds} first.
  */
 package dev.tercet.feed;

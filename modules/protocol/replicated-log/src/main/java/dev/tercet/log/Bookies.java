@@ -66,7 +66,7 @@ final class Bookies {
         return Math.max(tuning.slowMillis, failures.millis());
     }
 
-    /** A second of this log's share of the link, or less when links have lately been narrower than configured. */
+    /** One second of this log's share of the link. It shrinks after repeated failures, since links may be narrower than configured. */
     long windowBytes(List<Copy> pair) {
         Topology topology = state.record().topology();
         double linkBytes = siteOf(pair.getLast().node())
@@ -96,7 +96,8 @@ final class Bookies {
         return peers.isAlive(node) && !links.needsRelay(node);
     }
 
-    boolean areSound(List<Copy> copies) {
+    /** Whether every copy is on a live node that has not restarted since the copy was checked. */
+    boolean areIntact(List<Copy> copies) {
         return copies.stream()
                 .allMatch(copy -> peers.isAlive(copy.node()) && restarted(copy).isEmpty());
     }
@@ -146,7 +147,7 @@ final class Bookies {
                 .toList();
     }
 
-    /** This node, unless changing partners has not helped. */
+    /** This node at first. After every second failure in a row it is the next one, in case the local bookie is at fault. */
     private String localNode() {
         List<String> nodes = usable(state.site());
         return nodes.isEmpty()
@@ -162,7 +163,7 @@ final class Bookies {
         return links.isSuspect(site, nodes.getFirst()) ? nodes.getLast() : nodes.getFirst();
     }
 
-    /** Without those that are hard to reach, unless that would leave none. */
+    /** The site's live nodes with disk space. Those that are hard to reach are left out, unless that would leave none. */
     private List<String> usable(int site) {
         List<String> nodes = withRoom(site);
         List<String> direct =

@@ -144,7 +144,7 @@ final class Catalog {
         return closed.size() < before;
     }
 
-    /** Waits for as long as the registry is away. Fails with FENCED if another writer has claimed the log. */
+    /** Waits for as long as the registry is unavailable. Fails with FENCED if another writer has claimed the log. */
     void save() {
         idle.await(() -> !saving);
         saving = true;
@@ -178,7 +178,7 @@ final class Catalog {
         return false;
     }
 
-    /** An earlier writer can list nothing more, so a ledger of its that is not listed by now never will be. */
+    /** Discards the ledgers that earlier writers created but never listed. Those writers are fenced, so they never will. */
     void discardStrays() {
         List<Long> strays =
                 new ArrayList<>(platform.scheduler().await(platform.ledgers().leftBefore(author())));

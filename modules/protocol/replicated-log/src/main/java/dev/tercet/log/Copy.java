@@ -1,4 +1,4 @@
 package dev.tercet.log;
 
-/** A bookie that holds a ledger, and the run of its node's process in which the copy was last known to be whole. */
+/** A bookie that holds a ledger, and its node's boot number when the copy was last known to be complete. */
 record Copy(String node, long incarnation) {}

@@ -22,7 +22,7 @@ final class Draft {
     private final Deque<Sent> inFlight = new ArrayDeque<>();
     private long inFlightBytes;
 
-    /** Creates the ledger on the best pair of bookies. Fails if there is none, or the registry is away. */
+    /** Creates the ledger on the best pair of bookies. Fails if there is none, or the registry is unavailable. */
     Draft(Platform platform, Bookies bookies, Ledgers.Author author) {
         this.platform = platform;
         this.bookies = bookies;

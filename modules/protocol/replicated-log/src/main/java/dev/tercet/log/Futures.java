@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 final class Futures {
     private Futures() {}
 
-    /** Waits for the future. An expected failure is as good as running out of time. */
+    /** Waits for the future. Returns false if it fails with a TercetException, or the time runs out. */
     static boolean succeeds(Scheduler scheduler, CompletableFuture<?> future, long timeoutMillis) {
         try {
             scheduler.await(future, timeoutMillis);

@@ -1,5 +1,6 @@
 package dev.tercet.log;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
@@ -7,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** Reads confirmed records in order. A record that a crash left without its last parts is passed over. */
+/** Reads confirmed records in order. A record that a crash left without its last parts is skipped. */
 public final class LogReader {
     private final Platform platform;
     private final Bookies bookies;
@@ -15,7 +16,7 @@ public final class LogReader {
     private final Appender appender;
     private final long fromMark;
     private final List<Entry> parts = new ArrayList<>();
-    private SegmentReader reader;
+    private @Nullable SegmentReader reader;
     private long number;
     private long entryId;
 
@@ -36,7 +37,7 @@ public final class LogReader {
      * The next record, or null if none is confirmed yet. Fails with TRIMMED if trimming has overtaken the reader, with NOT_FOUND if both
      * bookies have lost the record, and otherwise if neither copy can be read just now; it may then be called again.
      */
-    public LogRecord next() {
+    public @Nullable LogRecord next() {
         for (Segment segment = locate(); segment != null; segment = locate()) {
             if (reader == null || reader.ledger() != segment.ledger()) {
                 if (segment.nodes().stream().allMatch(bookies::isDown)) {
@@ -81,7 +82,7 @@ public final class LogReader {
     }
 
     /** The segment that holds the next entry, or null at the end of the log. */
-    private Segment locate() {
+    private @Nullable Segment locate() {
         while (true) {
             if (number <= catalog.trimmed().number()) {
                 throw new TercetException(

@@ -1,5 +1,6 @@
 package dev.tercet.log;
 
+import org.jspecify.annotations.Nullable;
 import dev.tercet.platform.Ledgers;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,10 +11,10 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param place null for the rare record whose parts lie in two ledgers
  */
-public record LogRecord(long mark, byte[] bytes, Place place) {
+public record LogRecord(long mark, byte[] bytes, @Nullable Place place) {
     /** Where a record can be read without asking the log's writer, for as long as the ledger exists. */
     public record Place(long ledger, List<String> nodes, long firstEntry, int entries) {
-        static Place of(Segment segment, long lastEntry, int entries) {
+        static @Nullable Place of(Segment segment, long lastEntry, int entries) {
             long firstEntry = lastEntry - entries + 1;
             return firstEntry < 1 ? null : new Place(segment.ledger(), segment.nodes(), firstEntry, entries);
         }

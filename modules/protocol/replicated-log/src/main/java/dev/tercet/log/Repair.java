@@ -34,7 +34,7 @@ final class Repair {
 
     boolean isWhole() {
         return catalog.closed().values().stream()
-                .allMatch(segment -> bookies.areSound(segment.copies()) && !isDamaged(segment));
+                .allMatch(segment -> bookies.areIntact(segment.copies()) && !isDamaged(segment));
     }
 
     boolean isDamaged(Segment segment) {

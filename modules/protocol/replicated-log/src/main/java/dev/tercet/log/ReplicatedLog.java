@@ -143,7 +143,7 @@ public final class ReplicatedLog implements AutoCloseable {
     /** Whether, as far as this node has heard, every record has two copies. */
     public boolean isRedundant() {
         Segment open = appender.confirmed();
-        return bookies.areSound(open.copies()) && !repair.isDamaged(open) && repair.isWhole();
+        return bookies.areIntact(open.copies()) && !repair.isDamaged(open) && repair.isWhole();
     }
 
     /** Also true once this writer has learned that another has taken over. */
@@ -204,7 +204,7 @@ public final class ReplicatedLog implements AutoCloseable {
         }
         boolean old = scheduler.monotonicMillis() - openedMillis >= rollMillis();
         boolean large = present.offsetBytes() - catalog.open().getFirst().offsetBytes() >= rolling.afterBytes();
-        boolean suspect = failedLedger == present.ledger() || !bookies.areSound(present.copies());
+        boolean suspect = failedLedger == present.ledger() || !bookies.areIntact(present.copies());
         if (appender.isBroken()
                 || repair.isDamaged(present)
                 || old

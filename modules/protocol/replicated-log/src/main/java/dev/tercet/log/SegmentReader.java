@@ -1,5 +1,6 @@
 package dev.tercet.log;
 
+import java.util.Objects;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Backoff;
@@ -83,7 +84,7 @@ final class SegmentReader {
                 reads.put(id, read(platform.ledgers(), nodes.getFirst(), ledger, id));
             }
             try {
-                Entry entry = platform.scheduler().await(reads.get(entryId), timeout.millis());
+                Entry entry = platform.scheduler().await(Objects.requireNonNull(reads.get(entryId)), timeout.millis());
                 reads.remove(entryId);
                 return entry;
             } catch (TercetException failed) {

@@ -1,5 +1,7 @@
 package dev.tercet.log;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Platform;
@@ -42,7 +44,9 @@ final class Tail {
     private final TreeMap<Long, Entry> found = new TreeMap<>();
     private final Map<String, Map<Long, Ledgers.Presence>> missing = new TreeMap<>();
     private final Set<String> lost = new TreeSet<>();
+    /** An entry that the old writer is known to have seen confirmed. */
     private long hint = -1;
+    /** The first entry, from the hint on, that neither bookie has shown yet. */
     private long gap;
 
     /** Works until the scope is closed. */
@@ -54,7 +58,6 @@ final class Tail {
         this.segment = segment;
         this.learned = new Signal(scheduler);
         for (String node : segment.nodes()) {
-            missing.put(node, new TreeMap<>());
             scope.spawn("log-fence", () -> fenceAndRead(node));
         }
     }
@@ -70,7 +73,7 @@ final class Tail {
      *
      * @param waitingFor is told, again and again, which absent nodes the wait cannot end without
      */
-    End awaitEnd(Consumer<List<String>> waitingFor) {
+    @Nullable End awaitEnd(Consumer<List<String>> waitingFor) {
         for (int tries = 1; !learned.await(this::hasEnded, retryMillis); tries++) {
             if (tries == platform.tuning().log().takeoverWarningMillis / retryMillis) {
                 LOG.warn(
@@ -87,20 +90,20 @@ final class Tail {
         }
         long last = Math.max(hint, 0);
         return new End(
-                segment.through(last, found.get(last)),
+                segment.through(last, Objects.requireNonNull(found.get(last))),
                 List.copyOf(found.subMap(last + 1, gap).values()));
     }
 
     /** Only for a ledger that was used. */
     Entry awaitOpening() {
         learned.await(() -> found.containsKey(0L));
-        return found.get(0L);
+        return Objects.requireNonNull(found.get(0L));
     }
 
     /** The nodes that are down, once no running bookie has anything left to say. */
     private List<String> neededNodes() {
         List<String> silent = segment.nodes().stream()
-                .filter(node -> !missing.get(node).containsKey(gap) && !lost.contains(node))
+                .filter(node -> !missingAt(node).containsKey(gap) && !lost.contains(node))
                 .toList();
         return silent.stream().allMatch(bookies::isDown) ? silent : List.of();
     }
@@ -109,7 +112,7 @@ final class Tail {
         int unsure = 0;
         int silentForGood = 0;
         for (String node : segment.nodes()) {
-            Ledgers.Presence presence = missing.get(node).get(gap);
+            Ledgers.Presence presence = missingAt(node).get(gap);
             if (presence == Ledgers.Presence.ABSENT) {
                 return gap > hint;
             } else if (presence == Ledgers.Presence.UNSURE) {
@@ -129,7 +132,7 @@ final class Tail {
                 advance();
                 while (true) {
                     readOn(node);
-                    learned.await(() -> !missing.get(node).containsKey(gap));
+                    learned.await(() -> !missingAt(node).containsKey(gap));
                 }
             } catch (TercetException unreachable) {
                 scheduler.sleep(retryMillis);
@@ -148,10 +151,14 @@ final class Tail {
             if (entry.presence() == Ledgers.Presence.FOUND) {
                 found.put(id, Entry.decode(entry.bytes()));
             } else {
-                missing.get(node).put(id, entry.presence());
+                missingAt(node).put(id, entry.presence());
             }
             advance();
         });
+    }
+
+    private Map<Long, Ledgers.Presence> missingAt(String node) {
+        return missing.computeIfAbsent(node, _ -> new TreeMap<>());
     }
 
     private void advance() {

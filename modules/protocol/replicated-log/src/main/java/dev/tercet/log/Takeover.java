@@ -1,5 +1,7 @@
 package dev.tercet.log;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Cancelled;
@@ -24,7 +26,7 @@ final class Takeover {
     private final Scheduler scheduler;
     private final Bookies bookies;
     private final Consumer<List<String>> waitingFor;
-    private Draft unlisted;
+    private @Nullable Draft unlisted;
 
     Takeover(Platform platform, Bookies bookies, Consumer<List<String>> waitingFor) {
         this.waitingFor = waitingFor;
@@ -63,7 +65,7 @@ final class Takeover {
             Tail.End end = settle(catalog, tails);
             Futures.succeeds(scheduler, early, Scheduler.FOREVER);
             Segment segment = copy(end, catalog);
-            Ledgers.Writer writer = unlisted.writer();
+            Ledgers.Writer writer = Objects.requireNonNull(unlisted).writer();
             catalog.setOpen(List.of(end.confirmed().next(segment.ledger(), segment.copies())));
             unlisted = null;
             try {

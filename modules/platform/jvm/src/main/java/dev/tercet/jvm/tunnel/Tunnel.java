@@ -1,5 +1,6 @@
 package dev.tercet.jvm.tunnel;
 
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -91,7 +92,7 @@ final class Tunnel {
             // Acknowledgements take turns on the stripes, so that one loss does not hold them all up.
             Integer next = stripes.higherKey(lastAckStripe);
             lastAckStripe = next == null ? stripes.firstKey() : next;
-            acknowledgeOn(stripes.get(lastAckStripe));
+            acknowledgeOn(stripe(lastAckStripe));
         }
         flush();
     }
@@ -136,12 +137,16 @@ final class Tunnel {
     }
 
     private void write(int stripe, Frame.Data data) {
-        Channel channel = stripes.get(stripe);
+        Channel channel = stripe(stripe);
         if (ackDue) {
             acknowledgeOn(channel);
         }
         channel.write(data, channel.voidPromise());
         unflushed.add(channel);
+    }
+
+    private Channel stripe(int index) {
+        return Objects.requireNonNull(stripes.get(index));
     }
 
     private void acknowledgeOn(Channel channel) {
