@@ -1,6 +1,5 @@
 package dev.tercet.jvm;
 
-import org.jspecify.annotations.Nullable;
 import dev.tercet.model.TercetException;
 import io.grpc.Attributes;
 import io.grpc.CallOptions;
@@ -14,6 +13,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One gRPC connection to a peer, replaced as soon as it is refused or falls silent.

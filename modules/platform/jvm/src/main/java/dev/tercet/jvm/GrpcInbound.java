@@ -1,7 +1,5 @@
 package dev.tercet.jvm;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
@@ -10,8 +8,10 @@ import dev.tercet.platform.Wire;
 import io.grpc.ClientCall;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes a few messages ahead of the task that reads them. Beyond that, HTTP/2's window holds the sender back. */
 final class GrpcInbound<R> implements Network.Inbound<R>, Connection.Receiver {

@@ -1,6 +1,5 @@
 package dev.tercet.jvm;
 
-import org.jspecify.annotations.Nullable;
 import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -32,6 +31,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Calls between nodes over gRPC. Messages are encoded and decoded off the scheduler's turn, while other tasks run. Thread-safe. */
 public final class GrpcNetwork implements Network, AutoCloseable {

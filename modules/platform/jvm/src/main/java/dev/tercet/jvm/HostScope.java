@@ -1,6 +1,5 @@
 package dev.tercet.jvm;
 
-import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Cancelled;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Thread-safe: each scope guards its own members, and calls no other scope while it does. */
 final class HostScope implements Scope {

@@ -1,8 +1,8 @@
 package dev.tercet.jvm;
 
-import org.jspecify.annotations.Nullable;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Scope;
+import org.jspecify.annotations.Nullable;
 
 /** A task is interrupted only while it blocks, so that the interrupt can never close a file or a socket. */
 final class HostTask {

@@ -92,10 +92,13 @@ class TunnelsTest {
 
     @Test
     void connectionsBeyondTheLimitAreNotAcceptedUntilOthersClose() {
-        EmbeddedChannel listener = new EmbeddedChannel(new ConnectionLimit(2));
+        ConnectionLimit limit = new ConnectionLimit(2);
+        EmbeddedChannel listener = new EmbeddedChannel(limit);
+        assertThat(limit.hasRoomToSpare()).isTrue();
         Channel first = new EmbeddedChannel();
         listener.writeInbound(first, new EmbeddedChannel(), new EmbeddedChannel());
         assertThat(listener.inboundMessages()).hasSize(2);
+        assertThat(limit.hasRoomToSpare()).isFalse();
         first.close();
         listener.writeInbound(new EmbeddedChannel(), new EmbeddedChannel());
         assertThat(listener.inboundMessages()).hasSize(3);

@@ -125,11 +125,13 @@ final class LaneFeed implements FeedSource {
         List<String> nodesThere = referencesFor == NO_SITE ? List.of() : liveNodes.apply(referencesFor);
         List<byte[]> sections = new ArrayList<>();
         for (SealedEpochs.Piece piece : pieces) {
-            Optional<String> holder = Optional.ofNullable(piece.place())
-                    .flatMap(place ->
-                            place.nodes().stream().filter(nodesThere::contains).findFirst());
-            boolean refer = holder.isPresent() && selectedBytes(piece.edges(), tags) >= MIN_REFERRED_BYTES;
-            sections.add(refer ? LocalCopies.reference(piece.place(), holder.get()) : piece.edges());
+            sections.add(Optional.ofNullable(piece.place())
+                    .flatMap(place -> place.nodes().stream()
+                            .filter(nodesThere::contains)
+                            .findFirst()
+                            .filter(_ -> selectedBytes(piece.edges(), tags) >= MIN_REFERRED_BYTES)
+                            .map(holder -> LocalCopies.reference(place, holder)))
+                    .orElse(piece.edges()));
         }
         return Sections.select(sections, tags | 1L << LocalCopies.TAG);
     }

@@ -1,12 +1,12 @@
 package dev.tercet.log;
 
-import org.jspecify.annotations.Nullable;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads confirmed records in order. A record that a crash left without its last parts is skipped. */
 public final class LogReader {

@@ -1,10 +1,10 @@
 package dev.tercet.log;
 
-import org.jspecify.annotations.Nullable;
 import dev.tercet.platform.Ledgers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A confirmed record.

@@ -1,7 +1,5 @@
 package dev.tercet.log;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Platform;
@@ -10,12 +8,14 @@ import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,7 +73,8 @@ final class Tail {
      *
      * @param waitingFor is told, again and again, which absent nodes the wait cannot end without
      */
-    @Nullable End awaitEnd(Consumer<List<String>> waitingFor) {
+    @Nullable
+    End awaitEnd(Consumer<List<String>> waitingFor) {
         for (int tries = 1; !learned.await(this::hasEnded, retryMillis); tries++) {
             if (tries == platform.tuning().log().takeoverWarningMillis / retryMillis) {
                 LOG.warn(

@@ -32,6 +32,11 @@ public final class ConnectionLimit extends ChannelInboundHandlerAdapter {
         return Math.clamp(descriptors / 8, 1, 4096);
     }
 
+    /** Whether a connection that is merely useful should be kept, which it should not if it might crowd out a vital one. */
+    public boolean hasRoomToSpare() {
+        return open.get() <= limit / 4 * 3;
+    }
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
         Channel connection = (Channel) accepted;

@@ -63,6 +63,7 @@ public final class Tunnels implements Addresses, AutoCloseable {
 
     private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(
             1, Thread.ofPlatform().daemon().name("tunnels").factory(), NioIoHandler.newFactory());
+    private final ConnectionLimit limit = new ConnectionLimit(ConnectionLimit.shareOfDescriptors());
     private final Topology.Node self;
     private final Counters counters;
     private final String ownSite;
@@ -94,7 +95,7 @@ public final class Tunnels implements Addresses, AutoCloseable {
     private void start() throws IOException {
         bind(
                 server(this::acceptStripe)
-                        .handler(new ConnectionLimit(ConnectionLimit.shareOfDescriptors()))
+                        .handler(limit)
                         .childOption(ChannelOption.SO_KEEPALIVE, true)
                         .childOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), KEEPALIVE_SECONDS),
                 new InetSocketAddress(ownAddress, self.tunnelPort()));
@@ -151,6 +152,9 @@ public final class Tunnels implements Addresses, AutoCloseable {
         FirstFrame.await(stripe, first -> {
             if (!(first instanceof Frame.Hello hello)) {
                 throw new IllegalStateException("a stripe must begin with a hello");
+            }
+            if (hello.stripe() > 0 && !limit.hasRoomToSpare()) {
+                throw new IllegalStateException("the remaining connections are kept for new tunnels");
             }
             Tunnel tunnel = hello.stripe() == 0
                     ? incoming.computeIfAbsent(hello.tunnel(), _ -> exitTo(hello.port(), hello.site()))
