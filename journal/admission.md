@@ -14,7 +14,7 @@ when T jumps. A lane may always hold 10,000 records. An idle lane has no measure
 records for each thread beyond two (50,000 at least, 2 million at most). Quieter lanes may hold up to 5 s of work, so they
 grow at the busier lanes' cost until the shares are even.
 
-**The log has room while less is in flight than it confirms in 0.7 s.** A stamped batch holds T back until it is saved,
+**The log has room while less is in flight than it confirms in 1 s.** A stamped batch holds T back until it is saved,
 and a longer queue makes a narrow link look dead ([the bug](bugs/starved-links.md)).
 
 A pause and an overload begin alike, so a batch is held for as long as [its deadline](bugs/batches-that-hung.md) allows, about 4.5 s.
@@ -41,6 +41,7 @@ only while T loses ground. However low the rate, the bucket lets a batch through
 
 ## What it replaced
 
+The figures here were measured with a window of 0.7 s, which was later widened for lossy links.
 The earlier design had the same backlog limit and window, but in two queues in series, with two more estimates of a lane's rate, two
 timers for "lately refused" that fed each other, and states that had no names. `AdmissionTest` runs real lanes and feeds
 on the fake network, against stand-in counters of a set speed. T's worst age in virtual time, and the batches counted, one seed each:
