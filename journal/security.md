@@ -72,7 +72,8 @@ of 8,192 ignored both the descriptors and the heap. Now a new connection displac
 31 kB against a node with 768 MB of heap, the node held 3,296 descriptors instead of 7,406, and a question took 0.1 s instead of 1.7 s (one run each).
 
 Displacing opened another hole, which was found by reading. A displaced request's thread goes on waiting for its turn to check a signature, so forged tokens
-could pile up threads without limit. Work for unknown callers now has a quota for each address.
+could pile up threads without limit. Work for unknown callers now has a quota for each address. While 600 connections sent 15,000 forged tokens, a known token was answered
+in 0.14 s. About half of the forged ones got 401, and the rest 503.
 
 ## Other things that were found
 

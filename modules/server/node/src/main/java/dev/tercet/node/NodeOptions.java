@@ -1,6 +1,7 @@
 package dev.tercet.node;
 
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The command line of one node. Whatever was not given is null, or 0 for numbers.
@@ -20,10 +21,10 @@ public record NodeOptions(
         String name,
         Path data,
         boolean insecure,
-        Path secrets,
-        String httpHost,
+        @Nullable Path secrets,
+        @Nullable String httpHost,
         long memoryMb,
         int threads,
-        Path linkCounters,
-        Path clockOffsetFile,
+        @Nullable Path linkCounters,
+        @Nullable Path clockOffsetFile,
         int warmUpS) {}

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Checks what clients recorded against the promises. The histories must cover every record that the cluster ever saved. */
 public final class HistoryCheck {
@@ -64,7 +65,7 @@ public final class HistoryCheck {
      * @param clockErrorMs how far apart the drivers' clocks may be
      * @param cluster to ask about every subscriber as well; null if it is gone
      */
-    public Verdict run(long clockErrorMs, Answers cluster) {
+    public Verdict run(long clockErrorMs, @Nullable Answers cluster) {
         checkTimes(clockErrorMs);
         findings.used(full ? "full recount" : "recount of the watched subscribers");
         Recount truth = new Recount(full ? records : Neighbourhood.of(watch, records), questions());
