@@ -16,15 +16,17 @@ import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieClientImpl;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.util.ByteBufList;
+import org.jspecify.annotations.Nullable;
 
 /** Requests to one node's bookie. None of them involves ZooKeeper. Thread-safe. */
 final class BookieLink {
     private static final long SILENCE_MILLIS = 2500;
     private static final int FRAMING_BYTES = 48;
-    /** BookKeeper's password for a ledger. Access is controlled by TLS instead. */
+    /** BookKeeper's password for a ledger. Access is controlled by {@link BookieGate} instead. */
     private static final byte[] MASTER_KEY = new byte[BookieProtocol.MASTER_KEY_LENGTH];
 
-    private record Reply(Presence presence, StoredEntry entry) {}
+    /** @param entry null unless it was found */
+    private record Reply(Presence presence, @Nullable StoredEntry entry) {}
 
     private final BookieClientImpl client;
     private final String node;
@@ -67,21 +69,19 @@ final class BookieLink {
     /** In BookKeeper a fence is a flag on a read, and takes effect whatever the read finds. */
     CompletableFuture<Long> fence(long ledger) {
         return fetch(ledger, BookieProtocol.LAST_ADD_CONFIRMED, BookieProtocol.FLAG_DO_FENCING)
-                .thenApply(reply ->
-                        reply.presence() == Presence.FOUND ? reply.entry().confirmed() : -1);
+                .thenApply(reply -> reply.entry() != null ? reply.entry().confirmed() : -1);
     }
 
     CompletableFuture<Entry> read(long ledger, long entry) {
         return fetch(ledger, entry, BookieProtocol.FLAG_NONE)
-                .thenApply(reply -> new Entry(
-                        reply.presence(),
-                        reply.presence() == Presence.FOUND ? reply.entry().payload() : null));
+                .thenApply(reply -> reply.entry() == null
+                        ? Entry.notFound(reply.presence())
+                        : new Entry(reply.presence(), reply.entry().payload()));
     }
 
     CompletableFuture<Long> countIntact(long ledger, long firstEntry) {
         return fetch(ledger, DoubtingBookie.SCRUB_FLAG | firstEntry, BookieProtocol.FLAG_NONE)
-                .thenApply(reply ->
-                        reply.presence() == Presence.FOUND ? reply.entry().confirmed() + 1 - firstEntry : 0);
+                .thenApply(reply -> reply.entry() != null ? reply.entry().confirmed() + 1 - firstEntry : 0);
     }
 
     private CompletableFuture<Reply> fetch(long ledger, long entry, int flags) {

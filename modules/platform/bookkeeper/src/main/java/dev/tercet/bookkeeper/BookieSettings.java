@@ -35,6 +35,8 @@ final class BookieSettings {
         server.setMaxBackupJournals(0);
         server.setProperty("journalPreAllocSizeMB", 4);
         server.setJournalMaxMemorySizeMb(32);
+        // This would unpack a native library in the temporary folder, where a killed process leaves it.
+        server.setJournalRemovePagesFromCache(false);
         server.setSkipReplayJournalInvalidRecord(true);
 
         server.setLedgerDirNames(new String[] {folder.resolve("ledgers").toString()});

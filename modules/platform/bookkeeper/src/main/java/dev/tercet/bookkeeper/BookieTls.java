@@ -20,7 +20,10 @@ public final class BookieTls implements SecurityHandlerFactory {
     private static final String CERTIFICATE = "tercet.certificate";
     private static final String KEY = "tercet.key";
 
+    @SuppressWarnings("NullAway.Init")
     private SslContext context;
+
+    @SuppressWarnings("NullAway.Init")
     private ByteBufAllocator allocator;
 
     static void configure(AbstractConfiguration<?> settings, Certificates certificates) {

@@ -3,8 +3,9 @@ package dev.tercet.bookkeeper;
 import java.util.TreeSet;
 
 /**
- * The ledgers of which a bookie may once have had more than it has now: those from before it started, and those that it
- * has deleted since. Until it has learnt where the former end, it doubts them all. Thread-safe.
+ * The ledgers for which a bookie cannot be sure that it still has all that it once had. They are those from before it
+ * started, since its disk may be an old copy, and those that it has deleted since. Until it has learnt the first ledger
+ * number of this run, it doubts every ledger. Thread-safe.
  */
 final class Doubt {
     private static final int MAX_DELETED = 10_000;
@@ -13,7 +14,7 @@ final class Doubt {
     private long floor;
     private boolean floorKnown;
 
-    /** @param fresh a ledger number that was drawn after the bookie's previous life had ended */
+    /** @param fresh a ledger number that was drawn after the bookie's previous run had ended */
     synchronized void beganAt(long fresh) {
         floor = Math.max(floor, fresh);
         floorKnown = true;

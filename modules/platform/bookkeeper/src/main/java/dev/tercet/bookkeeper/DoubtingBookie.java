@@ -16,9 +16,9 @@ import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
 
 /**
- * A bookie that does not trust its own disk. To a ledger that is in {@link Doubt} it takes no appends, since it may
- * have forgotten a fence, and it never says that an entry is absent, since it may have forgotten the entry. That makes
- * BookKeeper's cookies unnecessary, and it does not register in ZooKeeper either.
+ * A bookie that does not trust its own disk, which may be an old copy. It refuses appends to a ledger that is in {@link
+ * Doubt}, since it may have forgotten a fence. It never says that such a ledger's entry is absent, since it may have
+ * forgotten the entry. That makes BookKeeper's cookies unnecessary, and it does not register in ZooKeeper either.
  */
 final class DoubtingBookie extends BookieImpl {
     /**
@@ -87,7 +87,7 @@ final class DoubtingBookie extends BookieImpl {
             }
             throw absent;
         } catch (IOException | RuntimeException failure) {
-            rethrowIoError(failure, ledger, entry);
+            requireDamage(failure, ledger, entry);
             throw new BookieException.DataUnknownException(failure);
         }
     }
@@ -98,8 +98,10 @@ final class DoubtingBookie extends BookieImpl {
             ByteBuf stored;
             try {
                 stored = storage.readStored(ledger, next);
+            } catch (NoLedgerException | NoEntryException absent) {
+                break;
             } catch (IOException | RuntimeException failure) {
-                rethrowIoError(failure, ledger, next);
+                requireDamage(failure, ledger, next);
                 break;
             }
             byte[] encoded = ByteBufUtil.getBytes(stored);
@@ -112,9 +114,9 @@ final class DoubtingBookie extends BookieImpl {
         return next - 1;
     }
 
-    /** The request fails and is made again. To say "unsure" instead could end a ledger before an entry that is there. */
-    private void rethrowIoError(Exception failure, long ledger, long entry) throws IOException {
-        if (storage.isIoError(failure, ledger, entry)) {
+    /** Any other failure fails the request, which is then made again. "Unsure" could end a ledger too early. */
+    private void requireDamage(Exception failure, long ledger, long entry) throws IOException {
+        if (!storage.isDamage(failure, ledger, entry)) {
             throw new IOException("cannot read an entry now", failure);
         }
     }

@@ -1,6 +1,5 @@
 package dev.tercet.bookkeeper;
 
-import com.google.common.base.Throwables;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,6 +13,7 @@ import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.stats.StatsLogger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +34,7 @@ final class FailStopStorage extends DbLedgerStorage {
         entryLogs = folder.resolve("ledgers/current");
     }
 
-    /** Passes the read cache by, which would hide damage on the disk. The caller releases the entry. */
+    /** Bypasses the read cache, which would hide damage on the disk. The caller releases the entry. */
     ByteBuf readStored(long ledger, long entry) throws IOException, BookieException {
         long location = getLocation(ledger, entry);
         // An entry without a location has not left the write cache yet, or does not exist.
@@ -43,19 +43,16 @@ final class FailStopStorage extends DbLedgerStorage {
                 : Objects.requireNonNull(entries).readEntry(ledger, entry, location);
     }
 
-    /** Whether a read of this entry failed for a reason that says nothing about the stored bytes. */
-    boolean isIoError(Exception failure, long ledger, long entry) throws IOException {
-        if (Folders.isIoError(failure)) {
-            return true;
+    /** Whether a read failed because the stored entry is damaged or gone, and so will fail again. */
+    boolean isDamage(Exception failure, long ledger, long entry) throws IOException {
+        if (BookieErrors.isUnopenedEntryLog(failure)) {
+            long stored = entry == BookieProtocol.LAST_ADD_CONFIRMED ? getLastEntryInLedger(ledger) : entry;
+            return Files.notExists(entryLogs.resolve(Long.toHexString(getLocation(ledger, stored) >> 32) + ".log"));
         }
-        // BookKeeper calls every file that it cannot open missing, and drops the reason.
-        boolean unopened =
-                Throwables.getRootCause(failure).getClass().getSimpleName().equals("MissingLogFileException");
-        return unopened
-                && !Files.notExists(entryLogs.resolve(Long.toHexString(getLocation(ledger, entry) >> 32) + ".log"));
+        return BookieErrors.isDamagedEntry(failure) || BookieErrors.isDamagedIndex(failure);
     }
 
-    /** If so, the bookie needs to start again and replay its journal. */
+    /** Whether a flush has failed. The bookie must then start again and replay its journal. */
     boolean hasFailed() {
         return failed;
     }
@@ -110,7 +107,7 @@ final class FailStopStorage extends DbLedgerStorage {
                 }
             }
 
-            /** Shutting down begins with a flush, and would leave the files open if that threw. */
+            // Shutting down begins with a flush, and would leave the files open if that threw.
             @Override
             public void flush() throws IOException {
                 try {

@@ -1,12 +1,9 @@
 package dev.tercet.bookkeeper;
 
-import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
-import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,8 +11,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 
 /** File handling that the voter and the bookie share. */
 final class Folders {
@@ -23,24 +18,6 @@ final class Folders {
     static final long ROOM_BYTES = 128 << 20;
 
     private Folders() {}
-
-    /**
-     * Whether the operating system refused a call, for want of descriptors, space, memory or a working disk. That says
-     * nothing about the files, so the call must be tried again. ZooKeeper and BookKeeper throw IOException for damaged
-     * contents too, but from their own code and not from a native method.
-     */
-    static boolean isIoError(Throwable failure) {
-        return Throwables.getCausalChain(failure).stream().anyMatch(cause -> switch (cause) {
-            case NoSuchFileException _ -> false;
-            case FileSystemException _, ClosedChannelException _, OutOfMemoryError _ -> true;
-            case IOException _ -> cause.getStackTrace().length > 0 && cause.getStackTrace()[0].isNativeMethod();
-            case RocksDBException rocks ->
-                rocks.getStatus() != null
-                        && rocks.getStatus().getCode() == Status.Code.IOError
-                        && !String.valueOf(rocks.getMessage()).contains("No such file");
-            default -> false;
-        });
-    }
 
     /** Fails unless all the files in the folder can be read to their ends. RocksDB's lock is left alone. */
     static void requireReadable(Path folder) throws IOException {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import org.slf4j.Logger;
@@ -39,7 +40,7 @@ final class Identity {
             clusters.put(folder, readCluster(folder));
         }
         for (Path folder : folders()) {
-            if (clusters.get(folder) instanceof Long cluster && cluster == ClusterId.NONE) {
+            if (says(folder, ClusterId.NONE)) {
                 new Label(node, ClusterId.NONE).write(folder);
             }
         }
@@ -49,6 +50,10 @@ final class Identity {
         List<Path> folders = new ArrayList<>(voterFolder.stream().toList());
         folders.add(bookieFolders.current());
         return folders;
+    }
+
+    private boolean says(Path folder, long cluster) {
+        return Objects.equals(clusters.get(folder), cluster);
     }
 
     private long readCluster(Path folder) throws IOException {
@@ -115,31 +120,38 @@ final class Identity {
                     bookieFolders.root().resolve("..").normalize(),
                     "belongs to a cluster that the registry does not know");
         }
-        Map.Entry<Path, Long> foreign = foreignFolder(cluster).orElse(null);
-        if (foreign != null) {
-            throw refusal(
-                    foreign.getKey(),
-                    "belongs to another cluster (" + ClusterId.toString(foreign.getValue()) + ", not "
-                            + ClusterId.toString(cluster) + ")");
-        }
-        if (clusters.get(bookieFolders.current()) instanceof Long labelled && labelled == ClusterId.UNKNOWN) {
+        foreignFolder(cluster).ifPresent(foreign -> requireSame(foreign.getKey(), foreign.getValue(), cluster));
+        if (says(bookieFolders.current(), ClusterId.UNKNOWN)) {
             LOG.error("The bookie's files in {} have lost their label, and are set aside", bookieFolders.current());
             bookieFolders.startAfresh(new Label(node, cluster));
         }
         clusters.clear();
         folders().forEach(folder -> clusters.put(folder, cluster));
-        writeLabels();
+        checkLabels();
+    }
+
+    /**
+     * Replaces labels that are damaged or missing. Fails with CONFLICT if somebody has put another folder in the place
+     * of the node's own. Only once the cluster is confirmed.
+     */
+    synchronized void checkLabels() throws IOException {
+        for (Path folder : folders()) {
+            requireSame(folder, readCluster(folder), cluster());
+            new Label(node, cluster()).write(folder);
+        }
     }
 
     /** Only once the cluster is confirmed. */
-    synchronized Label label() {
-        return new Label(node, cluster());
+    synchronized void setBookieAside() throws IOException {
+        bookieFolders.startAfresh(new Label(node, cluster()));
     }
 
-    /** Only once the cluster is confirmed. Replaces labels that are damaged or missing. */
-    synchronized void writeLabels() throws IOException {
-        for (Path folder : folders()) {
-            label().write(folder);
+    private static void requireSame(Path folder, long labelled, long cluster) {
+        if (labelled > 0 && labelled != cluster) {
+            throw refusal(
+                    folder,
+                    "belongs to another cluster (" + ClusterId.toString(labelled) + ", not "
+                            + ClusterId.toString(cluster) + ")");
         }
     }
 

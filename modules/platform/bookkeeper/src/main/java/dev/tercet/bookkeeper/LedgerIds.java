@@ -35,7 +35,6 @@ final class LedgerIds {
     }
 
     CompletableFuture<Void> delete(long ledger) {
-
         return quorum.repeatable(session -> session.send(
                         (zk, done) -> zk.delete().inBackground(done).forPath(path(ledger)), Code.NONODE)
                 .thenApply(event -> null));
@@ -46,8 +45,9 @@ final class LedgerIds {
             Map<Long, CompletableFuture<Boolean>> earlier = new TreeMap<>();
             live.forEach(ledger -> earlier.put(ledger, precedes(session, ledger, author)));
             return CompletableFuture.allOf(earlier.values().toArray(CompletableFuture<?>[]::new))
-                    .thenApply(_ -> earlier.keySet().stream()
-                            .filter(ledger -> earlier.get(ledger).join())
+                    .thenApply(_ -> earlier.entrySet().stream()
+                            .filter(ledger -> ledger.getValue().join())
+                            .map(Map.Entry::getKey)
                             .toList());
         }));
     }

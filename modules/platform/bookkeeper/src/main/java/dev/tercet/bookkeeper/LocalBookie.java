@@ -1,16 +1,21 @@
 package dev.tercet.bookkeeper;
 
+import com.google.common.io.Closer;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
 import dev.tercet.platform.Ledgers;
 import io.netty.buffer.ByteBufAllocator;
+import java.io.File;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
-import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.BookieResources;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
@@ -26,41 +31,49 @@ import org.slf4j.LoggerFactory;
  * Keeps this node's bookie running. It serves reads and fences as soon as its files are open, and appends once
  * ZooKeeper has told it which ledgers are newer than itself.
  *
- * <p>After an I/O error it tries again. Files that are too damaged to open are set aside, and deleted only when every
- * ledger that they may hold has been trimmed or copied elsewhere.
+ * <p>After a failure it tries again, or stops the node if that cannot help. Files that are too damaged to open are set
+ * aside, and deleted only when every ledger that they may hold has been trimmed or copied elsewhere.
  */
 final class LocalBookie implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalBookie.class);
+    private static final String JOURNAL = "journal/current";
+    private static final String LAST_MARK = "ledgers/current/lastMark";
     private static final long POLL_MILLIS = 250;
     private static final int POLLS_PER_COLLECTION = 20;
     private static final long ROOM_TO_OPEN_BYTES = 8 << 20;
 
+    /** About as many as BookKeeper and RocksDB open at a start. */
+    private static final int DESCRIPTORS_TO_OPEN = 64;
+    /** One replay from the mark, and two from the beginning. */
     private static final int ATTEMPTS = 3;
 
     private final Topology.Node self;
     private final BookieFolders folders;
-    private final Label label;
+    private final Identity identity;
     private final Credentials credentials;
     private final LedgerIds ids;
+    private final Counters counters;
     private final CompletableFuture<Void> writable = new CompletableFuture<>();
     private final Supervisor supervisor;
     private int failedOpenings;
     private int failedReplays;
 
-    /** @param folders must be known to be this cluster's, since another cluster's ledgers have the same numbers */
+    /** @param identity must be confirmed, since another cluster's ledgers have the same numbers */
     LocalBookie(
             Topology.Node self,
             BookieFolders folders,
-            Label label,
+            Identity identity,
             Credentials credentials,
             LedgerIds ids,
+            Counters counters,
             Consumer<String> giveUp) {
         this.self = self;
         this.folders = folders;
-        this.label = label;
+        this.identity = identity;
         this.credentials = credentials;
         this.ids = ids;
-        supervisor = new Supervisor("bookie", this::run, giveUp);
+        this.counters = counters;
+        supervisor = new Supervisor("bookie", this::run, counters, giveUp);
     }
 
     /** Done once the bookie has begun to take appends. */
@@ -69,12 +82,13 @@ final class LocalBookie implements AutoCloseable {
     }
 
     private void run() throws Exception {
+        identity.checkLabels();
         Path folder = folders.current();
-        if (Folders.freeBytes(folder) < ROOM_TO_OPEN_BYTES) {
-            throw new IOException("the disk of " + folder + " is full");
-        }
+        requireHealthyMachine(folder);
         // By default RocksDB unpacks itself under a new temporary name, which every killed process leaves behind.
-        NativeLibraryLoader.getInstance().loadLibrary(folders.root().getParent().toString());
+        NativeLibraryLoader.getInstance()
+                .loadLibrary(folders.root().resolveSibling(".").toString());
+        JournalLengths.check(folder.resolve(JOURNAL), folder.resolve(LAST_MARK));
         Doubt doubt = new Doubt();
         FailStopStorage storage = new FailStopStorage(folder);
         BookieServer server = start(folder, storage, doubt);
@@ -99,6 +113,25 @@ final class LocalBookie implements AutoCloseable {
         }
     }
 
+    /**
+     * Fails while anything is missing that the bookie needs to open its files. It is better to wait here, because a
+     * failed opening leaks BookKeeper's caches and RocksDB's locks.
+     */
+    private void requireHealthyMachine(Path folder) throws IOException {
+        if (Folders.freeBytes(folder) < ROOM_TO_OPEN_BYTES) {
+            throw new IOException("the disk of " + folder + " is full");
+        }
+        try (Closer spare = Closer.create()) {
+            for (int count = 0; count < DESCRIPTORS_TO_OPEN; count++) {
+                spare.register(FileChannel.open(folder));
+            }
+        }
+        for (String part : List.of(JOURNAL, "ledgers/current/ledgers", "ledgers/current/locations")) {
+            Folders.requireReadable(Files.createDirectories(folder.resolve(part)));
+        }
+        var _ = InetAddress.getByName(self.host());
+    }
+
     private void deleteSetAside(long firstLedger) throws InterruptedException {
         try {
             List<Path> setAside = folders.setAside();
@@ -116,22 +149,32 @@ final class LocalBookie implements AutoCloseable {
     private BookieServer start(Path folder, FailStopStorage storage, Doubt doubt) throws Exception {
         ServerConfiguration settings = BookieSettings.server(self, folder, credentials);
         ByteBufAllocator allocator = BookieResources.createAllocator(settings);
-        DiskChecker disk = BookieResources.createDiskChecker(settings);
-        BookieImpl.checkDirectoryStructure(BookieImpl.getCurrentDirectory(settings.getLedgerDirs()[0]));
+        DiskChecker disk = new DiskChecker(settings.getDiskUsageThreshold(), settings.getDiskUsageWarnThreshold()) {
+            // The original makes a missing folder again, and its thread can outlive a bookie that failed.
+            @Override
+            public float checkDir(File dir)
+                    throws DiskErrorException, DiskOutOfSpaceException, DiskWarnThresholdException {
+                if (!dir.isDirectory()) {
+                    throw new DiskErrorException(dir + " is gone");
+                }
+                return super.checkDir(dir);
+            }
+        };
         LedgerDirsManager dirs = BookieResources.createLedgerDirsManager(settings, disk, NullStatsLogger.INSTANCE);
-        // A failed opening leaks BookKeeper's caches and RocksDB's locks. So wait here for as long as the disk is
-        // unwell, and have the process restarted if an opening fails all the same.
-        for (String index : List.of("ledgers", "locations")) {
-            Folders.requireReadable(Files.createDirectories(folder.resolve("ledgers/current/" + index)));
-        }
         try {
-            storage.initialize(settings, new LiveLedgers(ids), dirs, dirs, NullStatsLogger.INSTANCE, allocator);
+            storage.initialize(
+                    settings,
+                    new LiveLedgers(ids),
+                    dirs,
+                    dirs,
+                    NullStatsLogger.INSTANCE,
+                    new BoundedAllocator(allocator));
             failedOpenings = 0;
         } catch (IOException | RuntimeException e) {
             if (++failedOpenings == ATTEMPTS) {
                 throw new Supervisor.Fatal("cannot open " + folder, e);
             }
-            if (!Folders.isIoError(e)) {
+            if (BookieErrors.isDamagedIndex(e)) {
                 setAside(folder);
             }
             throw e;
@@ -154,7 +197,7 @@ final class LocalBookie implements AutoCloseable {
     }
 
     private void replayAndServe(Path folder, BookieServer server, FailStopStorage storage)
-            throws IOException, InterruptedException {
+            throws IOException, InterruptedException, Supervisor.Fatal {
         RuntimeException cause = null;
         try {
             server.start();
@@ -169,19 +212,19 @@ final class LocalBookie implements AutoCloseable {
             return;
         }
         IOException failure = new IOException("cannot replay the journal in " + folder, cause);
-        if (storage.hasFailed() || Folders.isIoError(failure)) {
-            throw failure;
+        if (storage.hasFailed() || Folders.freeBytes(folder) < Folders.ROOM_BYTES) {
+            throw failure; // The trouble is with writing, and not with what was written.
         }
-        // BookKeeper does not say why a replay failed. It is damage only if it keeps failing on files that can be read.
-        Folders.requireReadable(folder.resolve("journal/current"));
-        if (Folders.freeBytes(folder) < Folders.ROOM_BYTES) {
-            throw new IOException("the disk of " + folder + " is full", failure);
-        }
-        if (++failedReplays == ATTEMPTS) {
-            setAside(folder);
-        } else {
+        // BookKeeper does not say why a replay failed. It counts as damage only if it keeps failing on a healthy
+        // machine, in a process that has never had these files open.
+        requireHealthyMachine(folder);
+        if (++failedReplays < ATTEMPTS) {
             // The mark says where the replay begins. Without it, all of the journal is replayed.
-            Files.deleteIfExists(folder.resolve("ledgers/current/lastMark"));
+            Files.deleteIfExists(folder.resolve(LAST_MARK));
+        } else if (writable.isDone()) {
+            throw new Supervisor.Fatal("cannot open " + folder + " again", failure);
+        } else {
+            setAside(folder);
         }
         throw failure;
     }
@@ -189,7 +232,8 @@ final class LocalBookie implements AutoCloseable {
     private void setAside(Path folder) throws IOException {
         failedReplays = 0;
         LOG.error("The bookie's files in {} are damaged, and are set aside", folder);
-        folders.startAfresh(label);
+        counters.increment(Counter.BOOKIE_FOLDERS_SET_ASIDE);
+        identity.setBookieAside();
     }
 
     private long freshLedger() throws InterruptedException {

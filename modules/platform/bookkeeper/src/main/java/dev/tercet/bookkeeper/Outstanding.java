@@ -32,7 +32,7 @@ final class Outstanding {
                 : millisSince(sentNanos.values().iterator().next());
     }
 
-    /** For how long there has been something to answer, and no answer. */
+    /** How long a request has been waiting without any reply arriving on the connection. */
     synchronized long silentMillis() {
         return Math.min(oldestMillis(), millisSince(repliedNanos));
     }

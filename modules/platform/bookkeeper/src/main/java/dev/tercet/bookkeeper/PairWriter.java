@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a ledger to both of its bookies, and never to another. Thread-safe. */
 final class PairWriter implements Ledgers.Writer {
@@ -16,7 +17,7 @@ final class PairWriter implements Ledgers.Writer {
     private final Deque<Append> unconfirmed = new ArrayDeque<>();
     private long nextEntry;
     private long ledgerBytes;
-    private TercetException failure;
+    private @Nullable TercetException failure;
 
     private static final class Append {
         final CompletableFuture<Void> confirmed = new CompletableFuture<>();

@@ -22,16 +22,22 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends each request to the nearest voter that answers promptly. There is always a session with the home voter, or an
- * attempt at one; the other voters are dialled only while that is in trouble. All state belongs to one thread.
+ * Sends each request to the nearest voter that answers promptly. It always has a session with the nearest voter of all,
+ * the home voter, or is trying to open one. It dials the others only while that one is slow or down. All state belongs
+ * to one thread.
  */
 final class Quorum implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Quorum.class);
+    /** Long enough to ride out an election. */
     private static final long DEADLINE_MILLIS = 5000;
+
     private static final int MAX_CALLS = 10_000;
     private static final long TICK_MILLIS = 25;
+    /** Every 200 ms, since the home voter is near and usually back soon. */
     private static final int HOME_REDIAL_TICKS = 8;
+    /** Every 800 ms, which leaves a distant voter a few round trips to answer. */
     private static final int AWAY_REDIAL_TICKS = 32;
+    /** Sessions with the other voters stay open for 10 s, in case the home voter fails again. */
     private static final int AWAY_LINGER_TICKS = 400;
 
     private record Call<T>(
@@ -54,7 +60,7 @@ final class Quorum implements AutoCloseable {
         this.voters = voters;
         sessions = new Session[voters.size()];
         redialTick = new long[voters.size()];
-        thread.scheduleWithFixedDelay(this::tend, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+        thread.scheduleWithFixedDelay(this::maintain, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     static List<InetSocketAddress> addresses(String connectString) {
@@ -129,14 +135,14 @@ final class Quorum implements AutoCloseable {
         });
     }
 
-    private void tend() {
+    private void maintain() {
         tick++;
         if (sessions[0] == null || !sessions[0].isPrompt()) {
             homeTroubleTick = tick;
         }
         for (int voter = 0; voter < sessions.length; voter++) {
             try {
-                tend(voter);
+                maintain(voter);
             } catch (RuntimeException e) {
                 LOG.warn("Cannot dial the voter at {}", voters.get(voter), e);
             }
@@ -145,7 +151,7 @@ final class Quorum implements AutoCloseable {
         sendAll();
     }
 
-    private void tend(int voter) {
+    private void maintain(int voter) {
         boolean home = voter == 0;
         Session session = sessions[voter];
         if (session == null) {
@@ -153,7 +159,7 @@ final class Quorum implements AutoCloseable {
                 redialTick[voter] = tick + (home ? HOME_REDIAL_TICKS : AWAY_REDIAL_TICKS);
                 sessions[voter] = new Session(voters.get(voter), password);
             }
-        } else if (session.isLost() || !home && tick - homeTroubleTick > AWAY_LINGER_TICKS) {
+        } else if (session.isLost() || (!home && tick - homeTroubleTick > AWAY_LINGER_TICKS)) {
             sessions[voter] = null;
             session.close();
         }

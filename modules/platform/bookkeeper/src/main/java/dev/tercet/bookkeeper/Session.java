@@ -29,8 +29,11 @@ final class Session implements AutoCloseable {
     static final String DOCUMENTS = ROOT + "/documents";
     static final String LEDGERS = ROOT + "/ledgers";
 
+    /** Several round trips to the farthest site, with a TLS handshake. */
     private static final long CONNECT_MILLIS = 4000;
+    /** A write takes up to about half of this. After it, requests go to another voter. */
     private static final long SLOW_MILLIS = 900;
+    /** As long as the voters wait for a silent leader. After it, the session is given up. */
     private static final long STALLED_MILLIS = 2000;
 
     interface Request {
@@ -131,7 +134,7 @@ final class Session implements AutoCloseable {
     public void close() {
         broken = true;
         outstanding.failAll(new TercetException(ErrorCode.NO_QUORUM, "the registry did not answer"));
-        // Closing waits for the voter, which may be the very trouble.
+        // Closing waits for the voter, which may be the one that has stopped answering.
         Thread.ofPlatform().daemon().name("hang-up").start(client::close);
     }
 

@@ -4,6 +4,7 @@ import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counters;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Registry;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,10 +30,17 @@ public final class Storage implements AutoCloseable {
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<String> failure = new CompletableFuture<>();
+    private Optional<Voter> voter = Optional.empty();
+
+    // These are set by open(), before anybody else sees the object.
+    @SuppressWarnings("NullAway.Init")
     private Registry registry;
+
+    @SuppressWarnings("NullAway.Init")
     private BookieLedgers ledgers;
+
+    @SuppressWarnings("NullAway.Init")
     private Identity identity;
-    private Optional<Voter> voter;
 
     private Storage() {}
 
@@ -44,14 +53,19 @@ public final class Storage implements AutoCloseable {
      * <p>If the system property {@code tercet.zookeeper} lists an ensemble as {@code host:port,...}, nearest first,
      * that is used and no voter is run.
      *
-     * @param secrets may be null
      * @param network must be listening already
      */
     public static Storage start(
-            Topology topology, String nodeName, Path data, Path secrets, Network network, Addresses addresses) {
+            Topology topology,
+            String nodeName,
+            Path data,
+            @Nullable Path secrets,
+            Network network,
+            Addresses addresses,
+            Counters counters) {
         Storage storage = new Storage();
         try {
-            storage.open(topology, topology.node(nodeName).orElseThrow(), data, secrets, network, addresses);
+            storage.open(topology, topology.node(nodeName).orElseThrow(), data, secrets, network, addresses, counters);
             return storage;
         } catch (IOException e) {
             storage.close();
@@ -67,7 +81,13 @@ public final class Storage implements AutoCloseable {
     }
 
     private void open(
-            Topology topology, Topology.Node self, Path data, Path secrets, Network network, Addresses addresses)
+            Topology topology,
+            Topology.Node self,
+            Path data,
+            @Nullable Path secrets,
+            Network network,
+            Addresses addresses,
+            Counters counters)
             throws IOException, InterruptedException {
         Files.createDirectories(data);
         // Otherwise a second process would find the files unusable, and take them for damaged.
@@ -91,13 +111,13 @@ public final class Storage implements AutoCloseable {
                         ? new Quorum(voters.nearestFirst(self.name()), credentials.password())
                         : new Quorum(Quorum.addresses(external), Optional.empty()));
         registry = new ZooRegistry(quorum);
-        voter = voterFolder.map(folder ->
-                own(new Voter(voters, self, folder, credentials, identity, network, registry, failure::complete)));
+        voter = voterFolder.map(folder -> own(new Voter(
+                voters, self, folder, credentials, identity, network, registry, counters, failure::complete)));
         LedgerIds ids = new LedgerIds(quorum);
         ledgers = own(new BookieLedgers(topology, ids, credentials, addresses));
         identity.confirm(registry);
         LocalBookie bookie =
-                own(new LocalBookie(self, bookieFolders, identity.label(), credentials, ids, failure::complete));
+                own(new LocalBookie(self, bookieFolders, identity, credentials, ids, counters, failure::complete));
         try {
             if (CompletableFuture.anyOf(bookie.writable(), failure).get() instanceof String reason) {
                 throw new IOException(reason);
@@ -131,8 +151,13 @@ public final class Storage implements AutoCloseable {
      */
     public long scrub() {
         try {
-            identity.writeLabels();
+            identity.checkLabels();
             return voter.isPresent() ? voter.get().scrub() : 0;
+        } catch (TercetException e) {
+            if (e.code() == ErrorCode.CONFLICT) {
+                failure.complete(String.valueOf(e.getMessage()));
+            }
+            throw e;
         } catch (IOException e) {
             throw new TercetException(ErrorCode.NOT_READY, e.toString());
         }

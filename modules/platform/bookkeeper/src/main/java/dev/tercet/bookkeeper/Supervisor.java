@@ -2,6 +2,8 @@ package dev.tercet.bookkeeper;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -10,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /** Runs a server on a thread of its own, and again whenever it ends, unless that cannot help. */
 final class Supervisor implements AutoCloseable {
-    interface Life {
+    interface Server {
         /** Returns or throws once the server has failed and been cleaned up. An interrupt asks it to stop. */
         void run() throws Exception;
     }
@@ -30,14 +32,14 @@ final class Supervisor implements AutoCloseable {
 
     private final Thread thread;
     private volatile boolean closed;
-    private String lastReason;
+    private String lastReason = "";
 
     /** @param giveUp is told why the node must stop */
-    Supervisor(String name, Life life, Consumer<String> giveUp) {
+    Supervisor(String name, Server server, Counters counters, Consumer<String> giveUp) {
         thread = Thread.ofPlatform().name(name).daemon().start(() -> {
             while (!closed) {
                 try {
-                    life.run();
+                    server.run();
                     LOG.error("The {} has failed, and will start again", name);
                 } catch (Fatal | Error e) {
                     LOG.error("The {} has failed for good", name, e);
@@ -49,12 +51,13 @@ final class Supervisor implements AutoCloseable {
                     }
                     report(name, e);
                 }
+                counters.increment(Counter.STORAGE_RESTARTS);
                 Uninterruptibles.sleepUninterruptibly(PAUSE_MILLIS, TimeUnit.MILLISECONDS);
             }
         });
     }
 
-    /** A full disk fails the same way every second, for hours. */
+    /** Logs a reason only when it changes, since a full disk fails the same way every second for hours. */
     private void report(String name, Exception failure) {
         String reason = Throwables.getRootCause(failure).toString();
         if (!reason.equals(lastReason)) {

@@ -5,6 +5,8 @@ import dev.tercet.bookkeeper.ColdStart.State;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Rpc;
@@ -37,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * tercet.trustVoterDisk} lets an operator vouch for the disk when too few voters are left for either.
  */
 final class Voter implements AutoCloseable {
-    /** The incarnation is a random number that the asker draws each time it has to earn its vote. */
+    /** @param incarnation a random number that the asking voter draws at each start, so that others notice a restart */
     record Question(long voter, long incarnation) {}
 
     static final Rpc<Question, Report> REPORT = new Rpc<>("storage.voter", Question.class, Report.class);
@@ -53,6 +55,7 @@ final class Voter implements AutoCloseable {
     private final Identity identity;
     private final Network network;
     private final Registry registry;
+    private final Counters counters;
     private final Supervisor supervisor;
 
     private final Map<Long, Long> incarnations = new HashMap<>();
@@ -68,6 +71,7 @@ final class Voter implements AutoCloseable {
             Identity identity,
             Network network,
             Registry registry,
+            Counters counters,
             Consumer<String> giveUp) {
         this.voters = voters;
         this.self = self;
@@ -76,8 +80,9 @@ final class Voter implements AutoCloseable {
         this.identity = identity;
         this.network = network;
         this.registry = registry;
+        this.counters = counters;
         network.serve(REPORT, this::answer);
-        supervisor = new Supervisor("voter", this::run, giveUp);
+        supervisor = new Supervisor("voter", this::run, counters, giveUp);
     }
 
     /** See {@link VoterServer#scrub}. Fails with NOT_READY until this voter has a copy of the registry. */
@@ -100,11 +105,11 @@ final class Voter implements AutoCloseable {
     }
 
     private void run() throws IOException, InterruptedException {
-        try (VoterServer server = earnVote()) {
+        try (VoterServer server = loadWhenSafe()) {
             server.start();
             running = server;
             setReport(() -> server.report(identity.cluster()));
-            server.tendUntilBroken();
+            server.maintainUntilBroken();
         } finally {
             running = null;
             setReport(null);
@@ -112,7 +117,7 @@ final class Voter implements AutoCloseable {
     }
 
     /** Returns a server that is loaded and may start. Nothing on the disk is moved before that is sure. */
-    private VoterServer earnVote() throws IOException, InterruptedException {
+    private VoterServer loadWhenSafe() throws IOException, InterruptedException {
         Optional<Report> stored = inspect();
         Report own = stored.orElse(new Report(voters.id(self), State.WAITING, 0, 0, 0, identity.cluster()));
         OptionalLong coldStartPromise =
@@ -144,6 +149,7 @@ final class Voter implements AutoCloseable {
                 trouble = damage.getMessage();
             }
         }
+        counters.increment(Counter.DAMAGED_VOTER_STARTS);
         LOG.error("The voter in {} counts as empty, and will catch up before it votes: {}", folder, trouble);
         return Optional.empty();
     }
@@ -232,7 +238,8 @@ final class Voter implements AutoCloseable {
     }
 
     /**
-     * A voter that restarted since the evidence was gathered may have lost its part in it, and counts on our waiting.
+     * Fails if another voter has restarted since the evidence was gathered. That voter may have lost the writes that
+     * the evidence rests on, and may have decided to start because this one was still waiting.
      */
     private synchronized boolean stopWaiting(Report own, long restartsBeforeEvidence) {
         if (restartsBeforeEvidence != restartsHeardOf) {

@@ -2,6 +2,8 @@ package dev.tercet.bookkeeper;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -22,6 +24,7 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.persistence.SnapshotInfo;
 import org.apache.zookeeper.server.persistence.Util;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,6 +71,12 @@ final class VoterFiles extends FileTxnSnapLog {
         Path state = stateIn(folder);
         VoterManifest manifest = VoterCheck.readManifest(state);
         VoterCheck.Contents contents = VoterCheck.verify(state, manifest);
+        long newest = contents.zxids().isEmpty()
+                ? contents.snapshotZxid()
+                : contents.zxids().last();
+        if (ZxidUtils.getEpochFromZxid(newest) > manifest.currentEpoch()) {
+            throw new TercetException(ErrorCode.CORRUPT, "it stopped while it was catching up");
+        }
         // A killed process may have left transactions unsynced, and the voter is about to vouch for them.
         for (Path log : contents.logs()) {
             Folders.sync(log);
@@ -93,7 +102,7 @@ final class VoterFiles extends FileTxnSnapLog {
         return VoterCheck.verify(state, stored).bytes();
     }
 
-    /** If so, the tree in memory may lack transactions, and the voter must start again. */
+    /** After a failed load the tree in memory may lack transactions, and the voter must start again. */
     boolean hasFailedToLoad() {
         return failedToLoad;
     }
@@ -106,7 +115,7 @@ final class VoterFiles extends FileTxnSnapLog {
         long zxid = super.restore(tree, sessions, listener);
         SnapshotInfo loaded = getLastSnapshotInfo();
         if (zxid < 0 || loaded == null || loaded.zxid < snapshotZxid) {
-            throw new IncompleteLoad(Util.makeSnapshotName(snapshotZxid));
+            throw new IOException("ZooKeeper did not load " + Util.makeSnapshotName(snapshotZxid));
         }
         failedToLoad = failedBefore;
         return zxid;
@@ -122,18 +131,9 @@ final class VoterFiles extends FileTxnSnapLog {
             listener.onTxnLoaded(header, transaction, digest);
         });
         if (!missing.isEmpty()) {
-            throw new IncompleteLoad(missing.size() + " transactions of the log");
+            throw new IOException("ZooKeeper did not load " + missing.size() + " transactions of the log");
         }
         return zxid;
-    }
-
-    /** ZooKeeper passed over a file that it could not open or read. */
-    static final class IncompleteLoad extends IOException {
-        private static final long serialVersionUID = 1;
-
-        IncompleteLoad(String skipped) {
-            super("ZooKeeper did not load " + skipped);
-        }
     }
 
     @Override

@@ -1,6 +1,5 @@
 package dev.tercet.bookkeeper;
 
-import com.google.common.base.Throwables;
 import dev.tercet.bookkeeper.ColdStart.Report;
 import dev.tercet.bookkeeper.ColdStart.State;
 import dev.tercet.model.ErrorCode;
@@ -27,15 +26,21 @@ import org.slf4j.LoggerFactory;
 final class VoterServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(VoterServer.class);
     private static final int TICK_MILLIS = 250;
+    /** A leader that is silent for 2 s is replaced. That is several round trips, and leaves T fresh. */
     private static final int SILENCE_TICKS = 8;
+    /** A follower has 4 s for the few round trips in which it joins a leader. */
     private static final int JOIN_TICKS = 16;
+    /** An election takes under a second, so after 3 s without a leader its connections are suspect. */
     private static final int REDIAL_TICKS = 12;
+    /** Once a minute. */
     private static final int PURGE_TICKS = 240;
+    /** The fewest that ZooKeeper allows. */
     private static final int SNAPSHOTS_KEPT = 3;
+
     private static final AtomicLong FATAL_ERRORS = new AtomicLong();
 
     static {
-        // ZooKeeper would end the process, on a full disk for one. Only the voter needs to start again.
+        // ZooKeeper would end the process, for example on a full disk. Only the voter needs to start again.
         ServiceUtils.setSystemExitProcedure(code -> {
             FATAL_ERRORS.incrementAndGet();
             throw new IllegalStateException("ZooKeeper gave up with exit code " + code);
@@ -66,11 +71,8 @@ final class VoterServer implements AutoCloseable {
             peer.getLastLoggedZxid(); // This loads the files.
         } catch (RuntimeException e) {
             database.close();
-            if (Folders.isIoError(e) || Throwables.getRootCause(e) instanceof VoterFiles.IncompleteLoad) {
-                throw new IOException("cannot read " + folder, e);
-            }
-            throw new TercetException(
-                    ErrorCode.CORRUPT, Throwables.getRootCause(e).toString());
+            // The files have just been found intact, so this is a passing failure.
+            throw new IOException("cannot load " + folder, e);
         }
     }
 
@@ -151,7 +153,7 @@ final class VoterServer implements AutoCloseable {
         return peer.getPeerState() != QuorumPeer.ServerState.LOOKING;
     }
 
-    void tendUntilBroken() throws IOException, InterruptedException {
+    void maintainUntilBroken() throws IOException, InterruptedException {
         int leaderlessTicks = 0;
         for (long tick = 0; !isBroken(); tick++) {
             Thread.sleep(TICK_MILLIS);

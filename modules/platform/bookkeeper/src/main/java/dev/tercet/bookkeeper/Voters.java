@@ -37,7 +37,7 @@ final class Voters {
     }
 
     long id(Topology.Node voter) {
-        return nodes.indexOf(voter) + 1;
+        return nodes.indexOf(voter) + 1L;
     }
 
     String name(long id) {

@@ -29,7 +29,8 @@ final class ZooRegistry implements Registry {
     public CompletableFuture<Boolean> write(String key, byte[] bytes, int expectedVersion) {
         Session.Request put = switch (expectedVersion) {
             case ABSENT -> (zk, done) -> zk.create().inBackground(done).forPath(path(key), bytes);
-            // ZooKeeper would go on to -1, which it takes for "any version". Two writes at once step over that.
+            // The next version would be -1, which ZooKeeper takes for "any version". Two writes in one transaction skip
+            // it.
             case LAST ->
                 (zk, done) -> zk.transaction()
                         .inBackground(done)

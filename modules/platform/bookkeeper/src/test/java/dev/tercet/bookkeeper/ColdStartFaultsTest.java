@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Every node stops, and a disk is harmed before they start again. The harmed voter is node 2's, which wins elections
  * among equals. Each round first saves a document and an entry, and at its end all that was ever saved must be there.
  */
+@Tag("slow")
 class ColdStartFaultsTest {
     private interface Harm {
         void apply() throws IOException;
@@ -116,6 +118,14 @@ class ColdStartFaultsTest {
             cluster.launch(2);
             assertNothingIsLost("a foreign folder " + part);
         }
+
+        // A scrub replaces a damaged label, but must not put this cluster's on a folder that was swapped in.
+        Path label = Path.of("voter", "label");
+        byte[] own = Files.readAllBytes(cluster.data(2).resolve(label));
+        Files.write(cluster.data(2).resolve(label), Files.readAllBytes(foreign.resolve(label)));
+        assertThat(scrub(cluster.node(2))).isEqualTo(ErrorCode.CONFLICT);
+        assertThat(cluster.node(2).failure()).isCompleted();
+        Files.write(cluster.data(2).resolve(label), own);
 
         cluster.stop(0, 1, 2);
         swap(1, 2);

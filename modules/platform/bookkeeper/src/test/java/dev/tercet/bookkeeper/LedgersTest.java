@@ -9,6 +9,7 @@ import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Ledgers.Presence;
 import dev.tercet.platform.Ledgers.Writer;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -219,6 +220,48 @@ class LedgersTest {
         assertThat(ledgers.countIntact("host-1", writer.id(), 1).join()).isZero();
         assertThat(ledgers.countIntact("host-1", writer.id(), 2).join()).isEqualTo(2);
         assertThat(ledgers.countIntact("host-0", writer.id(), 0).join()).isEqualTo(4);
+    }
+
+    /** BookKeeper would allocate as much as each says, here 2 GB. For the journal, that fails in any JVM. */
+    @Test
+    void aDamagedLengthDoesNotExhaustTheMemory() throws Exception {
+        Writer flushed = written(2);
+        cluster.stop(1);
+        cluster.start(1);
+        cluster.stop(1);
+        Path entryLog = entryLogWith("payload 1");
+        spoilLengthOf("payload 1", entryLog);
+        cluster.start(1);
+        assertThat(presence(flushed, 0)).isEqualTo(Presence.FOUND);
+        assertThat(presence(flushed, 1)).isEqualTo(Presence.UNSURE);
+
+        Writer journalled = written(3);
+        cluster.stop(1);
+        Files.deleteIfExists(bookie().resolve("ledgers/current/lastMark"));
+        for (Path journal : cluster.files(1, bookie() + "/journal")) {
+            spoilLengthOf("payload 2", journal);
+        }
+        cluster.start(1);
+        assertThat(presence(journalled, 1)).isEqualTo(Presence.FOUND);
+    }
+
+    /** In both kinds of file, four bytes of length and 36 of header come before a payload. */
+    private static void spoilLengthOf(String payload, Path file) throws IOException {
+        int at = Disks.text(file).lastIndexOf(payload);
+        try (RandomAccessFile bytes = new RandomAccessFile(file.toFile(), "rw")) {
+            if (at >= 0) {
+                bytes.seek(at - 40);
+                bytes.writeInt(Integer.MAX_VALUE);
+            }
+        }
+    }
+
+    @Test
+    void nothingIsUnpackedInTheTemporaryFolder() throws Exception {
+        written(1);
+        String unpacked =
+                Path.of(System.getProperty("java.io.tmpdir"), "native").toString();
+        assertThat(Files.readString(Path.of("/proc/self/maps"))).doesNotContain(unpacked);
     }
 
     @Test

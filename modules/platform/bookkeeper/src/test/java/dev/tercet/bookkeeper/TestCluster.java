@@ -4,6 +4,7 @@ import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counters;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Wire;
@@ -94,7 +95,13 @@ final class TestCluster implements AutoCloseable {
                 // A start that was cancelled takes a moment to let go of the folder.
                 synchronized (folderInUse) {
                     return Storage.start(
-                            topology, name(node), data(node), secrets, new Calls(name(node)), Addresses.DIRECT);
+                            topology,
+                            name(node),
+                            data(node),
+                            secrets,
+                            new Calls(name(node)),
+                            Addresses.DIRECT,
+                            new Counters());
                 }
             }));
         }

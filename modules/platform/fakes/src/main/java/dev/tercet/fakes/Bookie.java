@@ -63,7 +63,7 @@ final class Bookie {
             return new Ledgers.Entry(Ledgers.Presence.FOUND, bytes.clone());
         }
         boolean neverHadIt = held != null && createdSinceBoot.contains(ledger) && !held.damaged.contains(entry);
-        return new Ledgers.Entry(neverHadIt ? Ledgers.Presence.ABSENT : Ledgers.Presence.UNSURE, null);
+        return Ledgers.Entry.notFound(neverHadIt ? Ledgers.Presence.ABSENT : Ledgers.Presence.UNSURE);
     }
 
     /** Stops after 1,024 entries, as the real bookie does. */

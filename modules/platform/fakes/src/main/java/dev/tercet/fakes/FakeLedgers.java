@@ -108,7 +108,7 @@ final class FakeLedgers implements Ledgers {
     private <T> void perform(Machine host, Supplier<T> operation, CompletableFuture<T> result) {
         try {
             T value = operation.get();
-            int bytes = value instanceof Entry entry && entry.bytes() != null ? entry.bytes().length : 0;
+            int bytes = value instanceof Entry entry ? entry.bytes().length : 0;
             long syncMicros = value instanceof Entry ? 0 : host.disk().nextJournalSyncMicros();
             host.process.post(
                     syncMicros + world.loop.skewedMicros(FSYNC_MICROS),

@@ -42,6 +42,9 @@ public enum Counter {
     FILES_SET_ASIDE("Files that were moved to set-aside/, because their label was damaged or named another file"),
     DISK_RETRIES("Disk calls that were repeated after an I/O error"),
     BAD_SECTOR_READS("Reads of a sector that stayed unreadable, and was treated as damage"),
+    STORAGE_RESTARTS("Times that the voter or the bookie failed and was started again"),
+    DAMAGED_VOTER_STARTS("Times that the voter could not load its newest state, and counted as empty"),
+    BOOKIE_FOLDERS_SET_ASIDE("Times that the bookie's files were too damaged to open, and it started empty"),
     LOG_FILES_REPAIRED("Damaged files of first-seen logs that were rewritten with patches from other copies"),
 
     // Tallies and queries.

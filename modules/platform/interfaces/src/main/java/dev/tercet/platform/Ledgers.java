@@ -34,7 +34,12 @@ public interface Ledgers {
         UNSURE
     }
 
-    record Entry(Presence presence, byte[] bytes) {}
+    /** @param bytes empty unless the entry was found */
+    record Entry(Presence presence, byte[] bytes) {
+        public static Entry notFound(Presence presence) {
+            return new Entry(presence, new byte[0]);
+        }
+    }
 
     /** Whom a ledger is for, so that one whose creator died before recording it can be found. */
     record Author(String log, long term) {

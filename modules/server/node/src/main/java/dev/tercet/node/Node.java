@@ -107,8 +107,8 @@ public final class Node {
                 HostScheduler scheduler = new HostScheduler(offset);
                 Tunnels tunnels = Tunnels.listen(topology, self.name(), counters);
                 GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, self.name(), tlsFolder, tunnels);
-                Storage storage =
-                        Storage.start(topology, self.name(), data.storage(), options.secrets(), network, tunnels);
+                Storage storage = Storage.start(
+                        topology, self.name(), data.storage(), options.secrets(), network, tunnels, counters);
                 // Closed first, so that no task finds its storage or network gone.
                 HostScheduler _ = scheduler) {
             storage.failure().thenAccept(scheduler::halt);

@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link WarmUp}'s producers and analysts. The records are varied rather than many, since the compiler leaves
@@ -110,7 +111,7 @@ final class ScratchClients {
     }
 
     /** Fails, harmlessly, until the scratch cluster is up. */
-    private boolean call(int site, String path, byte[] body) {
+    private boolean call(int site, String path, byte @Nullable [] body) {
         try {
             HttpURLConnection http =
                     (HttpURLConnection) sites.get(site).resolve(path).toURL().openConnection(Proxy.NO_PROXY);

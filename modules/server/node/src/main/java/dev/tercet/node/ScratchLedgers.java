@@ -47,13 +47,13 @@ final class ScratchLedgers implements Ledgers {
 
         synchronized long fence() {
             closed = true;
-            return entries.size() - 1;
+            return entries.size() - 1L;
         }
 
         synchronized Entry read(long entry) {
             return entry < entries.size()
                     ? new Entry(Presence.FOUND, entries.get((int) entry))
-                    : new Entry(Presence.ABSENT, null);
+                    : Entry.notFound(Presence.ABSENT);
         }
     }
 
@@ -77,7 +77,7 @@ final class ScratchLedgers implements Ledgers {
     @Override
     public CompletableFuture<Entry> read(String node, long ledger, long entry) {
         Ledger known = ledgers.get(ledger);
-        return CompletableFuture.completedFuture(known == null ? new Entry(Presence.UNSURE, null) : known.read(entry));
+        return CompletableFuture.completedFuture(known == null ? Entry.notFound(Presence.UNSURE) : known.read(entry));
     }
 
     @Override

@@ -28,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -164,7 +165,8 @@ final class WarmUp implements AutoCloseable {
     }
 
     private void deleteFolder() {
-        new FileDisk(folder.getParent()).delete(folder.getFileName().toString());
+        new FileDisk(Objects.requireNonNull(folder.getParent()))
+                .delete(folder.getFileName().toString());
     }
 
     @Override

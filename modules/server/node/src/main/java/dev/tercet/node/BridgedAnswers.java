@@ -1,0 +1,39 @@
+package dev.tercet.node;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** {@link Answers} for HTTP threads. */
+record BridgedAnswers(Bridge bridge) implements Answers {
+    @Override
+    public Count count(Moment moment) {
+        return bridge.call(backend -> backend.answers().count(moment));
+    }
+
+    @Override
+    public Subscribers subscribers(List<Long> numbers, Moment moment) {
+        return bridge.call(backend -> backend.answers().subscribers(numbers, moment));
+    }
+
+    @Override
+    public TrianglePage triangles(long number, int limit, @Nullable String cursor, Moment moment) {
+        return bridge.call(backend -> backend.answers().triangles(number, limit, cursor, moment));
+    }
+
+    @Override
+    public Surges surges(int windowS, int limit, Moment moment) {
+        return bridge.call(backend -> backend.answers().surges(windowS, limit, moment));
+    }
+
+    @Override
+    public Rings rings(int windowS, int limit, Moment moment) {
+        return bridge.call(backend -> backend.answers().rings(windowS, limit, moment));
+    }
+
+    @Override
+    public History history(long number, int windowS, int points, Moment moment) {
+        return bridge.call(backend -> backend.answers().history(number, windowS, points, moment));
+    }
+}

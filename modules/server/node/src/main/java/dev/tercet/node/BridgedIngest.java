@@ -1,0 +1,22 @@
+package dev.tercet.node;
+
+import dev.tercet.api.Ingest;
+import org.jspecify.annotations.Nullable;
+
+/** {@link Ingest} for HTTP threads. */
+record BridgedIngest(Bridge bridge) implements Ingest {
+    @Override
+    public Receipt save(Batch batch) {
+        return bridge.call(backend -> backend.ingest().save(batch));
+    }
+
+    @Override
+    public void checkRoom(@Nullable String producer, long sequence) {
+        bridge.run(backend -> backend.ingest().checkRoom(producer, sequence));
+    }
+
+    @Override
+    public long stampOf(String site, String producer, long sequence) {
+        return bridge.call(backend -> backend.ingest().stampOf(site, producer, sequence));
+    }
+}

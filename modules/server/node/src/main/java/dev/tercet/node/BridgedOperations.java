@@ -1,0 +1,63 @@
+package dev.tercet.node;
+
+import dev.tercet.api.Operations;
+import dev.tercet.api.Status;
+import dev.tercet.api.Token;
+import dev.tercet.model.Topology;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** {@link Operations} for HTTP threads. */
+record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus) implements Operations {
+    @Override
+    public Status status() {
+        return amendStatus.apply(bridge.call(backend -> backend.operations().status()));
+    }
+
+    @Override
+    public boolean isReady() {
+        return bridge.call(backend -> backend.operations().isReady());
+    }
+
+    @Override
+    public void retire(String site) {
+        bridge.run(backend -> backend.operations().retire(site));
+    }
+
+    @Override
+    public void restore(String site) {
+        bridge.run(backend -> backend.operations().restore(site));
+    }
+
+    @Override
+    public int replan(@Nullable Topology topology) {
+        return bridge.call(backend -> backend.operations().replan(topology));
+    }
+
+    @Override
+    public List<ListedToken> tokens() {
+        return bridge.call(backend -> backend.operations().tokens());
+    }
+
+    @Override
+    public void register(Token token) {
+        bridge.run(backend -> backend.operations().register(token));
+    }
+
+    @Override
+    public List<Token> revoke(String idOrName, boolean unlisted) {
+        return bridge.call(backend -> backend.operations().revoke(idOrName, unlisted));
+    }
+
+    /** Every request asks this, so it must not wait for the protocol's turn. */
+    @Override
+    public boolean isRevoked(Token token) {
+        return bridge.onThisThread().operations().isRevoked(token);
+    }
+
+    @Override
+    public long reserveRecords(Token token, long wanted) {
+        return bridge.call(backend -> backend.operations().reserveRecords(token, wanted));
+    }
+}
