@@ -62,7 +62,7 @@ From that, 990 s of history at the top rate would take 16.5 GB of disk for each 
   after another. Fetching their slots 128 at a time took the run `20000000 2000000 16 1` from 998 to 690 ns of CPU a row.
   The load average fell from about 180 to about 130 between the two runs, so part of that may be noise. The largest item
   left is the first touch of fresh pages.
-- The first version took its memory from an `Arena`, which gets no huge pages. It now uses the kernel's allocator. We could
+- The first version took its memory from an `Arena`, which gets no huge pages. It now uses the same allocator as the graph. We could
   not separate that change's effect from the noise.
 
 ## Recovery
@@ -84,7 +84,7 @@ The scrubber reads every file back, and a question that meets damage starts a ch
 epoch until that one". Every record is true by itself, so a loss is a visible gap, copies can be merged in any order, and thinning only means dropping the records
 that contain no whole minute. One scrub does the verifying, thinning and filling, and is also how a rebuilt replica gets its history.
 
-The scrub reads through the operating system's cache, so it does not see damage under pages that are still cached.
+The scrub drops each file from the operating system's cache first, except the newest file of the log, which nearly every query reads.
 
 ## The barrier and the journey
 

@@ -15,4 +15,7 @@ code, and either succeeds or halts the node. [disk-errors.md](../disk-errors.md)
 - A failure to read the free space was reported as 0 bytes, and any error on a nearly full disk as "full", a failed read included.
 - Deletions were never synced, although the simulated disk treated them as durable.
 
-**Held by** `RetryingDiskTest`, `FileDiskSystemCallsTest`, the simulation's `IO_ERRORS` act, and `IoErrorTest` with real processes.
+**Held by** `RetryingDiskTest`, `FileDiskSystemCallsTest`, the simulation's `IO_ERRORS` act, and `IoErrorTest` with real processes. On the old code, that test made all six
+nodes delete their logs, and T was still frozen five minutes later. Now T was 6.8 s old at worst, in one run. Ingest paused for about 7 s while the bookies restarted.
+
+Putting back only the wrong error code does not fail `IoErrorTest`, since a slice no longer deletes its log even when it believes it damaged. It fails `FileDiskSystemCallsTest`.

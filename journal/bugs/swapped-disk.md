@@ -23,7 +23,7 @@ that had another site's *tally* would have had the right totals and the wrong su
 a log, a recount makes every tally agree on the wrong count and then deletes the evidence. So status names the nodes whose tallies stand out, and an operator
 can copy the folders and stop a suspect machine first. The price is an outage of answers until somebody acts.
 
-`DisagreementTest` gives a node another site's slice or tally under valid labels. No answer may be wrong, the dispute must outlast that node, and a recount must end it.
+`DisagreementTest` gives a node a graph with extra edges, or another site's tally, under valid labels and checksums. No answer may be wrong, the dispute must outlast that node, and a recount must end it.
 
 **Not caught:** an error that all replicas make alike; a replica more than 24 epochs away from all others, until it catches up; a bit that flips in a tally's table
 in memory; and, once in 65,536 times, the first wrong epoch.

@@ -13,10 +13,6 @@
   <dependencies>
     <dependency>
       <groupId>dev.tercet</groupId>
-      <artifactId>tercet-kernel</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.tercet</groupId>
       <artifactId>tercet-feed</artifactId>
     </dependency>
     <dependency>

@@ -1,5 +1,7 @@
 package dev.tercet.kernel;
 
+import dev.tercet.model.offheap.Memory;
+
 /**
  * Rows too long to scan. Each is a block of its own: a hash table behind a small Bloom filter.
  *

@@ -1,5 +1,6 @@
 package dev.tercet.kernel;
 
+import dev.tercet.model.offheap.Memory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;

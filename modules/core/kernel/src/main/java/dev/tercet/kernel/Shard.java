@@ -1,5 +1,6 @@
 package dev.tercet.kernel;
 
+import dev.tercet.model.offheap.Memory;
 import java.util.function.LongPredicate;
 
 /**

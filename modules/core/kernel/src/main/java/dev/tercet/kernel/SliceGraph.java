@@ -5,6 +5,7 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Plan;
+import dev.tercet.model.offheap.Memory;
 import java.lang.ref.Cleaner;
 import java.util.List;
 import java.util.OptionalLong;

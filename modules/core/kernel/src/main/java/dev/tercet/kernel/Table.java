@@ -1,5 +1,7 @@
 package dev.tercet.kernel;
 
+import dev.tercet.model.offheap.Memory;
+
 /**
  * Every subscriber's row. Different shards may be written at once, and anything may be read while nothing is written.
  */

@@ -22,7 +22,7 @@ public interface Ledgers {
          */
         CompletableFuture<Void> append(byte[] entry);
 
-        /** Frees local resources. Tells nobody. */
+        /** Frees local resources, without telling the bookies or closing the ledger. */
         void abandon();
     }
 
@@ -41,7 +41,7 @@ public interface Ledgers {
         }
     }
 
-    /** Whom a ledger is for, so that one whose creator died before recording it can be found. */
+    /** The log and term that created a ledger. It lets a later leader find ledgers that were never recorded. */
     record Author(String log, long term) {
         public boolean precedes(Author other) {
             return log.equals(other.log) && term < other.term;

@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * All that a node's protocol code may touch of the world.
+ * Everything through which a node's protocol code reaches the outside world.
  *
  * @param threads how many threads one computation may fan out to, on the common pool, inside an offload
  * @param memoryBytes the budget for the graph and the tallies together

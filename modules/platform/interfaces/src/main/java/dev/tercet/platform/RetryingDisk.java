@@ -78,13 +78,13 @@ public final class RetryingDisk implements Disk {
 
     private <T> T get(Supplier<T> call) {
         try {
-            return retry(call, tuning.patienceMillis);
+            return retry(call, tuning.retryTimeoutMillis);
         } catch (DiskError lasting) {
             throw scheduler.halt("the disk has failed: " + lasting.getMessage());
         }
     }
 
-    private <T> T retry(Supplier<T> call, long patienceMillis) {
+    private <T> T retry(Supplier<T> call, long timeoutMillis) {
         long start = scheduler.monotonicMillis();
         long pauseMillis = tuning.firstPauseMillis;
         for (int attempt = 1; ; attempt++) {
@@ -92,7 +92,7 @@ public final class RetryingDisk implements Disk {
                 return call.get();
             } catch (DiskError error) {
                 boolean timeIsUp =
-                        attempt >= tuning.leastAttempts && scheduler.monotonicMillis() - start >= patienceMillis;
+                        attempt >= tuning.leastAttempts && scheduler.monotonicMillis() - start >= timeoutMillis;
                 if (timeIsUp || !error.isRepeatable()) {
                     throw error;
                 }
@@ -147,7 +147,7 @@ public final class RetryingDisk implements Disk {
             try {
                 return retry(
                         () -> file.read(offset, length),
-                        filesWithBadSectors.contains(path) ? 0 : tuning.patienceMillis);
+                        filesWithBadSectors.contains(path) ? 0 : tuning.retryTimeoutMillis);
             } catch (DiskError lasting) {
                 return readAroundBadSectors(offset, length);
             }

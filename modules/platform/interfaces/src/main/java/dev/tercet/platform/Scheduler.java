@@ -7,7 +7,7 @@ import java.util.random.RandomGenerator;
 /**
  * Time and waiting for protocol code.
  *
- * <p>A node's tasks take turns: only one runs at a time, and it gives way only inside {@link #await}, {@link #sleep}
+ * <p>A node's tasks take turns: only one runs at a time, and it yields only inside {@link #await}, {@link #sleep}
  * and {@link #offload}. So protocol state needs no locks, but may have changed after any of the three. Each of them
  * throws {@link Cancelled} once the calling task's scope is closed.
  *
@@ -17,16 +17,16 @@ import java.util.random.RandomGenerator;
 public interface Scheduler {
     long FOREVER = Long.MAX_VALUE;
 
-    /** Never steps, and has no meaning outside this process. */
+    /** Never jumps, and has no meaning outside this process. */
     long monotonicMillis();
 
-    /** This machine's opinion of the time of day. It may be wrong by hours. */
+    /** The time of day on this machine's clock. It may be wrong by hours. */
     long wallMillis();
 
     RandomGenerator random();
 
     /**
-     * Returns the future's value, or throws its exception unwrapped. A future that is already done does not give way.
+     * Returns the future's value, or throws its exception unwrapped. A future that is already done does not yield.
      *
      * @throws dev.tercet.model.TercetException NO_REPLY if the time runs out
      */

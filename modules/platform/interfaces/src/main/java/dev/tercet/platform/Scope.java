@@ -6,7 +6,7 @@ import java.util.function.Supplier;
 /** Tasks that end together, such as those of one role. */
 public interface Scope extends AutoCloseable {
     /**
-     * Starts a task, which first runs after the caller gives way. An exception other than {@link Cancelled} that
+     * Starts a task, which first runs after the caller yields. An exception other than {@link Cancelled} that
      * escapes it is a broken invariant, and halts the node. A closed scope starts nothing.
      */
     void spawn(String name, Runnable task);

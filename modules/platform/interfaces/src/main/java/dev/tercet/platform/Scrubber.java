@@ -3,6 +3,7 @@ package dev.tercet.platform;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.tuning.DiskTuning;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,21 +17,6 @@ import org.jspecify.annotations.Nullable;
  * how fast it reads, and remembers the outcome for the status page.
  */
 public final class Scrubber {
-    /** A gentle rate for all routine checks of a node together, since the lanes' fsyncs share the disk. */
-    private static final long ROUTINE_BYTES_PER_MILLI = 16_000;
-    /** For data that is not verified, because an operator may be waiting for it before restarting the next node. */
-    private static final long URGENT_BYTES_PER_MILLI = 128_000;
-
-    /** Small data is checked often. Large data rests this many times as long as a routine check of it takes. */
-    private static final int REST_FACTOR = 9;
-
-    private static final long MIN_REST_MILLIS = 30_000;
-    private static final long MAX_REST_MILLIS = 86_400_000;
-    /** The longest rest, and two days for the check itself, which is enough for 2.7 TB a node. */
-    private static final long OVERDUE_MILLIS = 3 * MAX_REST_MILLIS;
-
-    private static final long RETRY_MILLIS = 1_000;
-
     public interface Check {
         /**
          * Reads all of the data and verifies its checksums. Returns normally only if it is intact, or has been repaired.
@@ -59,13 +45,15 @@ public final class Scrubber {
     }
 
     private final Scheduler scheduler;
+    private final DiskTuning tuning;
     private final Map<String, Item> items = new TreeMap<>();
     private final Map<String, Integer> timesDamaged = new TreeMap<>();
     private long unpaidMicros;
     private long paidUntilMillis = Long.MIN_VALUE;
 
-    public Scrubber(Scheduler scheduler) {
-        this.scheduler = scheduler;
+    public Scrubber(Platform platform) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().disk();
     }
 
     /**
@@ -138,12 +126,15 @@ public final class Scrubber {
             while (true) {
                 boolean succeeded = checkOnce();
                 if (succeeded) {
-                    long routineMillis = bytesRead / ROUTINE_BYTES_PER_MILLI;
+                    long routineMillis = bytesRead / tuning.routineScrubBytesPerMilli;
                     reported.await(
                             () -> mustCheckAgain,
-                            Math.clamp(REST_FACTOR * routineMillis, MIN_REST_MILLIS, MAX_REST_MILLIS));
+                            Math.clamp(
+                                    tuning.scrubRestFactor * routineMillis,
+                                    tuning.minScrubRestMillis,
+                                    tuning.maxScrubRestMillis));
                 } else {
-                    scheduler.sleep(RETRY_MILLIS);
+                    scheduler.sleep(tuning.scrubRetryMillis);
                 }
             }
         }
@@ -155,7 +146,9 @@ public final class Scrubber {
             try {
                 check.run(bytes -> {
                     bytesRead += bytes;
-                    throttle(bytes, problem == null ? ROUTINE_BYTES_PER_MILLI : URGENT_BYTES_PER_MILLI);
+                    throttle(
+                            bytes,
+                            problem == null ? tuning.routineScrubBytesPerMilli : tuning.urgentScrubBytesPerMilli);
                 });
             } catch (TercetException e) {
                 if (e.code() == ErrorCode.CORRUPT) {
@@ -181,7 +174,7 @@ public final class Scrubber {
                     name,
                     wasChecked ? ageMillis / 1_000 : Result.NEVER,
                     timesDamaged.getOrDefault(name, 0),
-                    problem == null && ageMillis > OVERDUE_MILLIS ? "its check is overdue" : problem);
+                    problem == null && ageMillis > tuning.scrubOverdueMillis ? "its check is overdue" : problem);
         }
     }
 }

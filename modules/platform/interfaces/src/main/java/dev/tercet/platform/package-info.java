@@ -1,5 +1,5 @@
 /**
- * All that protocol code may touch of the world, as interfaces, so that the same code runs for real and in the
+ * The interfaces through which protocol code reaches the outside world, so that the same code runs for real and in the
  * simulation. Read {@code Platform} first, then {@code Scheduler}.
  */
 package dev.tercet.platform;

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -48,7 +49,7 @@ public final class FileDisk implements Disk {
         root = folder.toAbsolutePath().normalize();
         change(root, () -> {
             Files.createDirectories(root);
-            sync(root.getParent());
+            sync(parent(root));
         });
     }
 
@@ -57,7 +58,7 @@ public final class FileDisk implements Disk {
         Path path = resolve(name);
         return attempt(path, () -> {
             try {
-                createFolder(path.getParent());
+                createFolder(parent(path));
                 return new OpenFile(path);
             } catch (IOException e) {
                 throw Files.notExists(path) ? failedWrite(path, e) : failed(path, e);
@@ -106,13 +107,13 @@ public final class FileDisk implements Disk {
                 throw new TercetException(ErrorCode.CORRUPT, "there is no file " + source);
             }
             sync(source);
-            write(target, () -> createFolder(target.getParent()));
-            syncFoldersOf(target.getParent());
-            try (Syncer oldFolder = new Syncer(source.getParent());
-                    Syncer newFolder = new Syncer(target.getParent())) {
+            write(target, () -> createFolder(parent(target)));
+            syncFoldersOf(parent(target));
+            try (Syncer oldFolder = new Syncer(parent(source));
+                    Syncer newFolder = new Syncer(parent(target))) {
                 write(target, () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
                 newFolder.sync();
-                if (!source.getParent().equals(target.getParent())) {
+                if (!parent(source).equals(parent(target))) {
                     oldFolder.sync();
                 }
             }
@@ -123,7 +124,7 @@ public final class FileDisk implements Disk {
     public void delete(String name) {
         Path path = resolve(name);
         change(path, () -> {
-            try (Syncer folder = new Syncer(path.getParent())) {
+            try (Syncer folder = new Syncer(parent(path))) {
                 if (deleteTree(name)) {
                     folder.sync();
                 }
@@ -156,6 +157,10 @@ public final class FileDisk implements Disk {
             throw new IllegalArgumentException(name + " is outside the data folder");
         }
         return path;
+    }
+
+    private static Path parent(Path path) {
+        return Objects.requireNonNull(path.getParent(), "the data folder cannot be the root of the file system");
     }
 
     /** A data folder that has vanished, for instance because it was unmounted, must not look like an empty one. */

@@ -30,7 +30,7 @@ public final class Membership {
         clock = new AgreedClock(platform);
         mesh = new Mesh(platform, state, peers);
         links = new LinkHealth(platform, state, peers, mesh);
-        scrubber = new Scrubber(platform.scheduler());
+        scrubber = new Scrubber(platform);
         reporter = new Reporter(platform, state, clock, links, scrubber, boot);
         memory = new MemoryBudget(platform, state, clock, reporter::memoryBytes);
         diagnosis = new Diagnosis(platform.tuning(), state, peers, links, clock);

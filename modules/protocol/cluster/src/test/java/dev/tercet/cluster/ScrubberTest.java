@@ -20,7 +20,7 @@ class ScrubberTest {
     private final World world = new World(1, Topologies.of(2, 1));
     private final Platform platform = world.machine("a-1").boot();
     private final Scope scope = platform.scope().child();
-    private final Scrubber scrubber = new Scrubber(platform.scheduler());
+    private final Scrubber scrubber = new Scrubber(platform);
 
     @AfterEach
     void stop() {

@@ -11,8 +11,7 @@ import dev.tercet.platform.Disk;
 import dev.tercet.platform.FolderCheck;
 import dev.tercet.platform.LabelledDisk;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 /** One node holds wrong data that passes every checksum, as a bug or faulty memory could leave it. */
 class DisagreementTest {
@@ -25,17 +24,32 @@ class DisagreementTest {
         cluster.close();
     }
 
-    /** A wrong graph spoils the totals. Wrong tallies have the right totals, but other subscribers' counts. */
-    @ParameterizedTest
-    @ValueSource(strings = {"slices/", "tallies/"})
-    void noWrongAnswerIsGivenUntilARecountEndsTheDispute(String forgedFiles) {
+    /** The files come from a second run of the same cluster, which was sent more edges. That spoils the totals. */
+    @Test
+    void aWrongGraphGivesNoWrongAnswer() {
+        assertNoWrongAnswerUntilARecount(() -> {
+            try (Cluster other = new Cluster().startAll()) {
+                other.grow(55);
+                other.world.runFor(world.elapsedMillis() - other.world.elapsedMillis() - 2_000);
+                forge(other.world.machine(victim.name()), "slices/");
+            }
+        });
+    }
+
+    /** Another site's tally has the right totals, but other subscribers' counts. */
+    @Test
+    void aWrongTallyGivesNoWrongAnswer() {
+        assertNoWrongAnswerUntilARecount(() -> forge(world.machine("d-1"), "tallies/"));
+    }
+
+    private void assertNoWrongAnswerUntilARecount(Runnable forgery) {
         cluster.grow(40);
         world.runFor(60_000);
         Moment past = Moment.asOf(cluster.lastStamp());
         Runnable askForRings =
                 () -> cluster.call("c-1", engine -> engine.answers().rings(60, 5, past));
         askForRings.run();
-        forge(world.machine("d-1"), forgedFiles);
+        forgery.run();
         cluster.start(victim);
         world.runFor(30_000);
         for (int round = 0; round < 30; round++) {

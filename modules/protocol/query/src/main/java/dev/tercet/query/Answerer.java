@@ -2,8 +2,10 @@ package dev.tercet.query;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Courier;
 import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Peers;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Numbers;
@@ -21,12 +23,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Answers analysts' questions, at any node. */
+/** Answers analysts' queries. Any node can answer any of them. */
 public final class Answerer implements Answers {
     private static final int MAX_POINTS = 1_000;
 
-    private final Membership membership;
+    private final ClusterState state;
     private final Watermarks watermarks;
     private final Gather gather;
     private final TallyClient tallies;
@@ -34,13 +37,15 @@ public final class Answerer implements Answers {
     private final RingFinder ringFinder;
 
     public Answerer(Platform platform, Membership membership, Courier courier) {
-        this.membership = membership;
-        this.watermarks = new Watermarks(platform, membership);
-        this.gather = new Gather(platform, membership, watermarks);
-        this.tallies = new TallyClient(platform.scheduler(), membership, courier);
-        GraphClient graphs = new GraphClient(platform, membership, courier);
-        this.lister = new TriangleLister(membership, watermarks, gather, graphs);
-        this.ringFinder = new RingFinder(platform, membership, watermarks, gather, tallies, graphs);
+        this.state = membership.state();
+        Peers peers = membership.peers();
+        Hedge hedge = new Hedge(platform, state, peers, membership.links(), courier);
+        GraphClient graphs = new GraphClient(platform, state, peers, hedge);
+        this.watermarks = new Watermarks(platform, state);
+        this.gather = new Gather(platform, state, watermarks);
+        this.tallies = new TallyClient(platform.tuning().query(), state, peers, hedge);
+        this.lister = new TriangleLister(state, watermarks, gather, graphs);
+        this.ringFinder = new RingFinder(platform, state, watermarks, gather, tallies, graphs);
     }
 
     @Override
@@ -72,7 +77,7 @@ public final class Answerer implements Answers {
     }
 
     @Override
-    public TrianglePage triangles(long number, int limit, String cursor, Moment moment) {
+    public TrianglePage triangles(long number, int limit, @Nullable String cursor, Moment moment) {
         requireWithin("a subscriber", number, 1, Numbers.MAX);
         requireWithin("limit", limit, 1, MAX_LIMIT);
         return lister.page(number, limit, cursor, moment);
@@ -82,7 +87,7 @@ public final class Answerer implements Answers {
     public Surges surges(int windowS, int limit, Moment moment) {
         requireWithin("window_s", windowS, 1, MAX_WINDOW_S);
         requireWithin("limit", limit, 1, MAX_LIMIT);
-        long length = membership.record().epochs(windowS * 1000L);
+        long length = state.record().epochs(windowS * 1000L);
         // A subscriber has one tally, so the best of all are among the best of each.
         Gather.Result<List<Rank>> result = gather.at(
                 moment,
@@ -104,7 +109,7 @@ public final class Answerer implements Answers {
     public Rings rings(int windowS, int limit, Moment moment) {
         requireWithin("window_s", windowS, 1, MAX_WINDOW_S);
         requireWithin("limit", limit, 1, MAX_LIMIT);
-        return ringFinder.find(membership.record().epochs(windowS * 1000L), limit, moment);
+        return ringFinder.find(state.record().epochs(windowS * 1000L), limit, moment);
     }
 
     @Override
@@ -137,8 +142,7 @@ public final class Answerer implements Answers {
     }
 
     private Retention retention() {
-        return new Retention(
-                settings(), settings().stampOf(membership.progress().watermark()));
+        return new Retention(settings(), state.watermarkMillis());
     }
 
     private List<Counts> global(List<Long> epochs) {
@@ -163,12 +167,11 @@ public final class Answerer implements Answers {
     }
 
     private Part tallyOf(Generation generation, long number) {
-        return generation.tallyOf(
-                number, membership.homes(), membership.record().seed());
+        return generation.tallyOf(number, state.homes(), state.record().seed());
     }
 
     private Settings settings() {
-        return membership.record().settings();
+        return state.record().settings();
     }
 
     private static Subscriber row(long number, Counts counts) {

@@ -1,31 +1,26 @@
 package dev.tercet.query;
 
-import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Progress;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
+import dev.tercet.platform.tuning.QueryTuning;
 
 /**
- * Learns T from the quorum. Only a read that began after a request arrived is good for it, but one read serves all who
- * arrived before, and reads overlap; so a request waits for one round of the quorum and little more.
+ * Reads T through the quorum, so that no query sees an older T than any answer given before it arrived. A query may use
+ * only a read that began after it arrived. One read serves all the queries that were waiting, and reads overlap, so a
+ * query waits for little more than one round trip to the quorum.
  */
 final class Barrier {
-    private static final long PACE_MILLIS = 20;
-    private static final long RETRY_MILLIS = 400;
-    private static final long QUORUM_MILLIS = 4_000;
-
-    /** While T moves, those who wait for a later one poll at this pace. Once it stands still they listen to gossip. */
-    private static final long POLL_MILLIS = 50;
-
-    private static final long STILL_MILLIS = 1_000;
-
     private final Platform platform;
     private final Scheduler scheduler;
-    private final Membership membership;
+    private final QueryTuning tuning;
+    private final ClusterState state;
     private final Signal answered;
     private Progress confirmed;
     private long readsBegun;
@@ -34,36 +29,39 @@ final class Barrier {
     private long nextReadMillis = Long.MIN_VALUE;
     private long movingUntilMillis = Long.MIN_VALUE;
 
-    Barrier(Platform platform, Membership membership) {
+    Barrier(Platform platform, ClusterState state) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
-        this.membership = membership;
+        this.tuning = platform.tuning().query();
+        this.state = state;
         this.answered = new Signal(scheduler);
-        this.confirmed = Progress.initial(membership.record());
+        this.confirmed = Progress.initial(state.record());
     }
 
     /**
-     * Committed progress that is no older than any that was committed before the call. Waits up to the timeout for it
+     * Returns committed progress that is no older than any that was committed before the call. Waits up to the timeout for it
      * to reach the epoch, and returns it whether or not it has.
      */
     Progress confirm(long epoch, long timeoutMillis) {
         long ticket = readsBegun + 1;
         long start = scheduler.monotonicMillis();
         while (newestAnswered < ticket) {
-            if (scheduler.monotonicMillis() - start >= QUORUM_MILLIS) {
+            if (scheduler.monotonicMillis() - start >= tuning.quorumTimeoutMillis) {
+                platform.counters().increment(Counter.QUERY_QUORUM_TIMEOUTS);
                 throw new TercetException(
                         ErrorCode.NO_QUORUM,
                         "a majority of sites cannot be reached to confirm the watermark; consistency=local needs none");
             }
             requestRead();
-            answered.await(() -> newestAnswered >= ticket, RETRY_MILLIS);
+            answered.await(() -> newestAnswered >= ticket, tuning.readRetryMillis);
         }
+        // While T stands still, polling is pointless until gossip says that it has got there.
         while (confirmed.watermark() < epoch && scheduler.monotonicMillis() - start < timeoutMillis) {
             if (scheduler.monotonicMillis() < movingUntilMillis
-                    || membership.progress().watermark() >= epoch) {
+                    || state.progress().watermark() >= epoch) {
                 requestRead();
             }
-            answered.await(() -> confirmed.watermark() >= epoch, POLL_MILLIS);
+            answered.await(() -> confirmed.watermark() >= epoch, tuning.watermarkPollMillis);
         }
         return confirmed;
     }
@@ -79,25 +77,24 @@ final class Barrier {
         if (scheduler.monotonicMillis() < nextReadMillis) {
             scheduler.sleep(Math.max(0, nextReadMillis - scheduler.monotonicMillis()));
         }
-        nextReadMillis = scheduler.monotonicMillis() + PACE_MILLIS;
+        nextReadMillis = scheduler.monotonicMillis() + tuning.readSpacingMillis;
         readDue = false;
         long number = ++readsBegun;
         Registry.Document document;
         try {
             document = scheduler.await(platform.registry().read(Progress.KEY));
         } catch (TercetException noQuorum) {
-            // Those who are waiting ask again, until their own time is up.
+            // The waiting queries request another read, until they time out.
             return;
         }
-        Progress progress = document.version() == confirmed.registryVersion()
-                ? confirmed
-                : Progress.of(document, membership.record());
+        Progress progress =
+                document.version() == confirmed.registryVersion() ? confirmed : Progress.of(document, state.record());
         if (progress.version() > confirmed.version()) {
             if (progress.watermark() > confirmed.watermark()) {
-                movingUntilMillis = scheduler.monotonicMillis() + STILL_MILLIS;
+                movingUntilMillis = scheduler.monotonicMillis() + tuning.watermarkStillMillis;
             }
             confirmed = progress;
-            membership.learn(progress);
+            state.learn(progress);
         }
         newestAnswered = Math.max(newestAnswered, number);
         answered.fire();

@@ -1,7 +1,7 @@
 package dev.tercet.query;
 
 import dev.tercet.api.Moment;
-import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Generation;
 import dev.tercet.model.TercetException;
@@ -20,11 +20,11 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Collects the shares of an answer from several tallies, all at one watermark: every share, or a failure.
+ * Collects the shares of an answer from several tallies, all at one watermark. If any share is missing, it fails.
  *
  * <p>Confirming T and reaching a distant tally each take a round trip, so they run side by side. Tallies are ahead of
- * T, and are asked at once for the last known T and the few epochs after it. The one that the quorum then names is
- * picked out; a tally is asked a second time only if it did not have that one.
+ * T, so each is asked speculatively for the last known T and the few epochs after it. The epoch that the quorum then
+ * confirms is picked from the reply. A tally is asked again only if its reply lacks that epoch.
  */
 final class Gather {
     private static final int GUESSED_EPOCHS = 10;
@@ -38,20 +38,20 @@ final class Gather {
 
     private final Scheduler scheduler;
     private final Scope scope;
-    private final Membership membership;
+    private final ClusterState state;
     private final Watermarks watermarks;
 
-    Gather(Platform platform, Membership membership, Watermarks watermarks) {
+    Gather(Platform platform, ClusterState state, Watermarks watermarks) {
         this.scheduler = platform.scheduler();
         this.scope = platform.scope();
-        this.membership = membership;
+        this.state = state;
         this.watermarks = watermarks;
     }
 
     /** @param split the shares that make up the answer in a generation */
     <T> Result<T> at(Moment moment, Function<Generation, List<Share<T>>> split) {
         Generation guessedIn = watermarks.generation();
-        long known = membership.progress().watermark();
+        long known = state.progress().watermark();
         boolean guess =
                 !moment.local() && moment.at() == null && watermarks.neededEpoch(moment) < known + GUESSED_EPOCHS / 2;
         Epochs guessed = new Epochs(

@@ -1,7 +1,7 @@
 package dev.tercet.query;
 
-import dev.tercet.cluster.Courier;
-import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Peers;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
@@ -10,33 +10,33 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** Puts one question to several sites' graphs at once. */
+/** Sends one query to the graphs of several sites at once. */
 final class GraphClient {
-    private static final long TIMEOUT_MILLIS = 10_000;
-
     private final Platform platform;
-    private final Membership membership;
+    private final ClusterState state;
+    private final Peers peers;
     private final Hedge hedge;
 
-    GraphClient(Platform platform, Membership membership, Courier courier) {
+    GraphClient(Platform platform, ClusterState state, Peers peers, Hedge hedge) {
         this.platform = platform;
-        this.membership = membership;
-        this.hedge = new Hedge(platform.scheduler(), membership, courier);
+        this.state = state;
+        this.peers = peers;
+        this.hedge = hedge;
     }
 
-    /** Every site's reply, or a failure. These questions are costly, so a live node is waited for, not hedged. */
+    /** Returns every site's reply, or fails. These queries are costly, so only one node of each site is asked. */
     <Q, R> List<R> ask(Generation generation, IntStream sites, Rpc<Q, R> rpc, Q question) {
+        long timeoutMillis = platform.tuning().query().graphTimeoutMillis;
         List<CompletableFuture<R>> asked = sites.distinct()
                 .mapToObj(site -> platform.scope()
-                        .async(() ->
-                                hedge.call(List.of(anyNode(generation, site)), rpc, _ -> question, TIMEOUT_MILLIS)))
+                        .async(() -> hedge.call(List.of(anyNode(generation, site)), rpc, _ -> question, timeoutMillis)))
                 .toList();
         return asked.stream().map(platform.scheduler()::await).toList();
     }
 
     private Hedge.Target anyNode(Generation generation, int site) {
-        List<String> live = membership.liveNodes(site);
-        List<String> nodes = live.isEmpty() ? membership.record().topology().nodeNames(site) : live;
+        List<String> live = peers.liveNodes(site);
+        List<String> nodes = live.isEmpty() ? state.record().topology().nodeNames(site) : live;
         return new Hedge.Target(
                 nodes.get(platform.scheduler().random().nextInt(nodes.size())), new Part(generation.id(), site, 0));
     }

@@ -1,10 +1,15 @@
 package dev.tercet.query;
 
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Courier;
-import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.LinkHealth;
+import dev.tercet.cluster.Peers;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
@@ -19,21 +24,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Puts a question to nodes that would all give the same answer: to the first at once, to the next if that fails or
- * dawdles.
+ * Sends hedged requests to nodes that would all give the same answer. The first is asked at once, and the next whenever
+ * the previous one fails or is slow. The first reply wins.
  */
 final class Hedge {
-    private static final long DAWDLE_MILLIS = 100;
-
     record Target(String node, Part part) {}
 
     private final Scheduler scheduler;
-    private final Membership membership;
+    private final Counters counters;
+    private final long hedgeDelayMillis;
+    private final ClusterState state;
+    private final Peers peers;
+    private final LinkHealth links;
     private final Courier courier;
 
-    Hedge(Scheduler scheduler, Membership membership, Courier courier) {
-        this.scheduler = scheduler;
-        this.membership = membership;
+    Hedge(Platform platform, ClusterState state, Peers peers, LinkHealth links, Courier courier) {
+        this.scheduler = platform.scheduler();
+        this.counters = platform.counters();
+        this.hedgeDelayMillis = platform.tuning().query().hedgeDelayMillis;
+        this.state = state;
+        this.peers = peers;
+        this.links = links;
         this.courier = courier;
     }
 
@@ -47,13 +58,16 @@ final class Hedge {
         long startMillis = scheduler.monotonicMillis();
         Iterator<Target> untried = targets.iterator();
         while (untried.hasNext() || isAnyAlive(pending.keySet())) {
-            long patienceMillis = DAWDLE_MILLIS;
+            long waitMillis = hedgeDelayMillis;
             if (untried.hasNext()) {
                 Target next = untried.next();
+                if (!next.equals(targets.getFirst())) {
+                    counters.increment(Counter.QUERY_FAILOVERS);
+                }
                 pending.put(next, courier.call(next.node(), rpc, request.apply(next.part()), timeoutMillis));
-                patienceMillis += roundTripMillis(next);
+                waitMillis += roundTripMillis(next);
             }
-            awaitAny(pending.values(), patienceMillis);
+            awaitAny(pending.values(), waitMillis);
             for (var calls = pending.values().iterator(); calls.hasNext(); ) {
                 CompletableFuture<R> call = calls.next();
                 if (call.isDone()) {
@@ -71,7 +85,7 @@ final class Hedge {
     }
 
     private boolean isAnyAlive(Set<Target> targets) {
-        return targets.stream().anyMatch(target -> !membership.isSettled() || membership.isAlive(target.node()));
+        return targets.stream().anyMatch(target -> !peers.isSettled() || peers.isAlive(target.node()));
     }
 
     private void awaitAny(Collection<? extends CompletableFuture<?>> calls, long millis) {
@@ -84,13 +98,13 @@ final class Hedge {
 
     private long roundTripMillis(Target target) {
         int site = target.part().site();
-        long configured = (long) membership.record().topology().roundTripMs(membership.site(), site);
-        return Math.max(configured, membership.roundTripMillis(membership.site(), site));
+        long configured = (long) state.record().topology().roundTripMs(state.site(), site);
+        return Math.max(configured, links.roundTripMillis(state.site(), site));
     }
 
     /** @param slow the time ran out, although a target is still heard from */
     private TercetException explain(int site, List<TercetException> failures, boolean slow) {
-        String name = membership.record().topology().siteName(site);
+        String name = state.record().topology().siteName(site);
         Optional<TercetException> gone = first(failures, ErrorCode.HISTORY_GONE);
         Optional<TercetException> busy = first(failures, ErrorCode.BUFFERS_FULL)
                 .or(() -> first(failures, ErrorCode.OVERLOADED))

@@ -1,6 +1,6 @@
 package dev.tercet.query;
 
-import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Progress;
 import dev.tercet.model.Crc;
 import dev.tercet.model.ErrorCode;
@@ -24,33 +24,37 @@ final class LocalProgress {
 
     private final Scheduler scheduler;
     private final Disk disk;
-    private final Membership membership;
+    private final ClusterState state;
     private final Signal idle;
     private Progress saved;
+    private boolean loaded;
     private boolean busy;
 
-    LocalProgress(Platform platform, Membership membership) {
+    LocalProgress(Platform platform, ClusterState state) {
         this.scheduler = platform.scheduler();
         this.disk = platform.disk();
-        this.membership = membership;
+        this.state = state;
         this.idle = new Signal(scheduler);
+        this.saved = Progress.initial(state.record());
     }
 
     /** Waits up to the timeout for the epoch, and returns the progress whether or not it has got there. */
     Progress await(long epoch, long timeoutMillis) {
-        update(() -> saved != null, this::load);
-        membership.changed().await(() -> membership.progress().watermark() >= epoch, timeoutMillis);
-        long known = membership.progress().watermark();
+        update(() -> loaded, this::load);
+        state.changed().await(() -> state.progress().watermark() >= epoch, timeoutMillis);
+        long known = state.progress().watermark();
         update(() -> saved.watermark() >= known, this::save);
         return saved;
     }
 
+    /** One query at a time does the disk work. The others wait, and usually find that it has been done for them. */
     private void update(BooleanSupplier isDone, Supplier<Progress> work) {
         idle.await(() -> !busy || isDone.getAsBoolean());
         if (!isDone.getAsBoolean()) {
             busy = true;
             try {
                 saved = work.get();
+                loaded = true;
             } finally {
                 busy = false;
                 idle.fire();
@@ -58,8 +62,9 @@ final class LocalProgress {
         }
     }
 
+    /** A lost or damaged file does no harm, because a node reads T through the quorum when it joins. */
     private Progress load() {
-        Progress initial = Progress.initial(membership.record());
+        Progress initial = Progress.initial(state.record());
         Progress found = scheduler.offload(() -> {
             try {
                 return decode(disk.readAll(PATH));
@@ -67,22 +72,22 @@ final class LocalProgress {
                 return initial;
             }
         });
-        membership.learn(found);
+        state.learn(found);
         return found;
     }
 
     private Progress save() {
-        Progress progress = membership.progress();
+        Progress progress = state.progress();
         byte[] bytes = encode(progress);
         try {
             scheduler.offload(() -> disk.replace(PATH, bytes));
         } catch (TercetException e) {
-            throw new TercetException(ErrorCode.NOT_READY, "this node cannot note its watermark: " + e.getMessage());
+            throw new TercetException(ErrorCode.NOT_READY, "this node cannot save its watermark: " + e.getMessage());
         }
         return progress;
     }
 
-    private static byte[] encode(Progress progress) {
+    static byte[] encode(Progress progress) {
         byte[] body = Wire.encode(progress);
         return ByteBuffer.allocate(Integer.BYTES + body.length)
                 .putInt(Crc.of(body))

@@ -2,7 +2,7 @@ package dev.tercet.query;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
-import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
@@ -22,14 +22,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Looks for rings among those who surged. Each tally names two sorts of suspects: those who closed the most triangles,
- * and those whose contacts were most knit together, whom no crowd of hubs' neighbours can push off the list.
+ * Looks for rings among the subscribers who surged. Each tally supplies two lists of suspects: those who closed the
+ * most triangles, and those whose contacts became most densely linked. The second list is needed because the neighbours
+ * of hubs can fill the first. The edges among all suspects are then fetched and searched for {@link DenseGroups}.
  */
 final class RingFinder {
-    private static final int SURGERS_PER_TALLY = 1_000;
-    private static final int SURGERS = 5_000;
-    private static final int KNITTERS_PER_TALLY = 200;
-    private static final int KNITTERS = 1_000;
+    private static final int MOST_CLOSED_PER_TALLY = 1_000;
+    private static final int MOST_CLOSED = 5_000;
+    private static final int DENSEST_PER_TALLY = 200;
+    private static final int DENSEST = 1_000;
     private static final int MAX_CONTACTS = 4_096;
     private static final int SEARCHES_KEPT = 16;
 
@@ -38,26 +39,26 @@ final class RingFinder {
 
     private record Suspect(long number, long contacts, double score) {}
 
-    private record Named(List<Suspect> surgers, List<Suspect> knitters) {}
+    private record Candidates(List<Suspect> mostClosed, List<Suspect> densest) {}
 
     private final Platform platform;
-    private final Membership membership;
+    private final ClusterState state;
     private final Watermarks watermarks;
     private final Gather gather;
     private final TallyClient tallies;
     private final GraphClient graphs;
-    /** Consoles ask at round stamps, so that all those open at one node share a search. */
+    /** Recent searches. Consoles ask at round stamps, so all those that use this node share one search. */
     private final SequencedMap<Window, CompletableFuture<List<Answers.Ring>>> searches = new LinkedHashMap<>();
 
     RingFinder(
             Platform platform,
-            Membership membership,
+            ClusterState state,
             Watermarks watermarks,
             Gather gather,
             TallyClient tallies,
             GraphClient graphs) {
         this.platform = platform;
-        this.membership = membership;
+        this.state = state;
         this.watermarks = watermarks;
         this.gather = gather;
         this.tallies = tallies;
@@ -72,7 +73,7 @@ final class RingFinder {
                 .await(shared(new Window(watermarks.generation().id(), since, mark.epoch())));
         return new Answers.Rings(
                 mark.stamp(),
-                membership.record().settings().stampOf(since),
+                state.record().settings().stampOf(since),
                 rings.stream().limit(limit).toList());
     }
 
@@ -100,44 +101,46 @@ final class RingFinder {
                     .stream()
                     .flatMap(list -> list.edges().stream())
                     .toList();
-            return platform.scheduler().offload(() -> new Knots(numbers, contacts, edges).rings());
+            return platform.scheduler().offload(() -> new DenseGroups(numbers, contacts, edges).rings());
         });
     }
 
     private List<Suspect> suspects(Generation generation, long epoch, long windowEpochs) {
-        List<CompletableFuture<Named>> asked = generation.allParts().stream()
-                .map(part -> platform.scope().async(() -> namedBy(generation, part, epoch, windowEpochs)))
+        List<CompletableFuture<Candidates>> asked = generation.allParts().stream()
+                .map(part -> platform.scope().async(() -> candidatesOf(generation, part, epoch, windowEpochs)))
                 .toList();
-        List<Named> named = asked.stream().map(platform.scheduler()::await).toList();
+        List<Candidates> candidates =
+                asked.stream().map(platform.scheduler()::await).toList();
         SortedMap<Long, Suspect> byNumber = new TreeMap<>();
-        Stream.concat(best(named, Named::surgers, SURGERS), best(named, Named::knitters, KNITTERS))
+        Stream.concat(
+                        best(candidates, Candidates::mostClosed, MOST_CLOSED),
+                        best(candidates, Candidates::densest, DENSEST))
                 .forEach(suspect -> byNumber.put(suspect.number, suspect));
         return List.copyOf(byNumber.values());
     }
 
-    private static Stream<Suspect> best(List<Named> named, Function<Named, List<Suspect>> sort, int limit) {
-        return named.stream()
+    private static Stream<Suspect> best(
+            List<Candidates> candidates, Function<Candidates, List<Suspect>> sort, int limit) {
+        return candidates.stream()
                 .flatMap(sort.andThen(List::stream))
                 .filter(suspect -> suspect.contacts <= MAX_CONTACTS)
                 .sorted(Comparator.comparingDouble(Suspect::score).reversed().thenComparingLong(Suspect::number))
                 .limit(limit);
     }
 
-    private Named namedBy(Generation generation, Part part, long epoch, long windowEpochs) {
+    private Candidates candidatesOf(Generation generation, Part part, long epoch, long windowEpochs) {
         TallyCalls.Epochs at = TallyCalls.Epochs.all(List.of(epoch));
-        CompletableFuture<List<Suspect>> knitters = platform.scope()
+        CompletableFuture<List<Suspect>> densest = platform.scope()
                 .async(() -> lookUp(
-                        generation,
-                        part,
-                        at,
-                        tallies.knitters(generation, part, at, windowEpochs, KNITTERS_PER_TALLY)));
-        List<Rank> top = tallies.surges(generation, part, at, windowEpochs, SURGERS_PER_TALLY)
+                        generation, part, at, tallies.densest(generation, part, at, windowEpochs, DENSEST_PER_TALLY)));
+        List<Rank> top = tallies.surges(generation, part, at, windowEpochs, MOST_CLOSED_PER_TALLY)
                 .getFirst();
-        // Chance moves a count by about its root. Dividing by all contacts would hide a ring's busier members.
-        List<Suspect> surgers = lookUp(generation, part, at, top).stream()
-                .map(surger -> new Suspect(surger.number, surger.contacts, surger.score / Math.sqrt(surger.contacts)))
+        // Random variation grows with the square root of the contacts. Dividing by all would hide busier members.
+        List<Suspect> mostClosed = lookUp(generation, part, at, top).stream()
+                .map(suspect ->
+                        new Suspect(suspect.number, suspect.contacts, suspect.score / Math.sqrt(suspect.contacts)))
                 .toList();
-        return new Named(surgers, platform.scheduler().await(knitters));
+        return new Candidates(mostClosed, platform.scheduler().await(densest));
     }
 
     private List<Suspect> lookUp(Generation generation, Part part, TallyCalls.Epochs at, List<Rank> ranks) {

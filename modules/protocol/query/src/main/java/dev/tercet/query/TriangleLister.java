@@ -2,7 +2,7 @@ package dev.tercet.query;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
-import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Plan;
@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Pages through a subscriber's triangles in the order of their other two members. The cursor holds the watermark and a
@@ -47,13 +48,13 @@ final class TriangleLister {
         }
     }
 
-    private final Membership membership;
+    private final ClusterState state;
     private final Watermarks watermarks;
     private final Gather gather;
     private final GraphClient graphs;
 
-    TriangleLister(Membership membership, Watermarks watermarks, Gather gather, GraphClient graphs) {
-        this.membership = membership;
+    TriangleLister(ClusterState state, Watermarks watermarks, Gather gather, GraphClient graphs) {
+        this.state = state;
         this.watermarks = watermarks;
         this.gather = gather;
         this.graphs = graphs;
@@ -62,13 +63,13 @@ final class TriangleLister {
     /**
      * A page may be short, or even empty, when many of a hub's neighbours close nothing. Only a null cursor is the end.
      */
-    Answers.TrianglePage page(long number, int limit, String cursorText, Moment moment) {
+    Answers.TrianglePage page(long number, int limit, @Nullable String cursorText, Moment moment) {
         Cursor cursor = cursorText == null ? null : Cursor.parse(cursorText);
         Watermarks.Mark mark = watermarks.resolve(
                 cursor == null ? moment : new Moment(moment.local(), 0, cursor.stamp, moment.timeoutMs()));
         watermarks.requireHistory(mark.stamp());
         Corners place = cursor == null ? Corners.START : cursor.after;
-        // One more than was asked for is fetched, to tell a full last page from one that has a successor.
+        // One extra triangle is fetched, to find out whether a full page is the last.
         List<Corners> found = new ArrayList<>();
         for (int round = 0; round < MAX_ROUNDS && found.size() <= limit && !place.equals(Corners.END); round++) {
             List<SiteGraph.Triangles> bySite = ask(number, mark.epoch(), place, limit + 1 - found.size());
@@ -96,7 +97,7 @@ final class TriangleLister {
     }
 
     private List<SiteGraph.Triangles> ask(long number, long epoch, Corners after, int limit) {
-        int home = membership.homes().of(number);
+        int home = state.homes().of(number);
         return gather.inCurrentGeneration(generation -> {
             Plan plan = generation.plan();
             IntStream owners = IntStream.range(0, plan.regions())

@@ -14,8 +14,8 @@ import java.nio.ByteOrder;
  * ids | closed | contacts | back | the newcomers' numbers (50 bits each) | padding (4) | checksum (4)
  * </pre>
  *
- * Newcomers are subscribers seen for the first time; they have the last rows. A row's <i>back</i> is how many epochs
- * earlier the subscriber last changed, at least, and 0 for a newcomer.
+ * Newcomers are subscribers seen for the first time; they have the last rows. A row's <i>back</i> is a pointer
+ * to the subscriber's previous change: that lies at least this many epochs earlier. It is 0 for a newcomer.
  */
 final class Block {
     /** Longer gaps are cut to this, which keeps the column narrow on an old cluster. */
@@ -85,7 +85,7 @@ final class Block {
             bit = pack(out, bit, columns[column], rows.size, widths[column]);
         }
         pack(out, bit, newcomers, newcomers.length, NUMBER_BITS);
-        return Checksums.seal(out);
+        return Checksums.withChecksum(out);
     }
 
     int rows() {

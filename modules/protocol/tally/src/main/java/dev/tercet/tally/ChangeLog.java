@@ -8,31 +8,33 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A tally's recent entries, on disk, with their headers in memory. It is at once the redo log, the history of every
- * subscriber and the input of surges. The operating system's cache keeps the newest part warm.
+ * A tally's recent entries, on disk, with their headers in memory. It serves as the redo log, as the history of
+ * every subscriber, and as the input for surges. The operating system's cache keeps the newest part warm.
  *
  * <p>{@link #scan} and {@link #cut} are for recovery, inside an offload. The rest is called by tasks, and only one
  * appends.
  */
 final class ChangeLog implements AutoCloseable {
-    private static final long SEGMENT_BYTES = 64 << 20;
     private static final String DRAFT = ".new";
 
     private final Scheduler scheduler;
     private final Disk disk;
     private final String folder;
     private final long segmentEpochs;
+    private final long segmentBytes;
     private final List<Segment> segments = new ArrayList<>();
     private Span span;
 
     /** @param origin every entry is after this epoch */
-    ChangeLog(Scheduler scheduler, Disk disk, String folder, long origin, long segmentEpochs) {
+    ChangeLog(Scheduler scheduler, Disk disk, String folder, long origin, long segmentEpochs, long segmentBytes) {
         this.scheduler = scheduler;
         this.disk = disk;
         this.folder = folder;
         this.segmentEpochs = segmentEpochs;
+        this.segmentBytes = segmentBytes;
         this.span = new Span(origin);
     }
 
@@ -84,7 +86,7 @@ final class ChangeLog implements AutoCloseable {
     /** Writes the next entry, which stays hidden until it is published. After DISK_FULL it may be written again. */
     Stored write(Entry entry, byte[] bytes) {
         Segment last = segments.isEmpty() ? null : segments.getLast();
-        if (last == null || last.bytes >= SEGMENT_BYTES || entry.epoch() - last.firstEpoch >= segmentEpochs) {
+        if (last == null || last.bytes >= segmentBytes || entry.epoch() - last.firstEpoch >= segmentEpochs) {
             segments.add(scheduler.offload(() -> {
                 if (last != null) {
                     last.file().sync();
@@ -180,7 +182,7 @@ final class ChangeLog implements AutoCloseable {
         disk.delete(segment.path);
     }
 
-    private static Entry headerAt(Segment segment, long offset) {
+    private static @Nullable Entry headerAt(Segment segment, long offset) {
         try {
             return Entry.decode(segment.file().read(offset, Entry.HEADER_BYTES));
         } catch (TercetException torn) {

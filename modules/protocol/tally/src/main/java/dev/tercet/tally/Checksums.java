@@ -11,8 +11,8 @@ final class Checksums {
 
     private Checksums() {}
 
-    /** Fills in the last four bytes. */
-    static byte[] seal(byte[] unit) {
+    /** Writes the checksum into the last four bytes, and returns the same array. */
+    static byte[] withChecksum(byte[] unit) {
         ByteBuffer.wrap(unit).putInt(unit.length - BYTES, Crc.of(unit, 0, unit.length - BYTES));
         return unit;
     }

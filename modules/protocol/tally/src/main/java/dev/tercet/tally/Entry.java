@@ -43,7 +43,7 @@ record Entry(long epoch, long previous, Counts global, long digest, int[] ends) 
             end += block.length;
             header.putInt(end);
         }
-        ByteBuffer out = ByteBuffer.allocate(end).put(Checksums.seal(header.array()));
+        ByteBuffer out = ByteBuffer.allocate(end).put(Checksums.withChecksum(header.array()));
         Arrays.stream(blocks).forEach(out::put);
         return out.array();
     }

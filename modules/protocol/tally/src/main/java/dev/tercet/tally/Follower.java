@@ -1,70 +1,69 @@
 package dev.tercet.tally;
 
-import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.MemoryBudget;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Feeds;
 import dev.tercet.feed.Merge;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
+import dev.tercet.platform.tuning.TallyTuning;
+import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves a store forward, from the credits of every slice. When they no longer reach back to it, it is <i>stranded</i>,
- * and turns to its peer replica's log. If that too stays no help, it is <i>stuck</i>, but goes on trying both.
+ * Moves a {@link Store} forward by applying the credits of every slice, epoch by epoch.
+ *
+ * <p>After a long outage the slices may have dropped the credits that it needs next. It then catches up from the other
+ * replica's log. If that stays impossible too, it reports itself <i>stuck</i>, and keeps trying both. When all replicas
+ * of a part are stuck, the cluster starts a recount.
  */
 final class Follower {
     private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-    private static final long STEP_BYTES = 4 << 20;
-    private static final long RETRY_MILLIS = 250;
 
-    /** A recount is dear, so a slice that has just restarted, or a replica that is down, gets this long to help. */
-    private static final long BOTH_STRANDED_MILLIS = 3_000;
-
-    private static final long REPLICA_DOWN_MILLIS = 20_000;
-
-    private enum Help {
-        GIVEN,
-        ONLY_A_FULL_COPY,
-        NOT_YET,
-        STRANDED_TOO,
-        DOWN
+    /** How an attempt to catch up from the other replica ended. */
+    private enum CatchUp {
+        ADVANCED,
+        NEEDS_FULL_COPY,
+        TRY_AGAIN,
+        BOTH_LACK_CREDITS,
+        REPLICA_DOWN
     }
 
     private final Scheduler scheduler;
-    private final Peers peers;
-    private final Membership membership;
+    private final TallyTuning tuning;
+    private final long retryMillis;
+    private final Counters counters;
+    private final FullDisk fullDisk;
     private final MemoryBudget memory;
     private final Feeds feeds;
-    private final Identity identity;
+    private final OtherTallies others;
     private final Store store;
     private final Scope scope;
     private final Signal advanced;
-    private boolean stranded;
+    private boolean lacksCredits;
     private boolean stuck;
-    private long hopeMillis;
 
-    Follower(
-            Platform platform,
-            Membership membership,
-            Feeds feeds,
-            Peers peers,
-            Identity identity,
-            Store store,
-            Scope scope) {
+    /** Since when nothing has suggested that the missing credits can still be had. */
+    private long waitingSinceMillis;
+
+    Follower(Platform platform, MemoryBudget memory, Feeds feeds, OtherTallies others, Store store, Scope scope) {
         this.scheduler = platform.scheduler();
-        this.peers = peers;
-        this.membership = membership;
-        this.memory = membership.memory();
+        this.tuning = platform.tuning().tally();
+        this.retryMillis = platform.tuning().deadlines().retryMillis;
+        this.counters = platform.counters();
+        this.fullDisk = new FullDisk(platform);
+        this.memory = memory;
         this.feeds = feeds;
-        this.identity = identity;
+        this.others = others;
         this.store = store;
         this.scope = scope;
         this.advanced = new Signal(scheduler);
@@ -74,54 +73,57 @@ final class Follower {
         return advanced;
     }
 
-    boolean isStranded() {
-        return stranded;
+    boolean lacksCredits() {
+        return lacksCredits;
     }
 
     boolean isStuck() {
         return stuck;
     }
 
-    /** Returns only with a replica that is ahead, but whose log does not reach back to this store. */
+    /** Returns only if a full copy is needed, with the node to copy from: its log does not reach back to this store. */
     String run() {
-        String replica = peers.otherReplica().orElse(null);
+        Optional<String> replica = others.otherReplica();
         while (true) {
             followSlices();
-            if (!stranded) {
-                LOG.info("The slices no longer have the credits that {} needs next", identity.folder());
-                stranded = true;
-                hopeMillis = scheduler.monotonicMillis();
+            if (!lacksCredits) {
+                LOG.info(
+                        "The slices no longer have the credits that {} needs next",
+                        store.identity().folder());
+                counters.increment(Counter.TALLY_CATCH_UPS);
+                lacksCredits = true;
+                waitingSinceMillis = scheduler.monotonicMillis();
             }
-            Help help = replica == null ? Help.STRANDED_TOO : askReplica(replica);
+            CatchUp result = replica.map(this::catchUpFrom).orElse(CatchUp.BOTH_LACK_CREDITS);
             long now = scheduler.monotonicMillis();
-            switch (help) {
-                case ONLY_A_FULL_COPY -> {
-                    return replica;
+            switch (result) {
+                case NEEDS_FULL_COPY -> {
+                    return replica.orElseThrow();
                 }
-                case GIVEN, NOT_YET -> hopeMillis = now;
-                case STRANDED_TOO -> stuck = now - hopeMillis >= BOTH_STRANDED_MILLIS;
-                case DOWN -> stuck = now - hopeMillis >= REPLICA_DOWN_MILLIS;
+                case ADVANCED, TRY_AGAIN -> waitingSinceMillis = now;
+                case BOTH_LACK_CREDITS -> stuck = now - waitingSinceMillis >= tuning.sliceGraceMillis;
+                case REPLICA_DOWN -> stuck = now - waitingSinceMillis >= tuning.replicaGraceMillis;
             }
-            if (help != Help.GIVEN) {
-                scheduler.sleep(RETRY_MILLIS);
+            if (result != CatchUp.ADVANCED) {
+                scheduler.sleep(retryMillis);
             }
         }
     }
 
-    /** Returns when the next credits are trimmed. */
+    /** Returns when some slice has already dropped the next credits. */
     private void followSlices() {
-        Part part = identity.part();
-        Generation generation = membership
-                .record()
-                .generation(part.generation())
-                .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, "its generation has ended"));
+        List<Part> slices = others.allParts();
+        if (slices.isEmpty()) {
+            throw new TercetException(ErrorCode.NOT_READY, "its generation has ended");
+        }
+        long ownSite = 1L << store.identity().part().site();
         try (Merge merge = feeds.merge(scope, store.applied())) {
-            generation.allParts().forEach(slice -> merge.add(FeedId.credits(slice), 1L << part.site()));
+            slices.forEach(slice -> merge.add(FeedId.credits(slice), ownSite));
             while (true) {
-                Merge.Step step = merge.next(memory.stepBytes(store.applied(), STEP_BYTES), Scheduler.FOREVER);
+                Merge.Step step = merge.next(memory.stepBytes(store.applied(), tuning.stepBytes), Scheduler.FOREVER);
                 for (Merge.Epoch epoch : step.epochs()) {
                     memory.awaitRoom(store.applied());
-                    FullDisk.outlast(scheduler, () -> store.apply(epoch.epoch(), epoch.payloads()));
+                    fullDisk.retry(() -> store.apply(epoch.epoch(), epoch.payloads()));
                 }
                 reach(step.through());
             }
@@ -132,34 +134,38 @@ final class Follower {
         }
     }
 
-    private Help askReplica(String replica) {
+    private CatchUp catchUpFrom(String replica) {
         long before = store.applied();
         while (true) {
             ReplicaCopy.Tail tail;
             try {
-                tail = peers.tail(replica, store.lastEntryEpoch());
+                tail = others.tail(replica, store.lastEntryEpoch());
             } catch (TercetException e) {
                 if (e.code() == ErrorCode.TRIMMED) {
-                    return Help.ONLY_A_FULL_COPY;
+                    return CatchUp.NEEDS_FULL_COPY;
                 }
-                return peers.isDown(replica) ? Help.DOWN : Help.NOT_YET;
+                return others.isDown(replica) ? CatchUp.REPLICA_DOWN : CatchUp.TRY_AGAIN;
             }
             for (byte[] entry : tail.entries()) {
                 memory.awaitRoom(store.applied());
-                FullDisk.outlast(scheduler, () -> store.append(entry));
+                fullDisk.retry(() -> store.append(entry));
             }
             if (tail.through() > before) {
                 reach(tail.through());
             }
-            if (!tail.more()) {
-                return store.applied() > before ? Help.GIVEN : tail.stranded() ? Help.STRANDED_TOO : Help.NOT_YET;
+            if (tail.more()) {
+                continue;
             }
+            if (store.applied() > before) {
+                return CatchUp.ADVANCED;
+            }
+            return tail.lacksCredits() ? CatchUp.BOTH_LACK_CREDITS : CatchUp.TRY_AGAIN;
         }
     }
 
     private void reach(long epoch) {
         store.advance(epoch);
-        stranded = false;
+        lacksCredits = false;
         stuck = false;
         advanced.fire();
     }

@@ -2,16 +2,13 @@ package dev.tercet.tally;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Platform;
 
-/** A full disk stalls a tally, which goes on answering at the epochs that it has. */
-final class FullDisk {
-    private static final long RETRY_MILLIS = 1_000;
-
-    private FullDisk() {}
-
+/** Waits for room on a full disk. Meanwhile the tally stands still, but answers at the epochs that it has. */
+record FullDisk(Platform platform) {
     /** @param step must be safe to repeat after DISK_FULL */
-    static void outlast(Scheduler scheduler, Runnable step) {
+    void retry(Runnable step) {
         while (true) {
             try {
                 step.run();
@@ -20,7 +17,8 @@ final class FullDisk {
                 if (e.code() != ErrorCode.DISK_FULL) {
                     throw e;
                 }
-                scheduler.sleep(RETRY_MILLIS);
+                platform.counters().increment(Counter.TALLY_FULL_DISK_WAITS);
+                platform.scheduler().sleep(platform.tuning().tally().maintenanceMillis);
             }
         }
     }

@@ -64,7 +64,7 @@ final class GlobalHistory {
                 .counts();
     }
 
-    /** What the first file that has anything in the range has of it. */
+    /** The intervals in a range of epochs, from the first file that has any. */
     List<Interval> firstIn(long from, long until) {
         long start = lastBeginningBy(from).map(Interval::from).orElse(from);
         for (long period : periods.subSet(periodOf(start), until)) {
@@ -91,10 +91,13 @@ final class GlobalHistory {
 
     /** Verifies one file, sets its damaged records aside, and thins it if it is old enough. */
     Tidied tidy(long period, Retention retention) {
+        try (Disk.File file = disk.open(path(period))) {
+            file.dropCache();
+        }
         return merge(period, List.of(), retention);
     }
 
-    /** Only when the history has no gaps, for then every damaged record has been replaced. */
+    /** May be called only when the history has no gaps, because then every damaged record has been replaced. */
     void deleteDamagedRecords() {
         disk.list(folder).stream()
                 .filter(name -> name.endsWith(DAMAGED))

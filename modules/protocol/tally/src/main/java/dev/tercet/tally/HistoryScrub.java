@@ -1,5 +1,7 @@
 package dev.tercet.tally;
 
+import dev.tercet.cluster.From;
+import dev.tercet.cluster.TallyReport;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
 import java.util.ArrayList;
@@ -13,18 +15,21 @@ import java.util.function.Supplier;
  * the same history, so any of them can help. This is also how a rebuilt tally gets its history.
  */
 final class HistoryScrub {
+    /** What opening a small file costs the disk, in bytes that could have been read in that time. */
+    private static final long SEEK_BYTES = 128 << 10;
+
     private record Gap(long from, long until) {}
 
     private final Identity identity;
     private final Store store;
-    private final Peers peers;
+    private final OtherTallies others;
     private final Supplier<Retention> retention;
     private final Counters counters;
 
-    HistoryScrub(Identity identity, Store store, Peers peers, Supplier<Retention> retention, Counters counters) {
-        this.identity = identity;
+    HistoryScrub(Store store, OtherTallies others, Supplier<Retention> retention, Counters counters) {
+        this.identity = store.identity();
         this.store = store;
-        this.peers = peers;
+        this.others = others;
         this.retention = retention;
         this.counters = counters;
     }
@@ -59,7 +64,7 @@ final class HistoryScrub {
                 }
                 covered = interval.until();
             }
-            throttle.accept((long) file.intervals().size() * Interval.BYTES);
+            throttle.accept(SEEK_BYTES + (long) file.intervals().size() * Interval.BYTES);
         }
         if (kept.needsAnyOf(covered, end)) {
             gaps.add(new Gap(covered, end));
@@ -70,9 +75,9 @@ final class HistoryScrub {
     private void fill(Gap gap) {
         Retention kept = retention.get();
         long next = gap.from();
-        for (Peers.Peer peer : peers.liveTallies()) {
+        for (From<TallyReport> other : others.live()) {
             while (kept.needsAnyOf(next, gap.until())) {
-                List<Interval> found = peers.history(peer, next, gap.until());
+                List<Interval> found = others.history(other, next, gap.until());
                 if (found.stream().noneMatch(interval -> kept.needsAnyOf(interval.from(), interval.until()))) {
                     break;
                 }

@@ -11,10 +11,11 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds counts at past epochs. A subscriber's are its present counts less its later changes, and each change points to
- * the one before; so the cost follows how often the subscriber changed, not how far back the question is.
+ * Finds counts at past epochs. A subscriber's past counts are its present counts less its later changes. Each change
+ * points to the one before, so the cost depends on how often the subscriber changed, not on how far back the epoch is.
  */
 final class Lookup {
     private final Scheduler scheduler;
@@ -84,7 +85,7 @@ final class Lookup {
             if (stored == null || stored.epoch() <= oldest) {
                 continue;
             }
-            if (stored != current) {
+            if (!stored.equals(current)) {
                 current = stored;
                 block = stored.read(shard, 1)[0];
             }
@@ -94,7 +95,7 @@ final class Lookup {
         }
     }
 
-    /** One subscriber's counts on their way back through time. */
+    /** Undoes one subscriber's changes, newest first, and notes its counts at each epoch that was asked for. */
     private final class Walk {
         private final List<Long> epochs;
         private final Counts[] found;
@@ -120,10 +121,10 @@ final class Lookup {
             }
         }
 
-        /** Returns whether there may be earlier changes. */
-        boolean undo(Entry entry, Block block) {
+        /** Undoes the subscriber's change in this entry, if it has one. Returns whether there may be earlier changes. */
+        boolean undo(Entry entry, @Nullable Block block) {
             int row = block == null ? -1 : block.find(id);
-            if (row < 0) {
+            if (block == null || row < 0) {
                 changed = entry.previous();
                 return true;
             }

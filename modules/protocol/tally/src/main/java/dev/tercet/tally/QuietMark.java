@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 
 /**
  * Records that nothing changed between the log's last entry and a later epoch. Each mark replaces the last, so idle
- * time takes no room; a mark that is torn, or belongs to another entry, merely says nothing. All calls block on the
+ * time takes no room. A mark that is damaged, or belongs to another entry, is ignored. All calls block on the
  * disk.
  *
  * <pre>
@@ -25,7 +25,7 @@ final class QuietMark {
                 .putLong(lastEntry)
                 .putLong(through)
                 .array();
-        disk.replace(path, Checksums.seal(mark));
+        disk.replace(path, Checksums.withChecksum(mark));
     }
 
     /** The epoch through which the log is known to be complete. */

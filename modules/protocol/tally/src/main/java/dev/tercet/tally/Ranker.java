@@ -6,17 +6,17 @@ import dev.tercet.platform.Signal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers surge questions from a few {@link Window}s. A window is built when first asked for, follows T while
- * it is in use, and is forgotten when nobody asks; so surges cost nothing until someone wants them, and askers share
+ * it is in use, and is forgotten when nobody asks; so surges cost nothing until someone wants them, and callers share
  * the work.
  */
 final class Ranker {
-    private static final long IDLE_MS = 60_000;
     private static final long BUDGET_BYTES = 128 << 20;
     private static final int MIN_WINDOWS = 2;
     private static final int MAX_WINDOWS = 32;
@@ -24,13 +24,15 @@ final class Ranker {
     /** A window takes about this share of the table's memory. */
     private static final int TABLE_BYTES_PER_WINDOW_BYTE = 16;
 
-    /** Askers differ by about this much in their watermarks, and rankings are kept for as long. */
+    /** Callers' watermarks differ by up to this many epochs, so rankings are kept for that long. */
     private static final int RECENT_EPOCHS = 32;
 
+    /** A ranking is at least this long, so that queries with different small limits can share it. */
     private static final int MIN_DEPTH = 32;
 
     private record Ranking(int depth, List<Rank> ranks) {}
 
+    /** A window, with the rankings that were recently made from it. One query at a time may slide it. */
     private static final class View {
         private final long length;
         private final Window window;
@@ -40,7 +42,7 @@ final class Ranker {
         private long usedMillis;
         private boolean busy;
 
-        /** Last asked about the present, rather than pinned to the past. */
+        /** Whether the last query was about the present. Only such a window follows T. */
         private boolean live;
 
         View(long length, Window window) {
@@ -51,6 +53,12 @@ final class Ranker {
 
         boolean has(long epoch, int limit) {
             return rankings.containsKey(epoch) && rankings.get(epoch).depth() >= limit;
+        }
+
+        List<Rank> top(long epoch, int limit) {
+            return Objects.requireNonNull(rankings.get(epoch)).ranks().stream()
+                    .limit(limit)
+                    .toList();
         }
     }
 
@@ -81,30 +89,30 @@ final class Ranker {
         if (!missing.isEmpty()) {
             rank(view, missing, Math.max(limit, MIN_DEPTH));
         }
-        List<List<Rank>> tops = epochs.stream()
-                .map(epoch ->
-                        view.rankings.get(epoch).ranks().stream().limit(limit).toList())
-                .toList();
+        List<List<Rank>> tops =
+                epochs.stream().map(epoch -> view.top(epoch, limit)).toList();
         view.rankings.keySet().removeIf(epoch -> Math.abs(epoch - view.through) > RECENT_EPOCHS);
         return tops;
     }
 
-    /** Like {@link #top}, but by {@link Score#KNIT}, which is what each rank holds in place of the triangles closed. */
-    List<Rank> knitters(long length, int limit, long epoch) {
+    /** Like {@link #top}, but by {@link Score#DENSITY}, which is what each rank holds in place of the triangles closed. */
+    List<Rank> densest(long length, int limit, long epoch) {
         Lookup.requireHistory(store.log().span(), Math.max(origin, epoch - length));
         released.await(() -> isFree(nearest(length, epoch)));
         List<Long> epochs = List.of(epoch);
-        return slideAndRank(use(length, epochs), epochs, Score.KNIT, limit)
-                .get(epoch)
+        return slideAndRank(use(length, epochs), epochs, Score.DENSITY, limit)
+                .firstEntry()
+                .getValue()
                 .ranks();
     }
 
     /**
-     * Forgets windows that nobody asks about, and slides the other live ones to T, so that an occasional asker waits
+     * Forgets windows that nobody asks about, and slides the other live ones to T, so that an occasional caller waits
      * little.
      */
     void keepUp(long watermark) {
-        views.removeIf(view -> !view.busy && scheduler.monotonicMillis() - view.usedMillis > IDLE_MS);
+        views.removeIf(
+                view -> !view.busy && scheduler.monotonicMillis() - view.usedMillis > store.tuning().windowIdleMillis);
         long epoch = Math.min(watermark, store.applied());
         for (View view : List.copyOf(views)) {
             if (view.live && !view.busy && view.through < epoch && view == nearest(view.length, epoch)) {
@@ -114,12 +122,12 @@ final class Ranker {
         }
     }
 
-    private boolean canServe(View view, int limit, List<Long> epochs) {
-        return isFree(view) || view != null && epochs.stream().allMatch(epoch -> view.has(epoch, limit));
+    private boolean canServe(@Nullable View view, int limit, List<Long> epochs) {
+        return isFree(view) || (view != null && epochs.stream().allMatch(epoch -> view.has(epoch, limit)));
     }
 
     /** @param view null for one that is yet to be opened */
-    private boolean isFree(View view) {
+    private boolean isFree(@Nullable View view) {
         return view == null ? views.stream().filter(other -> other.busy).count() < capacity() : !view.busy;
     }
 
@@ -132,7 +140,7 @@ final class Ranker {
     }
 
     /** A view that is cheaper to slide there than to build anew, or null. */
-    private View nearest(long length, long epoch) {
+    private @Nullable View nearest(long length, long epoch) {
         return views.stream()
                 .filter(view -> view.length == length
                         && view.since >= store.log().span().floor())
@@ -157,12 +165,12 @@ final class Ranker {
         view.rankings.putAll(slideAndRank(view, epochs, Score.CLOSED, depth));
     }
 
-    private Map<Long, Ranking> slideAndRank(View view, List<Long> epochs, Score score, int depth) {
+    private SequencedMap<Long, Ranking> slideAndRank(View view, List<Long> epochs, Score score, int depth) {
         long oldest = Math.min(view.since, Math.max(origin, epochs.getFirst() - view.length));
         view.busy = true;
         view.through = epochs.getLast();
         try {
-            Map<Long, Ranking> found = store.log().reading(oldest, span -> {
+            SequencedMap<Long, Ranking> found = store.log().reading(oldest, span -> {
                 Lookup.requireHistory(span, oldest);
                 return scheduler.offload(() -> rankEach(view, span, epochs, score, depth));
             });
@@ -177,8 +185,8 @@ final class Ranker {
         }
     }
 
-    private Map<Long, Ranking> rankEach(View view, Span span, List<Long> epochs, Score score, int depth) {
-        Map<Long, Ranking> found = new TreeMap<>();
+    private SequencedMap<Long, Ranking> rankEach(View view, Span span, List<Long> epochs, Score score, int depth) {
+        SequencedMap<Long, Ranking> found = new TreeMap<>();
         for (long epoch : epochs) {
             view.window.slide(span, Math.max(origin, epoch - view.length), Math.max(origin, epoch));
             found.put(epoch, new Ranking(depth, view.window.top(score, depth)));

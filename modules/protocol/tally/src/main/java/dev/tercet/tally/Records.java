@@ -2,7 +2,7 @@ package dev.tercet.tally;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.tercet.kernel.NativePool;
+import dev.tercet.model.offheap.NativePool;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 

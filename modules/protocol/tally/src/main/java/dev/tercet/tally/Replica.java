@@ -1,9 +1,7 @@
 package dev.tercet.tally;
 
 import dev.tercet.cluster.HostedParts;
-import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.TallyReport;
-import dev.tercet.feed.Feeds;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
@@ -11,17 +9,19 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import java.util.Optional;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One replica of a tally.
+ * One replica of a tally, through its whole life on this node.
  *
  * <pre>
- * loading  -> serving   its files prove some epoch, however old
- * loading  -> loading   they prove none, and are deleted: an empty tally is merely a very old one
- * serving  -> loading   no replica has some entry of the log intact; the files are deleted
- * serving  -> copying   neither the slices nor the other replica's log reach back far enough
+ * loading  -> serving   its files give the counts at some epoch, however old
+ * loading  -> loading   they are too damaged for that, and are deleted; an empty tally is merely a very old one
+ * serving  -> loading   neither replica has some entry of the log intact; the files are deleted
+ * serving  -> copying   neither the slices nor the other replica's log reach back far enough; the files are deleted
  * copying  -> loading   the other replica's files have arrived, or the attempt failed
  * </pre>
  *
@@ -29,60 +29,74 @@ import org.slf4j.LoggerFactory;
  */
 final class Replica implements HostedParts.Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-    private static final long RETRY_MILLIS = 500;
+
+    interface SessionFactory {
+        Session create(Store store, Scope scope);
+    }
 
     private final Platform platform;
     private final Scheduler scheduler;
-    private final Membership membership;
-    private final Feeds feeds;
     private final Identity identity;
+    private final OtherTallies others;
+    private final LongSupplier watermark;
     private final Scope scope;
-    private final Peers peers;
-    private Store store;
-    private Session session;
+    private final SessionFactory sessions;
+    private @Nullable Store openStore;
+    private @Nullable Session session;
     private boolean needsFullCopy;
 
-    Replica(Platform platform, Membership membership, Feeds feeds, Identity identity, Scope scope) {
+    /** @param watermark gives T, as an epoch */
+    Replica(
+            Platform platform,
+            Identity identity,
+            OtherTallies others,
+            LongSupplier watermark,
+            Scope scope,
+            SessionFactory sessions) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
-        this.membership = membership;
-        this.feeds = feeds;
         this.identity = identity;
+        this.others = others;
+        this.watermark = watermark;
         this.scope = scope;
-        this.peers = new Peers(platform, membership, identity.part());
+        this.sessions = sessions;
     }
 
     @Override
     public void run() {
         while (true) {
-            Optional<String> donor = Optional.empty();
+            Store store = new Store(platform, identity);
+            openStore = store;
+            Optional<String> source = Optional.empty();
             try {
-                donor = Optional.of(loadAndServe());
+                store.recover();
+                source = Optional.of(serve(store));
             } catch (TercetException e) {
                 if (e.code() != ErrorCode.CORRUPT) {
                     throw e;
                 }
-                LOG.warn("Starting {} afresh: {}", identity.folder(), e.getMessage());
+                LOG.warn("Rebuilding {}: {}", identity.folder(), e.getMessage());
             }
             platform.counters().increment(Counter.TALLY_REBUILDS);
-            saveGlobalCounts();
+            saveGlobalCounts(store);
             scheduler.offload(this::release);
-            deleteFiles();
-            donor.ifPresentOrElse(this::copyFrom, () -> scheduler.sleep(RETRY_MILLIS));
+            deleteTable();
+            source.ifPresentOrElse(this::copyFrom, this::pause);
         }
     }
 
     @Override
     public void release() {
-        if (store != null) {
-            store.close();
-            store = null;
+        if (openStore != null) {
+            openStore.close();
+            openStore = null;
         }
     }
 
+    /** Fails with NOT_READY unless the replica is serving. */
     Session session() {
         if (session == null) {
-            throw new TercetException(ErrorCode.NOT_READY, membership.self() + " is loading " + identity.folder());
+            throw new TercetException(ErrorCode.NOT_READY, "a replica of " + identity.folder() + " is loading");
         }
         return session;
     }
@@ -98,12 +112,10 @@ final class Replica implements HostedParts.Replica {
                 : new TallyReport(identity.part(), identity.origin(), identity.origin(), false, 0, new byte[0]);
     }
 
-    /** Returns only with the other replica that everything must be copied from. */
-    private String loadAndServe() {
-        store = new Store(platform, identity);
-        store.recover();
+    /** Returns as {@link Session#run} does, once nothing uses the store any more. */
+    private String serve(Store store) {
         Scope serving = scope.child();
-        session = new Session(platform, membership, feeds, peers, identity, store, serving);
+        session = sessions.create(store, serving);
         try {
             return session.run();
         } finally {
@@ -113,29 +125,33 @@ final class Replica implements HostedParts.Replica {
         }
     }
 
-    private void saveGlobalCounts() {
+    private void saveGlobalCounts(Store store) {
         try {
-            store.saveGlobalCounts(identity.retention(membership.progress().watermark()));
+            store.saveGlobalCounts(identity.retention(watermark.getAsLong()));
         } catch (TercetException diskFull) {
             // Deleting the log is what makes room. The other tallies have these counts, and a recount finds them too.
             LOG.warn("Could not keep the recent global counts of {}: {}", identity.folder(), diskFull.getMessage());
         }
     }
 
-    private void copyFrom(String replica) {
-        LOG.info("Copying {} from {}", identity.folder(), replica);
+    private void copyFrom(String node) {
+        LOG.info("Copying {} from {}", identity.folder(), node);
         needsFullCopy = true;
         try {
-            ReplicaCopy.receiveFiles(platform, peers, identity, replica);
+            ReplicaCopy.receiveFiles(platform, identity, others.files(node));
             needsFullCopy = false;
         } catch (TercetException e) {
-            LOG.warn("Could not copy {} from {}: {}", identity.folder(), replica, e.getMessage());
-            deleteFiles();
-            scheduler.sleep(RETRY_MILLIS);
+            LOG.warn("Could not copy {} from {}: {}", identity.folder(), node, e.getMessage());
+            deleteTable();
+            pause();
         }
     }
 
-    private void deleteFiles() {
+    private void pause() {
+        scheduler.sleep(platform.tuning().tally().maintenanceMillis);
+    }
+
+    private void deleteTable() {
         scheduler.offload(() -> platform.disk().delete(identity.tableFolder()));
     }
 }

@@ -3,7 +3,7 @@ package dev.tercet.tally;
 import dev.tercet.model.KeyOrder;
 import java.util.Arrays;
 
-/** A growable list of credits. The key is a subscriber's number or its id, as the user says. */
+/** A growable list of credits. The key is a subscriber's number or its id, depending on the caller. */
 final class Rows {
     long[] keys;
     long[] closed;

@@ -6,11 +6,11 @@ package dev.tercet.tally;
 enum Score {
     CLOSED,
     /**
-     * The triangles closed, times the square of the share of all possible ones that they are. A ring's member keeps
-     * most of them; a hub, or somebody whose hubs have just met, keeps few. The contacts are today's, so this is only a
-     * hint.
+     * The triangles closed, times the square of their share of all triangles that the subscriber's contacts allow. A
+     * member of a ring scores nearly its full count, while a hub scores almost nothing. It uses the present number of
+     * contacts, even for a past window, so it only picks candidates and is never part of an answer.
      */
-    KNIT;
+    DENSITY;
 
     long of(long closed, Records records, int id) {
         if (this == CLOSED) {

@@ -1,16 +1,15 @@
 package dev.tercet.tally;
 
-import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.TallyReport;
-import dev.tercet.feed.Feeds;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Scrubber;
-import java.nio.ByteBuffer;
+import dev.tercet.platform.tuning.TallyTuning;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -19,59 +18,59 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * A loaded store at work. Whatever uses the store runs in this scope, so the store may be closed once that has ended.
+ * The tasks that work on a loaded {@link Store}: applying credits, syncing, trimming, scrubbing and serving calls. They
+ * all run in one scope, so the store may be closed once that has ended.
  */
 final class Session {
-    private static final long CHORE_MILLIS = 1_000;
-    private static final long CATCH_UP_WAIT_MILLIS = 1_000;
-    private static final long HOPELESS_MILLIS = 5_000;
-    private static final int MAX_QUESTIONS = 512;
-
     private final Scheduler scheduler;
+    private final TallyTuning tuning;
+    private final Counters counters;
+    private final FullDisk fullDisk;
     private final Identity identity;
     private final Store store;
-    private final Scope scope;
     private final Follower follower;
+    private final OtherTallies others;
     private final LongSupplier watermark;
-    private final Upkeep upkeep;
+    private final Scope scope;
     private final Lookup lookup;
     private final Ranker ranker;
-    private final CompletableFuture<String> outcome = new CompletableFuture<>();
-    private final Peers peers;
     private final TableScrub tableScrub;
     private final HistoryScrub historyScrub;
     private final Scrubber.Item scrubbed;
-    private int questions;
+    private final CompletableFuture<String> outcome = new CompletableFuture<>();
+    private int waitingQueries;
 
+    /** @param watermark gives T, as an epoch */
     Session(
             Platform platform,
-            Membership membership,
-            Feeds feeds,
-            Peers peers,
-            Identity identity,
             Store store,
+            Follower follower,
+            OtherTallies others,
+            LongSupplier watermark,
+            Scrubber scrubber,
             Scope scope) {
         this.scheduler = platform.scheduler();
-        this.identity = identity;
+        this.tuning = platform.tuning().tally();
+        this.counters = platform.counters();
+        this.fullDisk = new FullDisk(platform);
+        this.identity = store.identity();
         this.store = store;
+        this.follower = follower;
+        this.others = others;
+        this.watermark = watermark;
         this.scope = scope;
-        follower = new Follower(platform, membership, feeds, peers, identity, store, scope);
-        watermark = () -> membership.progress().watermark();
-        upkeep = new Upkeep(identity, store, watermark);
         lookup = new Lookup(scheduler, store, identity.origin());
         ranker = new Ranker(scheduler, store, identity.origin());
-        this.peers = peers;
-        tableScrub = new TableScrub(platform, store, peers, outcome::completeExceptionally);
-        historyScrub = new HistoryScrub(
-                identity, store, peers, () -> identity.retention(watermark.getAsLong()), platform.counters());
-        scrubbed = membership.scrubber().register(scope, identity.folder(), this::scrub);
+        tableScrub = new TableScrub(platform, store, others, outcome::completeExceptionally);
+        historyScrub = new HistoryScrub(store, others, () -> identity.retention(watermark.getAsLong()), counters);
+        scrubbed = scrubber.register(scope, identity.folder(), this::scrub);
     }
 
     /** Returns as {@link Follower#run} does, or fails with CORRUPT if the table's files are beyond repair. */
     String run() {
         spawn("apply", () -> outcome.complete(follower.run()));
         repeat("sync", store::sync);
-        repeat("upkeep", upkeep::run);
+        repeat("upkeep", new Upkeep(store, watermark)::run);
         repeat("surges", this::slideWindows);
         return scheduler.await(outcome);
     }
@@ -83,67 +82,56 @@ final class Session {
                 store.durable(),
                 follower.isStuck(),
                 store.memoryBytes(),
-                fingerprints());
-    }
-
-    private byte[] fingerprints() {
-        Span span = store.log().span();
-        long first = Math.max(span.historyEnd(identity.origin()), store.applied() - TallyReport.COMPARED_EPOCHS + 1);
-        ByteBuffer out = ByteBuffer.allocate((int) (store.applied() - first + 1) * Integer.BYTES);
-        for (long epoch = first; epoch <= store.applied(); epoch++) {
-            Entry entry = span.entryAt(epoch);
-            Counts global = entry.global();
-            out.putInt(TallyReport.fingerprint(
-                    Numbers.hash(global.triangles(), Numbers.hash(global.edges(), epoch)),
-                    Numbers.hash(entry.digest(), epoch)));
-        }
-        return out.array();
+                store.log().span().fingerprints(identity.origin(), store.applied()));
     }
 
     TallyCalls.Global global(TallyCalls.AskGlobal ask) {
-        return question(() -> new TallyCalls.Global(lookup.global(applied(ask.epochs()))));
+        return query(() -> new TallyCalls.Global(lookup.global(awaitApplied(ask.epochs()))));
     }
 
     TallyCalls.Subscribers subscribers(TallyCalls.AskSubscribers ask) {
-        return question(() -> new TallyCalls.Subscribers(lookup.subscribers(ask.numbers(), applied(ask.epochs()))));
+        return query(() -> new TallyCalls.Subscribers(lookup.subscribers(ask.numbers(), awaitApplied(ask.epochs()))));
     }
 
     TallyCalls.Surges surges(TallyCalls.AskSurges ask) {
-        return question(() -> {
-            List<Long> epochs = applied(ask.epochs());
+        return query(() -> {
+            List<Long> epochs = awaitApplied(ask.epochs());
             return new TallyCalls.Surges(
-                    ask.knit()
-                            ? List.of(ranker.knitters(ask.length(), ask.limit(), epochs.getFirst()))
+                    ask.byDensity()
+                            ? List.of(ranker.densest(ask.length(), ask.limit(), epochs.getFirst()))
                             : ranker.top(ask.length(), ask.limit(), epochs));
         });
     }
 
     ReplicaCopy.Tail tail(long after) {
-        return in(scope, () -> ReplicaCopy.tail(scheduler, store, after, follower.isStranded()));
+        return serve(scope, () -> ReplicaCopy.tail(scheduler, store, after, follower.lacksCredits()));
     }
 
     ReplicaCopy.Bytes entry(long epoch) {
-        return in(scope, () -> ReplicaCopy.entry(scheduler, store, epoch, follower.isStranded()));
+        return serve(scope, () -> ReplicaCopy.entry(scheduler, store, epoch, follower.lacksCredits()));
     }
 
     ReplicaCopy.Bytes history(ReplicaCopy.AskHistory ask) {
-        return in(scope, () -> ReplicaCopy.history(store, ask));
+        return serve(scope, () -> ReplicaCopy.history(store, ask));
     }
 
     void sendFiles(Consumer<ReplicaCopy.Piece> out) {
-        // The caller is cancelled when the receiver goes away, and takes the sending task with it.
+        // The caller is cancelled when the receiver goes away. Closing this scope then stops the sending task too.
         try (Scope sending = scope.child()) {
-            in(sending, () -> {
+            serve(sending, () -> {
                 ReplicaCopy.sendFiles(scheduler, store, out);
-                return null;
+                return true;
             });
         }
+        // Only now, so that the receiver keeps nothing from a replica that turned out to disagree.
+        out.accept(ReplicaCopy.Piece.end());
     }
 
-    private List<Long> applied(TallyCalls.Epochs epochs) {
+    /** Waits briefly for the required epochs, and returns all of those asked for that have been applied. */
+    private List<Long> awaitApplied(TallyCalls.Epochs epochs) {
         long needed = epochs.lastRequired();
-        long waitMillis = needed - store.applied() > identity.epochs(HOPELESS_MILLIS) ? 0 : CATCH_UP_WAIT_MILLIS;
-        if (!follower.advanced().await(() -> store.applied() >= needed, waitMillis)) {
+        boolean isFarBehind = needed - store.applied() > identity.epochs(tuning.farBehindMillis);
+        if (!follower.advanced().await(() -> store.applied() >= needed, isFarBehind ? 0 : tuning.catchUpWaitMillis)) {
             throw new TercetException(ErrorCode.NOT_READY, identity.folder() + " is still catching up");
         }
         return epochs.ascending().stream()
@@ -151,16 +139,33 @@ final class Session {
                 .toList();
     }
 
-    private <T> T question(Supplier<T> answer) {
-        if (questions >= MAX_QUESTIONS) {
-            throw new TercetException(ErrorCode.NOT_READY, identity.folder() + " has too many questions waiting");
+    private <T> T query(Supplier<T> answer) {
+        if (waitingQueries >= tuning.maxWaitingQueries) {
+            counters.increment(Counter.TALLY_QUERIES_REFUSED);
+            throw new TercetException(ErrorCode.OVERLOADED, identity.folder() + " has too many queries waiting");
         }
-        questions++;
+        waitingQueries++;
         try {
-            return in(scope, answer);
+            return serve(scope, answer);
         } finally {
-            questions--;
+            waitingQueries--;
         }
+    }
+
+    /** Serves one call, from a client or another tally. Agreement is checked last, since the work may have waited. */
+    private <T> T serve(Scope within, Supplier<T> work) {
+        T reply;
+        try {
+            reply = scheduler.await(within.async(work));
+        } catch (TercetException e) {
+            reportIfDamage(e);
+            throw e;
+        }
+        if (others.isDisputed(report())) {
+            throw new TercetException(
+                    ErrorCode.NOT_READY, "the tallies disagree, so none answers until `tercet replan` has recounted");
+        }
+        return reply;
     }
 
     private void scrub(LongConsumer throttle) {
@@ -182,26 +187,6 @@ final class Session {
         }
     }
 
-    /** Checked after the work, which may have waited for the very epoch that brought the disagreement. */
-    private void requireAgreement() {
-        if (peers.isDisputed(report())) {
-            throw new TercetException(
-                    ErrorCode.NOT_READY, "the tallies disagree, so none answers until `tercet replan` has recounted");
-        }
-    }
-
-    /** Serves one call, from a client or from another tally. */
-    private <T> T in(Scope within, Supplier<T> work) {
-        try {
-            T reply = scheduler.await(within.async(work));
-            requireAgreement();
-            return reply;
-        } catch (TercetException e) {
-            reportIfDamage(e);
-            throw e;
-        }
-    }
-
     private void spawn(String name, Runnable task) {
         scope.spawn(name + " " + identity.folder(), () -> {
             try {
@@ -212,11 +197,11 @@ final class Session {
         });
     }
 
-    private void repeat(String name, Runnable chore) {
+    private void repeat(String name, Runnable step) {
         spawn(name, () -> {
             while (true) {
-                scheduler.sleep(CHORE_MILLIS);
-                FullDisk.outlast(scheduler, chore);
+                scheduler.sleep(tuning.maintenanceMillis);
+                fullDisk.retry(step);
             }
         });
     }

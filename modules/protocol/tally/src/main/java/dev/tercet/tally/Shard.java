@@ -2,8 +2,8 @@ package dev.tercet.tally;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import dev.tercet.kernel.NativePool;
 import dev.tercet.model.Numbers;
+import dev.tercet.model.offheap.NativePool;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
@@ -19,7 +19,7 @@ import java.util.Arrays;
  * billion, which is more than fits in the largest memory budget that a node accepts.
  */
 final class Shard {
-    /** Rows are looked up this many at a time, one level after the other, so that their cache misses overlap. */
+    /** Lookups go in batches of this size, first all the slots and then all the records, so that cache misses overlap. */
     private static final int BATCH = 128;
 
     private final NativePool memory;
@@ -91,12 +91,12 @@ final class Shard {
         }
         long[] newcomers = Arrays.copyOfRange(rows.keys, returning, rows.size);
         for (int i = 0; i < newcomers.length; i++) {
-            rows.keys[returning + i] = records.size() + i;
+            rows.keys[returning + i] = (long) records.size() + i;
         }
         return Block.encode(rows, backs, records.size(), newcomers);
     }
 
-    /** Skips records that already have this epoch, as those of a snapshot may. */
+    /** Skips records that already include this epoch. A snapshot has such records, since it is taken while epochs are applied. */
     void commit(long epoch, Block block) {
         if (block.firstNewcomer() != records.size()) {
             throw Checksums.corrupt("the tally's log at epoch " + epoch + " does not follow from its table");

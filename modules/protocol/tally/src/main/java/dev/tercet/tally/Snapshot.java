@@ -23,14 +23,14 @@ import java.util.stream.LongStream;
  */
 record Snapshot(long began, long ended) {
     private static final int VERSION = 1;
-    private static final int FRAME_RECORDS = 4096;
     private static final int VERIFIED_AT_ONCE = 1 << 18;
 
     /**
-     * Called by a task, as is {@code out}. Once it returns, the log must be made durable before the frames are used.
+     * Runs in a task, and passes each frame to {@code out}. The log must then be synced before the snapshot is used.
      */
     static Snapshot take(Store store, Scheduler scheduler, Consumer<byte[]> out) {
         Table table = store.table();
+        int frameRecords = store.tuning().snapshotFrameRecords;
         int[] sizes = new int[Table.SHARDS];
         long began = store.settled(() -> {
             Arrays.setAll(sizes, shard -> table.shard(shard).records().size());
@@ -41,9 +41,9 @@ record Snapshot(long began, long ended) {
                 .toArray()));
         for (int shard = 0; shard < Table.SHARDS; shard++) {
             Records records = table.shard(shard).records();
-            for (int next = 0; next < sizes[shard]; next += FRAME_RECORDS) {
+            for (int next = 0; next < sizes[shard]; next += frameRecords) {
                 int first = next;
-                int count = Math.min(FRAME_RECORDS, sizes[shard] - first);
+                int count = Math.min(frameRecords, sizes[shard] - first);
                 long[] fields = store.settled(() -> copy(records, first, count));
                 out.accept(scheduler.offload(() -> frame(fields)));
             }
@@ -80,6 +80,7 @@ record Snapshot(long began, long ended) {
     /** Called by a task. Fails with CORRUPT if {@link #load} would. */
     static void verify(Disk.File file, Scheduler scheduler, LongConsumer throttle) {
         Frames frames = new Frames(file);
+        scheduler.offload(file::dropCache);
         PackedReader header = scheduler.offload(frames::next);
         header.varint();
         header.varint();
@@ -107,10 +108,10 @@ record Snapshot(long began, long ended) {
         for (long value : values) {
             body.varint(value);
         }
-        byte[] sealed = Checksums.seal(body.fixed(0, Checksums.BYTES).toArray());
-        return ByteBuffer.allocate(Integer.BYTES + sealed.length)
-                .putInt(sealed.length)
-                .put(sealed)
+        byte[] checked = Checksums.withChecksum(body.fixed(0, Checksums.BYTES).toArray());
+        return ByteBuffer.allocate(Integer.BYTES + checked.length)
+                .putInt(checked.length)
+                .put(checked)
                 .array();
     }
 
@@ -140,10 +141,10 @@ record Snapshot(long began, long ended) {
             if (length < 0 || length > MAX_BYTES) {
                 throw Checksums.corrupt("the tally's snapshot has a frame of " + length + " bytes");
             }
-            byte[] sealed = file.read(offset + Integer.BYTES, length);
-            Checksums.verify(sealed, 0, length, "the tally's snapshot");
+            byte[] checked = file.read(offset + Integer.BYTES, length);
+            Checksums.verify(checked, 0, length, "the tally's snapshot");
             offset += Integer.BYTES + length;
-            return new PackedReader(sealed, 0, length - Checksums.BYTES);
+            return new PackedReader(checked, 0, length - Checksums.BYTES);
         }
     }
 }

@@ -1,8 +1,12 @@
 package dev.tercet.tally;
 
+import dev.tercet.cluster.TallyReport;
+import dev.tercet.model.Numbers;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The log's entries as they were at one moment. It never changes, so any thread may use it. */
 final class Span {
@@ -67,9 +71,24 @@ final class Span {
     }
 
     /** The newest entry that is not after the epoch, or null. */
+    @Nullable
     Stored atOrBefore(long epoch) {
         int count = countThrough(epoch);
         return count == 0 ? null : entries[count - 1];
+    }
+
+    /** See {@link TallyReport#fingerprints}. */
+    byte[] fingerprints(long origin, long through) {
+        long first = Math.max(historyEnd(origin), through - TallyReport.COMPARED_EPOCHS + 1);
+        ByteBuffer out = ByteBuffer.allocate((int) (through - first + 1) * Integer.BYTES);
+        for (long epoch = first; epoch <= through; epoch++) {
+            Entry entry = entryAt(epoch);
+            Counts global = entry.global();
+            out.putInt(TallyReport.fingerprint(
+                    Numbers.hash(global.triangles(), Numbers.hash(global.edges(), epoch)),
+                    Numbers.hash(entry.digest(), epoch)));
+        }
+        return out.array();
     }
 
     /** The header that holds at an epoch from {@link #historyEnd} on. Before the first entry ever, it is all zeros. */
@@ -78,14 +97,14 @@ final class Span {
         return count == 0 ? Entry.initial(floor) : entries[count - 1].entry();
     }
 
-    /** Shares this span's array, so it may be called only on the newest. */
+    /** The result shares this span's array, so this may be called only on the newest span. */
     Span plus(Stored next) {
         Stored[] room = size < entries.length ? entries : Arrays.copyOf(entries, Math.max(8, 2 * size));
         room[size] = next;
         return new Span(room, size + 1, floor);
     }
 
-    /** @param epoch that of one of the entries */
+    /** Drops the entries through an epoch, which must be that of one of them. */
     Span after(long epoch) {
         Stored[] kept = Arrays.copyOfRange(entries, countThrough(epoch), size);
         return new Span(kept, kept.length, epoch);

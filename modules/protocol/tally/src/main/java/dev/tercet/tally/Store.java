@@ -4,6 +4,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.TallyTuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,18 +16,22 @@ import java.util.function.Supplier;
 /**
  * One replica's table and files, and the order in which they change.
  *
- * <p>One task applies epochs, one syncs, one snapshots and trims, and any number ask. The table changes only during a
- * commit, which runs beside them; so they read it through {@link #settled}, and the past from a {@link Span}.
+ * <p>One task applies epochs, one syncs, one takes snapshots and trims, one scrubs, and any number serve queries. The
+ * table changes only during a commit, which runs on another thread. So tasks read the table through {@link #settled},
+ * and the past from a {@link Span}.
  */
 final class Store implements AutoCloseable {
     static final String SNAPSHOT = "snapshot";
     static final String NEW_SNAPSHOT = "snapshot.new";
     static final String LOG = "log";
     private static final String MARK = "quiet";
+
+    /** Whole files are dropped, so the log keeps up to a sixteenth more history than it must. */
     private static final int SEGMENTS_PER_HISTORY = 16;
 
     private final Scheduler scheduler;
     private final Disk disk;
+    private final TallyTuning tuning;
     private final Identity identity;
     private final Table table;
     private final ChangeLog log;
@@ -45,10 +50,12 @@ final class Store implements AutoCloseable {
     Store(Platform platform, Identity identity) {
         this.scheduler = platform.scheduler();
         this.disk = platform.disk();
+        this.tuning = platform.tuning().tally();
         this.identity = identity;
         table = new Table(identity.seed(), platform.threads());
         long segmentEpochs = Math.ceilDiv(identity.historyEpochs(), SEGMENTS_PER_HISTORY);
-        log = new ChangeLog(scheduler, disk, identity.tablePath(LOG), identity.origin(), segmentEpochs);
+        log = new ChangeLog(
+                scheduler, disk, identity.tablePath(LOG), identity.origin(), segmentEpochs, tuning.segmentBytes);
         globalHistory = new GlobalHistory(disk, identity);
         logWriter = new Mutex(scheduler);
         snapshotWriter = new Mutex(scheduler);
@@ -56,7 +63,7 @@ final class Store implements AutoCloseable {
     }
 
     /**
-     * Comes back at the newest epoch that the files can prove, or fails with CORRUPT. Nobody else may call meanwhile.
+     * Loads the newest epoch that the files give intact, or fails with CORRUPT. Nothing else may be called meanwhile.
      */
     void recover() {
         scheduler.offload(() -> {
@@ -77,6 +84,14 @@ final class Store implements AutoCloseable {
         });
         durable = applied;
         memoryBytes = table.bytes();
+    }
+
+    Identity identity() {
+        return identity;
+    }
+
+    TallyTuning tuning() {
+        return tuning;
     }
 
     long applied() {
@@ -124,7 +139,7 @@ final class Store implements AutoCloseable {
         advance(epoch);
     }
 
-    /** Applies the next entry, ours or the other replica's. */
+    /** Applies the next entry, whether it was made here or by the other replica. */
     void append(byte[] bytes) {
         logWriter.run(() -> writeAndCommit(bytes));
     }
@@ -151,7 +166,7 @@ final class Store implements AutoCloseable {
         waitingForCommit.clear();
     }
 
-    /** Nothing more changed through this epoch. */
+    /** Records that no further entry will come for any epoch through this one. */
     void advance(long epoch) {
         applied = Math.max(applied, epoch);
     }
@@ -177,7 +192,7 @@ final class Store implements AutoCloseable {
         }
     }
 
-    /** Does nothing if the disk has no room for one: trying would only take the last of it from the logs. */
+    /** Does nothing if the disk has no room for one: trying would only use up the room that the logs need. */
     void takeSnapshot() {
         if (scheduler.offload(disk::freeBytes) >= memoryBytes) {
             snapshotWriter.run(this::writeSnapshot);
@@ -212,7 +227,7 @@ final class Store implements AutoCloseable {
         }
     }
 
-    /** Lets go of subscribers' history through this epoch, as far as the snapshot allows. */
+    /** Drops subscribers' history through the horizon, but nothing that a restart from the snapshot would replay. */
     void trim(long horizon, Retention retention) {
         long through = Math.min(horizon, snapshotEpoch);
         for (List<Stored> expired = log.expired(through); !expired.isEmpty(); expired = log.expired(through)) {
@@ -251,7 +266,7 @@ final class Store implements AutoCloseable {
         });
     }
 
-    /** Only once every task that used the store has ended. */
+    /** May be called only once every task that used the store has ended. */
     @Override
     public void close() {
         table.close();

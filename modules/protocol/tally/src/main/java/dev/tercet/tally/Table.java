@@ -1,15 +1,16 @@
 package dev.tercet.tally;
 
-import dev.tercet.kernel.NativePool;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
+import dev.tercet.model.offheap.NativePool;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Every subscriber's present counts. It changes in two steps: {@link #prepare} works out an epoch's {@link Entry} and
@@ -31,7 +32,7 @@ final class Table implements AutoCloseable {
     private final int threads;
 
     Table(long clusterSeed, int threads) {
-        // The cluster's seed and the next few already choose homes and parts.
+        // Shards need a hash that is independent of those that choose a subscriber's home and part.
         this.seed = Numbers.hash(SHARDS, clusterSeed);
         this.threads = threads;
         Arrays.setAll(memoryByGroup, _ -> new NativePool());
@@ -55,7 +56,7 @@ final class Table implements AutoCloseable {
     }
 
     /** @return null if the credits hold nothing for this tally */
-    byte[] prepare(Part part, long epoch, List<byte[]> credits, Entry previous) {
+    byte @Nullable [] prepare(Part part, long epoch, List<byte[]> credits, Entry previous) {
         int creditBytes = credits.stream().mapToInt(payload -> payload.length).sum();
         Sorter sorter = new Sorter(previous.global(), creditBytes / SHARDS / LEAST_USUAL_ROW_BYTES);
         credits.forEach(payload -> CreditCodec.decode(payload, part, sorter));
@@ -84,7 +85,7 @@ final class Table implements AutoCloseable {
         });
     }
 
-    /** Gives the work each group's first shard, on several threads if the input is large enough to repay that. */
+    /** Runs the work for each group, given its first shard. Several threads are used only if the input is large. */
     void forEachGroup(long inputBytes, IntConsumer work) {
         int stripes = inputBytes < PARALLEL_FROM_BYTES ? 1 : Math.clamp(threads, 1, GROUPS);
         IntStream all = IntStream.range(0, stripes);

@@ -20,22 +20,20 @@ import java.util.function.LongConsumer;
  * damaged snapshot is written again from memory. A damaged entry of the log is fetched from the other replica.
  */
 final class TableScrub {
-    private static final int STEP_BYTES = 1 << 20;
-
     private final Scheduler scheduler;
     private final Disk disk;
     private final Counters counters;
     private final Store store;
-    private final Peers peers;
+    private final OtherTallies others;
     private final Consumer<TercetException> onLoss;
 
     /** @param onLoss is told if no replica has some entry intact, so that the tally must be rebuilt */
-    TableScrub(Platform platform, Store store, Peers peers, Consumer<TercetException> onLoss) {
+    TableScrub(Platform platform, Store store, OtherTallies others, Consumer<TercetException> onLoss) {
         this.scheduler = platform.scheduler();
         this.disk = platform.disk();
         this.counters = platform.counters();
         this.store = store;
-        this.peers = peers;
+        this.others = others;
         this.onLoss = onLoss;
     }
 
@@ -75,9 +73,13 @@ final class TableScrub {
 
     /** Opens the file afresh, as a restart would. The log's own handle would not notice a lost name or label. */
     private List<Stored> findDamaged(Segment segment, List<Stored> entries, LongConsumer throttle) {
+        // The newest file is left in the cache, since nearly every query reads it.
+        if (entries.getLast().epoch() < store.lastEntryEpoch()) {
+            scheduler.offload(segment.file()::dropCache);
+        }
         List<Stored> damaged = new ArrayList<>();
         for (List<Stored> left = entries; !left.isEmpty(); ) {
-            List<Stored> step = Stored.firstBytes(left, STEP_BYTES);
+            List<Stored> step = Stored.firstBytes(left, store.tuning().stepBytes);
             damaged.addAll(scheduler.offload(() -> {
                 try (Disk.File file = disk.open(segment.path)) {
                     return step.stream()
@@ -94,7 +96,7 @@ final class TableScrub {
     private byte[] goodCopy(Stored stored) {
         Optional<byte[]> found = scheduler
                 .offload(() -> stored.intactIn(stored.segment().file()))
-                .or(() -> peers.entry(stored.epoch()))
+                .or(() -> others.entry(stored.epoch()))
                 .filter(stored::isEncodedBy);
         if (found.isEmpty()) {
             TercetException lost =

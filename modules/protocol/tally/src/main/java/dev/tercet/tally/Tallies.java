@@ -1,47 +1,59 @@
 package dev.tercet.tally;
 
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.feed.Feeds;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
-import java.util.function.Function;
+import dev.tercet.platform.Scope;
+import java.util.function.LongSupplier;
 
-/** Runs this node's tallies, and takes the calls for them. */
+/** Runs a {@link Replica} for each tally that this node hosts, and routes calls to them. */
 public final class Tallies {
+    private final Platform platform;
     private final Membership membership;
+    private final Feeds feeds;
     private final HostedParts<Replica> replicas;
 
     public Tallies(Platform platform, Membership membership, Feeds feeds) {
+        this.platform = platform;
         this.membership = membership;
-        this.replicas = new HostedParts<>(
-                platform, membership.state(), membership.peers(), "tallies", (part, scope, folder) -> {
-                    ClusterRecord record = membership.record();
-                    Identity identity =
-                            new Identity(part, folder, record.seed(), record.firstEpoch(), record.settings());
-                    return new Replica(platform, membership, feeds, identity, scope);
-                });
+        this.feeds = feeds;
+        this.replicas =
+                new HostedParts<>(platform, membership.state(), membership.peers(), "tallies", this::newReplica);
     }
 
     public void start() {
         Network network = membership.network();
-        network.serve(TallyCalls.GLOBAL, ask -> on(ask.part(), session -> session.global(ask)));
-        network.serve(TallyCalls.SUBSCRIBERS, ask -> on(ask.part(), session -> session.subscribers(ask)));
-        network.serve(TallyCalls.SURGES, ask -> on(ask.part(), session -> session.surges(ask)));
-        network.serve(ReplicaCopy.TAIL, ask -> on(ask.part(), session -> session.tail(ask.after())));
+        network.serve(TallyCalls.GLOBAL, ask -> session(ask.part()).global(ask));
+        network.serve(TallyCalls.SUBSCRIBERS, ask -> session(ask.part()).subscribers(ask));
+        network.serve(TallyCalls.SURGES, ask -> session(ask.part()).surges(ask));
+        network.serve(ReplicaCopy.TAIL, ask -> session(ask.part()).tail(ask.after()));
         network.serve(ReplicaCopy.ENTRY, ask -> replicas.get(ask.part()).entry(ask.epoch()));
-        network.serve(ReplicaCopy.HISTORY, ask -> on(ask.part(), session -> session.history(ask)));
-        network.serveStream(
-                ReplicaCopy.FILES, (part, out) -> replicas.get(part).session().sendFiles(out));
+        network.serve(ReplicaCopy.HISTORY, ask -> session(ask.part()).history(ask));
+        network.serveStream(ReplicaCopy.FILES, (part, out) -> session(part).sendFiles(out));
         membership
                 .reporter()
                 .tallies(() -> replicas.all().stream().map(Replica::report).toList());
         replicas.start();
     }
 
-    private <T> T on(Part part, Function<Session, T> call) {
-        return call.apply(replicas.get(part).session());
+    private Session session(Part part) {
+        return replicas.get(part).session();
+    }
+
+    private Replica newReplica(Part part, Scope scope, String folder) {
+        ClusterState state = membership.state();
+        ClusterRecord record = state.record();
+        Identity identity = new Identity(part, folder, record.seed(), record.firstEpoch(), record.settings());
+        OtherTallies others = new OtherTallies(platform, state, membership.peers(), membership.network(), part);
+        LongSupplier watermark = () -> state.progress().watermark();
+        return new Replica(platform, identity, others, watermark, scope, (store, serving) -> {
+            Follower follower = new Follower(platform, membership.memory(), feeds, others, store, serving);
+            return new Session(platform, store, follower, others, watermark, membership.scrubber(), serving);
+        });
     }
 }

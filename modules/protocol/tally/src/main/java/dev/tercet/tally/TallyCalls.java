@@ -5,12 +5,12 @@ import dev.tercet.platform.Rpc;
 import java.util.List;
 
 /**
- * What a tally can be asked. It answers at any epoch that it has applied; which of them is T is the asker's business.
+ * What a tally can be asked. It answers at any epoch that it has applied. The caller must show none that is after T.
  */
 public final class TallyCalls {
     /**
      * @param ascending the reply has one item for each, up to the last that has been applied
-     * @param required fewer items than this are no use, and give NOT_READY
+     * @param required the call fails with NOT_READY unless at least this many of the epochs have been applied
      */
     public record Epochs(List<Long> ascending, int required) {
         public static Epochs all(List<Long> ascending) {
@@ -32,9 +32,9 @@ public final class TallyCalls {
 
     /**
      * @param length of the window, in epochs
-     * @param knit rank by {@link Score#KNIT}, at the first of the epochs alone
+     * @param byDensity rank by {@link Score#DENSITY}, and only at the first of the epochs
      */
-    public record AskSurges(Part part, Epochs epochs, long length, int limit, boolean knit) {}
+    public record AskSurges(Part part, Epochs epochs, long length, int limit, boolean byDensity) {}
 
     public record Surges(List<List<Rank>> byEpoch) {}
 

@@ -3,33 +3,28 @@ package dev.tercet.tally;
 import java.util.List;
 import java.util.function.LongSupplier;
 
-/** Decides when a store is worth a new snapshot, and how much history it keeps. */
+/** Decides when a store takes a new snapshot, and how much history it keeps. */
 final class Upkeep {
-    /** Snapshots then add at most half to what the log writes, and a restart replays about twice the table. */
+    /** A snapshot is due when the log has grown by twice the table's size, so snapshots add half to the writes. */
     private static final int LOG_BYTES_PER_TABLE_BYTE = 2;
 
-    /** Less than this is replayed too quickly to be worth a snapshot, unless it is in the way of trimming. */
+    /** A shorter log is replayed so quickly that a snapshot is taken only if trimming needs one. */
     private static final long MIN_LOG_BYTES = 64 << 20;
-
-    /** Bounds the entries' headers in memory when a large table changes slowly. */
-    private static final int MAX_ENTRIES = 50_000;
-
-    /** Kept beyond the promised history, for askers whose watermark is a little old. */
-    private static final long SLACK_MILLIS = 30_000;
 
     private final Identity identity;
     private final Store store;
     private final LongSupplier watermark;
 
-    Upkeep(Identity identity, Store store, LongSupplier watermark) {
-        this.identity = identity;
+    Upkeep(Store store, LongSupplier watermark) {
+        this.identity = store.identity();
         this.store = store;
         this.watermark = watermark;
     }
 
     void run() {
         long history = identity.historyEpochs();
-        long horizon = watermark.getAsLong() - history - Math.min(history, identity.epochs(SLACK_MILLIS));
+        long horizon =
+                watermark.getAsLong() - history - Math.min(history, identity.epochs(store.tuning().historySlackMillis));
         store.trim(horizon, identity.retention(watermark.getAsLong()));
         if (isSnapshotDue(horizon)) {
             store.takeSnapshot();
@@ -39,8 +34,8 @@ final class Upkeep {
     private boolean isSnapshotDue(long horizon) {
         List<Stored> replay = store.log().span().between(store.snapshotEpoch(), store.lastEntryEpoch());
         long bytes = Stored.bytes(replay);
-        boolean repays = bytes > LOG_BYTES_PER_TABLE_BYTE * store.memoryBytes();
-        return replay.size() > MAX_ENTRIES
-                || (repays && (bytes > MIN_LOG_BYTES || replay.getFirst().epoch() <= horizon));
+        boolean outgrowsTable = bytes > LOG_BYTES_PER_TABLE_BYTE * store.memoryBytes();
+        return replay.size() > store.tuning().maxEntriesSinceSnapshot
+                || (outgrowsTable && (bytes > MIN_LOG_BYTES || replay.getFirst().epoch() <= horizon));
     }
 }

@@ -29,7 +29,7 @@ final class Window {
 
     /** The span must hold all entries from the earlier start to the later end. */
     void slide(Span span, long newSince, long newThrough) {
-        // Entering comes before leaving, so that no count is ever negative.
+        // Entries are added before others are subtracted, so that no count is ever negative.
         add(span.between(through, newThrough), 1);
         add(span.between(newSince, since), 1);
         add(span.between(newThrough, through), -1);

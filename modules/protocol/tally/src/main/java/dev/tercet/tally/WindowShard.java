@@ -3,11 +3,12 @@ package dev.tercet.tally;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 
 /**
  * How many triangles each subscriber of one shard closed in a window: two bytes by id, and a map for the few that need
- * more. Each page of ids has a ceiling, so that a ranking skips most pages unread.
+ * more. Each page of ids keeps an upper bound of its counts, so that a ranking skips most pages unread.
  */
 final class WindowShard {
     private static final char LARGE = Character.MAX_VALUE;
@@ -58,7 +59,7 @@ final class WindowShard {
             }
             long highest = 0;
             for (int id = page << PAGE_BITS; id < (page + 1) << PAGE_BITS; id++) {
-                long closed = small[id] == LARGE ? large.get(id) : small[id];
+                long closed = closed(id);
                 highest = Math.max(highest, closed);
                 long points = closed >= needed ? score.of(closed, records, id) : 0;
                 if (points >= needed) {
@@ -79,8 +80,12 @@ final class WindowShard {
         }
     }
 
+    private long closed(int id) {
+        return small[id] == LARGE ? Objects.requireNonNull(large.get(id)) : small[id];
+    }
+
     private long addLarge(int id, long change) {
-        long closed = change + (small[id] == LARGE ? large.get(id) : small[id]);
+        long closed = change + closed(id);
         small[id] = (char) Math.min(closed, LARGE);
         if (closed >= LARGE) {
             large.put(id, closed);

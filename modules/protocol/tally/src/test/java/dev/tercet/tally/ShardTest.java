@@ -2,7 +2,7 @@ package dev.tercet.tally;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.kernel.NativePool;
+import dev.tercet.model.offheap.NativePool;
 import org.junit.jupiter.api.Test;
 
 class ShardTest {

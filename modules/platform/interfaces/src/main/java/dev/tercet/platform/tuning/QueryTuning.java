@@ -1,8 +1,47 @@
 package dev.tercet.platform.tuning;
 
-/** Answering questions. */
+/** Answering queries. */
 public final class QueryTuning extends DerivedSection {
+    /** The least time between two quorum reads of T. Queries that arrive in between share the next one. */
+    public final long readSpacingMillis = vary(20, 10, 40);
+
+    /** A quorum read that takes this long is backed up by another, in case its reply was lost. */
+    public final long readRetryMillis = 2 * deadlines.retryMillis;
+
+    /** After this long without a quorum a query fails, so that its client can fall back to a local answer. */
+    public final long quorumTimeoutMillis = deadlines.refusalMillis * 4 / 5;
+
+    /** How often a query that waits for a later T reads the quorum: twice an epoch. */
+    public final long watermarkPollMillis = deadlines.pollMillis / 2;
+
+    /** Once T has stood still for this long, such queries stop polling and wait for gossip. */
+    public final long watermarkStillMillis = deadlines.lateMillis / 3;
+
+    /** How long a query waits for gossip to bring the plan of the generation that now answers. */
+    public final long planWaitMillis = deadlines.lateMillis * 2 / 3;
+
+    /** A second replica is asked when the first has taken this much longer than the round trip. */
+    public final long hedgeDelayMillis = vary(100, 50, 150);
+
+    /** Reports are a few hundred milliseconds old, so only a replica that seems further behind than this is asked last. */
+    public final long replicaBehindMillis = deadlines.lateMillis / 3;
+
+    /** A lookup of counts takes milliseconds, so one that takes this long has failed. */
+    public final long lookupTimeoutMillis = deadlines.lateMillis;
+
+    /** Listing triangles or edges may scan a log. The answer must still arrive while its T is fresh. */
+    public final long graphTimeoutMillis = deadlines.freshMillis * 2 / 3;
+
+    /** The first query about a long surge window reads all of that window's history from disk. */
+    public final long surgesTimeoutMillis = 20_000;
+
     QueryTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
+        requireOrder("a lost read is repeated in time", readSpacingMillis, readRetryMillis, quorumTimeoutMillis);
+        requireOrder("a second replica is asked before the first times out", hedgeDelayMillis, lookupTimeoutMillis);
+        requireOrder(
+                "a slow lookup still gives a fresh answer",
+                quorumTimeoutMillis + lookupTimeoutMillis,
+                deadlines.freshMillis - deadlines.lateMillis);
     }
 }

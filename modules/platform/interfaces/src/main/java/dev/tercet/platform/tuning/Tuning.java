@@ -19,6 +19,11 @@ public record Tuning(
         EngineTuning engine) {
     public static final Tuning SHIPPED = from(Draw.SHIPPED);
 
+    public Tuning {
+        Section.requireOrder(
+                "a query waits for a tally that is catching up", tally.catchUpWaitMillis, query.lookupTimeoutMillis);
+    }
+
     public static Tuning from(Draw draw) {
         Deadlines deadlines = new Deadlines(draw);
         return new Tuning(

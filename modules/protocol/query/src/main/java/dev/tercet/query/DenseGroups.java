@@ -15,14 +15,14 @@ import java.util.stream.Stream;
 /**
  * Finds the tightly knit groups in a small graph of suspects.
  *
- * <p>Only triangles that closed in the window bind people. Those that share edges form a cluster, from which the most
- * loosely tied member is dropped until all who are left know most of the others. Somebody for whom the group is a
- * sliver of all contacts, such as a voicemail number that all members call, is no member. What is left is a ring if at
- * least half of its triangles closed in the window; otherwise it is an old circle that gained a tie or two.
+ * <p>Only triangles that closed in the window count. Those that share edges form a cluster. The member with the fewest
+ * links is dropped from it, again and again, until everyone left is linked to most of the others. So is anyone for whom
+ * the group is a tiny share of their contacts, such as a voicemail number that all members call. The rest is a ring if
+ * at least half of its triangles closed in the window. Otherwise it is an old group that has gained a link or two.
  */
-final class Knots {
+final class DenseGroups {
     private static final int MIN_MEMBERS = 5;
-    /** What five strangers close by all calling each other. Households pass anything less all day. */
+    /** Five strangers who all call each other close ten triangles. Households often close fewer than that. */
     private static final long MIN_CLOSED = 10;
 
     private static final double MIN_SHARE_OF_GROUP = 0.6;
@@ -34,7 +34,7 @@ final class Knots {
     private final BitSet[] recent;
 
     /** @param numbers ascending, with each one's number of contacts beside it */
-    Knots(long[] numbers, long[] contacts, List<SiteGraph.Edge> edges) {
+    DenseGroups(long[] numbers, long[] contacts, List<SiteGraph.Edge> edges) {
         this.numbers = numbers;
         this.contacts = contacts;
         this.linked = Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);
@@ -75,7 +75,7 @@ final class Knots {
         return rings.stream().distinct().toList();
     }
 
-    /** The people of each set of newly closed triangles that hang together by their edges. */
+    /** The members of each set of newly closed triangles that are connected through shared edges. */
     private List<BitSet> clusters(BitSet within) {
         List<BitSet> clusters = new ArrayList<>();
         BitSet[] seen = Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);

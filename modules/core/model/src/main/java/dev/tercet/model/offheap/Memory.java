@@ -1,4 +1,4 @@
-package dev.tercet.kernel;
+package dev.tercet.model.offheap;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -14,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>On Linux big blocks are mapped directly, so that they get huge pages and go back to the system when freed.
  * Everything else comes from the C allocator. An {@code Arena} would do neither, and closing one stops every thread.
  */
-final class Memory {
+public final class Memory {
     private static final boolean LINUX = System.getProperty("os.name").equals("Linux");
     private static final long HUGE_PAGE_BYTES = 2 << 20;
     /** A multiple of every page size that Linux uses. */
@@ -31,11 +31,11 @@ final class Memory {
 
     private final AtomicLong inUseBytes = new AtomicLong();
 
-    long inUseBytes() {
+    public long inUseBytes() {
         return inUseBytes.get();
     }
 
-    long allocate(long bytes) {
+    public long allocate(long bytes) {
         long address;
         try {
             address = isMapped(bytes) ? Pages.map(footprint(bytes)) : (long) CALLOC.invokeExact(1L, bytes);
@@ -43,13 +43,13 @@ final class Memory {
             throw new IllegalStateException("cannot call the allocator", e);
         }
         if (address == 0) {
-            throw new OutOfMemoryError("no room for " + bytes + " more bytes of graph beside " + inUseBytes);
+            throw new OutOfMemoryError("no room for " + bytes + " more bytes off the heap, beside " + inUseBytes);
         }
         inUseBytes.addAndGet(footprint(bytes));
         return address;
     }
 
-    void free(long address, long bytes) {
+    public void free(long address, long bytes) {
         try {
             if (isMapped(bytes)) {
                 Pages.unmap(address, footprint(bytes));

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class KnotsTest {
+class DenseGroupsTest {
     private final List<SiteGraph.Edge> edges = new ArrayList<>();
     private final long[] contacts = LongStream.generate(() -> 20).limit(40).toArray();
 
@@ -64,6 +64,6 @@ class KnotsTest {
     }
 
     private List<Answers.Ring> rings() {
-        return new Knots(LongStream.range(0, 40).toArray(), contacts, edges).rings();
+        return new DenseGroups(LongStream.range(0, 40).toArray(), contacts, edges).rings();
     }
 }

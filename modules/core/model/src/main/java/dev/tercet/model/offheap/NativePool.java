@@ -1,4 +1,4 @@
-package dev.tercet.kernel;
+package dev.tercet.model.offheap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Zeroed native memory for tables outside this package, on huge pages where there are any. What is left is freed when
+ * Zeroed native memory for growing tables, on huge pages where there are any. What is left is freed when
  * the pool is closed or forgotten, and nothing checks that a segment is not used after that. One thread at a time.
  */
 public final class NativePool implements AutoCloseable {

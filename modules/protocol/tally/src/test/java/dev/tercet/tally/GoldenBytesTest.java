@@ -1,0 +1,86 @@
+package dev.tercet.tally;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Credits;
+import dev.tercet.model.Part;
+import dev.tercet.platform.Wire;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** If one of these fails, a format has changed, and this release cannot read what the last one stored or sends. */
+class GoldenBytesTest {
+    private static final HexFormat HEX = HexFormat.of();
+    private static final Identity IDENTITY = OneTally.identity("tally", 8);
+
+    @Test
+    void theFilesOfATally() throws IOException {
+        try (World world = new World(1, Topologies.of(2, 1))) {
+            Machine machine = world.machine("a-1");
+            try (Store store = new Store(machine.boot(), IDENTITY)) {
+                machine.run(() -> fill(store));
+            }
+            assertThat(machine.disk().files().stream()
+                            .map(path ->
+                                    path + " " + HEX.formatHex(machine.disk().read(path)) + "\n")
+                            .collect(Collectors.joining()))
+                    .isEqualTo(golden("files.hex"));
+        }
+    }
+
+    @Test
+    void theMessagesOfATally() throws IOException {
+        Part part = new Part(1, 2, 3);
+        TallyCalls.Epochs epochs = new TallyCalls.Epochs(List.of(7L, 8L), 1);
+        Counts counts = new Counts(5, 300);
+        byte[] bytes = {1, 2};
+        assertThat(Stream.<Record>of(
+                                new TallyCalls.AskGlobal(part, epochs),
+                                new TallyCalls.Global(List.of(counts)),
+                                new TallyCalls.AskSubscribers(part, epochs, List.of(47L)),
+                                new TallyCalls.Subscribers(List.of(List.of(counts))),
+                                new TallyCalls.AskSurges(part, epochs, 600, 20, true),
+                                new TallyCalls.Surges(List.of(List.of(new Rank(47, 4)))),
+                                new ReplicaCopy.AskTail(part, 7),
+                                new ReplicaCopy.Tail(List.of(bytes), 8, true, false),
+                                new ReplicaCopy.Piece("log/7", bytes),
+                                new ReplicaCopy.AskEntry(part, 7),
+                                new ReplicaCopy.AskHistory(part, 7, 9),
+                                new ReplicaCopy.Bytes(bytes))
+                        .map(message ->
+                                message.getClass().getSimpleName() + " " + HEX.formatHex(Wire.encode(message)) + "\n")
+                        .collect(Collectors.joining()))
+                .isEqualTo(golden("messages.hex"));
+    }
+
+    /** Leaves one file of each kind: a log with a new and a returning subscriber, a snapshot, a mark and a history. */
+    private static void fill(Store store) {
+        store.recover();
+        store.apply(1_001, credits(0, 1, new long[] {11, 12}, new long[] {0, 0}, new int[] {1, 1}));
+        store.apply(1_003, credits(1, 2, new long[] {11, 13}, new long[] {1, 1}, new int[] {1, 2}));
+        store.takeSnapshot();
+        store.sync();
+        store.advance(1_010);
+        store.sync();
+        store.saveGlobalCounts(IDENTITY.retention(1_010));
+    }
+
+    private static List<byte[]> credits(long triangles, int edges, long[] numbers, long[] closed, int[] contacts) {
+        return List.of(OneTally.encode(new Credits(triangles, edges, numbers.length, numbers, closed, contacts)));
+    }
+
+    private static String golden(String name) throws IOException {
+        try (InputStream in = GoldenBytesTest.class.getResourceAsStream("/golden/" + name)) {
+            return new String(in.readAllBytes(), UTF_8);
+        }
+    }
+}
