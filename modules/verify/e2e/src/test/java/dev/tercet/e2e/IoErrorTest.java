@@ -60,6 +60,10 @@ class IoErrorTest {
                     .flatExtracting(Status.Node::scrubs)
                     .as("an I/O error was taken for damage")
                     .allMatch(scrub -> scrub.timesDamaged() == 0);
+            for (ClusterFile.Node node : nodes) {
+                Path storage = Path.of(node.data(), "storage");
+                assertThat(storage.resolve("bookie/2")).as("a bookie started afresh").doesNotExist();
+            }
         });
     }
 
