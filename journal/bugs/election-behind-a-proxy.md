@@ -11,4 +11,4 @@ and the winner was left waiting for them, out of the vote, while the next one be
 (`leader.maxTimeToWaitForEpoch`). The same faults then cost 4.1 to 6.0 s at a load average of 130. With clients also sending
 as soon as they are connected, and a load average of 65 to 90, they cost 3.5 to 3.9 s.
 
-The storage module's own tests have no proxy, so only fault tests on a local cluster can catch a relapse.
+The tests of the `bookkeeper` module have no proxy, so only fault tests on a local cluster can catch a relapse.

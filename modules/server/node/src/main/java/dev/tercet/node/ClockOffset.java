@@ -7,12 +7,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows a file that says how wrong this node's clock is to be, without making whoever reads the clock wait for a
- * disk.
+ * For fault tests: the milliseconds to add to this node's clock, from a file. The file is polled in the background, so
+ * that reading the clock never waits for a disk.
  */
 final class ClockOffset implements LongSupplier, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ClockOffset.class);
@@ -23,7 +24,7 @@ final class ClockOffset implements LongSupplier, AutoCloseable {
     private volatile long millis;
 
     /** @param file null for no offset */
-    ClockOffset(Path file) {
+    ClockOffset(@Nullable Path file) {
         if (file != null) {
             read(file);
             poller.scheduleWithFixedDelay(() -> read(file), POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
 /** One production process: the engine on real threads, files and storage, behind the HTTP API. */
 public final class Node {
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
-    /** Nothing depends on a clean stop, so one that drags is cut short. */
+    /** Nothing depends on a clean stop, so the process exits after this long even if one has not finished. */
     private static final long STOP_S = 5;
 
     private static final long MIB = 1 << 20;
@@ -97,10 +97,10 @@ public final class Node {
     }
 
     private void serve(DataFolder data) throws IOException, InterruptedException {
-        // Before anything votes or serves. Storage checks its own folders in the same way.
+        // Refuses another node's files before anything votes or serves. Storage checks its own folders.
         FolderCheck.ownerOf(new FileDisk(data.files()), self.name());
         CompletableFuture<Void> warmUp = WarmUp.start(data.scratch(), threads(), Duration.ofSeconds(options.warmUpS()));
-        Optional<Path> tlsFolder = secrets.tls() == null ? Optional.empty() : Optional.of(options.secrets());
+        Optional<Path> tlsFolder = Optional.ofNullable(options.secrets()).filter(_ -> secrets.tls() != null);
         Counters counters = new Counters();
         try (ApiServer server = serveClients(data);
                 ClockOffset offset = new ClockOffset(options.clockOffsetFile());

@@ -62,7 +62,9 @@ class IoErrorTest {
                     .allMatch(scrub -> scrub.timesDamaged() == 0);
             for (ClusterFile.Node node : nodes) {
                 Path storage = Path.of(node.data(), "storage");
-                assertThat(storage.resolve("bookie/2")).as("a bookie started afresh").doesNotExist();
+                assertThat(storage.resolve("bookie/2"))
+                        .as("a bookie started afresh")
+                        .doesNotExist();
             }
         });
     }
