@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /** One node holds wrong data that passes every checksum, as a bug or faulty memory could leave it. */
+@Tag("slow")
 class DisagreementTest {
     private final Cluster cluster = new Cluster().startAll();
     private final World world = cluster.world;

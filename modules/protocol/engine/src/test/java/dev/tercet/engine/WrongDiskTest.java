@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.fakes.DiskFaults;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A node is started on files that are not its own. These tests know no file's name but that of the identity. */
+@Tag("slow")
 class WrongDiskTest {
     private final Cluster cluster = new Cluster().startAll();
     private final World world = cluster.world;
