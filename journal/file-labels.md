@@ -28,7 +28,7 @@ makes it unreadable or changes its meaning: `LabelledDiskTest` tries them all.
 | One of its own files under another path, or a file with both copies of the label destroyed | Moves it to `set-aside/`, and repairs the loss from other replicas |
 
 The last row was the hard choice. A file without a label among labelled ones is probably ours, and might be the last copy. But trusting it risks a wrong answer after two
-faults, while setting it aside costs nothing until three copies are damaged, and destroys nothing even then.
+faults, while setting it aside destroys nothing. The repair of a first-seen log can still take records from such a file, since their checksums are salted and so show whose they are.
 
 The check at the start opens every file, so it takes longer as files accumulate. We have not measured it on a large folder with a cold cache.
 A label cannot tell an *old* copy of the right file from the current one. No part of the system trusts its disk to be current, so it need not.

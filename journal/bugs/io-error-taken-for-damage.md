@@ -16,6 +16,6 @@ code, and either succeeds or halts the node. [disk-errors.md](../disk-errors.md)
 - Deletions were never synced, although the simulated disk treated them as durable.
 
 **Held by** `RetryingDiskTest`, `FileDiskSystemCallsTest`, the simulation's `IO_ERRORS` act, and `IoErrorTest` with real processes. On the old code, that test made all six
-nodes delete their logs, and T was still frozen five minutes later. Now T was 6.8 s old at worst, in one run. Ingest paused for about 7 s while the bookies restarted.
+nodes delete their logs, and T was still frozen five minutes later. Now T was 6.1 and 6.8 s old at worst, in two runs. Batches waited up to 7.3 s for a reply, which is more than the usual limit of 5 s.
 
 Putting back only the wrong error code does not fail `IoErrorTest`, since a slice no longer deletes its log even when it believes it damaged. It fails `FileDiskSystemCallsTest`.
