@@ -1,6 +1,6 @@
 # The baseline, and how far we have come from it
 
-The first commit that did the whole job is `9a0060a`, tagged `baseline`. It is compared here with `46e61a5`.
+The first commit that did the whole job is `9a0060a`. It is compared here with `46e61a5`.
 
 Each ran `bin/benchmark --rate 2M --seconds 12` with its own defaults, in turn, three times, on one 32-core virtual machine.
 Every answer was verified in all six runs, and all ended on 13,190,153 triangles.
@@ -27,7 +27,7 @@ The two were not compared warm, or with the same number of nodes.
 
 ## Again, at the end
 
-`9a0060a` against `4fe954b`, in turn, on the same kind of machine: `cluster up`, and at once Halvard's own audit client with
+`9a0060a` against `4fe954b`, in turn, on the same kind of machine: `cluster up`, and at once an outside client with
 `carrier` at 2M records/s for 12 s, surges included. Every answer was exact in all six runs.
 
 | | Baseline | Later |

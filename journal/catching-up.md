@@ -71,7 +71,7 @@ times its real rate. T then went through the epochs after the return at about 2.
 the backlog was let in at 1M/s. Nobody else was refused. Those speeds would make about 200 s of a ten-minute outage, but that is
 **extrapolated** from a smaller graph. The cap now divides the site's rate among its lanes.
 
-Run 7, by [the second check](second-check.md), was meant to repeat run 5, but Oslo was started late, after 867 s. T was 13.2 s old 264 s after that, and
+Run 7, made while [recording histories](evidence.md), was meant to repeat run 5, but Oslo was started late, after 867 s. T was 13.2 s old 264 s after that, and
 under 4.5 s old at each 5 s sample of the next 150 s. Oslo took about 460,000 records/s until then, and 1.1 to 2.3M/s afterwards. The others were never refused.
 The outage was longer than run 5's, but its end was easier: the stream ran out 39 s after the return, and the other four sites went on at their full rate
 with another seed, whose young graph closes fewer triangles. Oslo's backlog was all in 415 s after the return.

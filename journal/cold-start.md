@@ -4,7 +4,7 @@
 2 s, acknowledgements and answers within 500 ms. In a run of 15 s, the slowest 1% is the first 150 ms of traffic.
 
 All runs are on one 32-core virtual machine whose host has other tenants. Files come from `tercet load --rate 2M --out`,
-and the auditor is the contract's `audit.py`.
+and were sent and checked by an outside client that is not in this repository.
 
 ## The bottleneck was the compiler
 
@@ -41,7 +41,7 @@ of single runs. With only the first compiler tier, 20 nodes' warm answers were s
 
 ## Result
 
-Defaults, 15 s of traffic, the auditor unchanged. Every check held, and nothing was refused:
+Defaults, 15 s of traffic, the same client. Every check held, and nothing was refused:
 
 | Surges | `up` | Record-to-answer p99 | Ack p99 | Answer p99 |
 |---|--:|--:|--:|--:|

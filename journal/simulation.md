@@ -79,7 +79,7 @@ sed -i -E -f modules/verify/simulation/cramped.sed modules/{log,route,lane,slice
 | 500 | plus lost messages, and sites destroyed or retired in mid-storm | 0 | |
 | 300 | the same, cramped | 2 | [Two clocks after a cold start](bugs/two-clocks-after-a-cold-start.md). And pages of three neighbours made a listing outlast a history of six seconds. |
 | 700 | seeds 0 to 699, with freshness demanded at every site | 0 | 44,000 virtual seconds, 251,497 batches, 288,256 answers. Through one fault, T was at worst 12.1 s old (seed 248). |
-| under 250 | the same, cramped; stopped early | 1 | The audit's fault: a hub's many pages outlasted the six seconds of history, and got the 410 that the contract promises. It now accepts a 410 that is due, and no other ([how that was checked](test-changes.md)). |
+| under 250 | the same, cramped; stopped early | 1 | The audit's fault: a hub's many pages outlasted the six seconds of history, and got the 410 that the API promises. It now accepts a 410 that is due, and no other. |
 
 No seed has produced a wrong answer or lost an acknowledged batch. One run of 775 virtual seconds, through eight storms, ended with
 as many tasks as it began with, but its ledger copies grew from 18 to 100. Receipts are kept for two hours, which explains some;

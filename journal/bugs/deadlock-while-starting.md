@@ -1,6 +1,6 @@
 # A node that started under load could hang for good
 
-**Found by** the [second check](../second-check.md): after everything was killed and started again under load, one node of ten never joined, and even
+**Found by** a [recorded history](../evidence.md): after everything was killed and started again under load, one node of ten never joined, and even
 `/livez` hung. `jstack` saw no deadlock.
 
 Requests ran on virtual threads. One that loads a class cannot leave its carrier, and the first requests all need the same classes. So both carriers waited

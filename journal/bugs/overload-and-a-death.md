@@ -1,6 +1,6 @@
 # A node died under overload, and its lane's next leader took everything
 
-**Found by** [the final check](../final-check.md): a cold local cluster of ten nodes and `checker record --rate 3000000 --seconds 70` on one
+**Found by** [a recorded history](../evidence.md): a cold local cluster of ten nodes and `checker record --rate 3000000 --seconds 70` on one
 machine of 8 cores, with `oslo-2` killed at 36 s for 18 s. T fell 103 s behind, answers stopped for 28 s, and a look-up got a 429.
 **Its causes are fixed. A machine with no CPU to spare can still put T over 15 s behind.**
 
@@ -12,7 +12,7 @@ We ran it again, with admitted records listed by site and second, each thread's 
    sites together under 1M. Now the allowance keeps only a rate that T has passed, and an overloaded node grants none.
 2. **A cold lane was trusted with too much.** It let 4.4M records in within 6 s, and T was 21 s old before any fault.
 3. **The silence was the recorder's.** While it recorded nothing for 29 s, the second client got every answer, within 2 s. It made
-   batches on its analysts' threads ([changed](../test-changes.md)). We had guessed that counting starved the answers, and
+   batches on its analysts' threads (it no longer does). We had guessed that counting starved the answers, and
    planned thread priorities; the evidence did not call for them.
 4. **Look-ups drew on the batches' memory.** They now have room of their own, and say 503 beyond it.
 5. **Every refused batch was parsed and encoded first**, over ten times the records that were saved. A node that has lately refused
@@ -65,8 +65,8 @@ The fault tests, on 32 cores that other work held at a load average of 100 to 22
 - **Narrowing in steps.** The script caps ten links one after another. The first steps fill the horizon, and the later ones cut the speed
   under work that is already acknowledged. In the 17.7 s run T passed 15 s once, for 3 s, and was at most 6.4 s old in the next half minute.
 - **Cold nodes with under a core each still refuse at modest rates**, though less. On the slow machine the new rule took far less than
-  the old: under `audit.py` at 300,000/s, 29,000 and 52,000 records/s with T at most 9.9 and 5.7 s old, against 85,000 and 88,000 with 11.9 and 12.5 s.
-- **2M records/s from cold on 32 cores** was [later shown again](../baseline.md#after-the-work-on-faults) on a quiet machine. Three earlier tries of `audit.py` shared the machine with other work, at a load
+  the old: under an outside client at 300,000/s, 29,000 and 52,000 records/s with T at most 9.9 and 5.7 s old, against 85,000 and 88,000 with 11.9 and 12.5 s.
+- **2M records/s from cold on 32 cores** was [later shown again](../baseline.md#after-the-work-on-faults) on a quiet machine. Three earlier tries of an outside client shared the machine with other work, at a load
   average near 100, and all refused (2,754, 1,453 and 2,508 batches). In the second, T was only 2.3 s old at the median, so the lanes were probably
   starting too slowly, and after it nodes with over two threads were lent more. In the third, other work held 12 cores and T was 4.8 s old.
   The table's last row predates that loan, which for its nodes changed only from 2 s to 4 s.

@@ -1,6 +1,6 @@
 # A node that loses only some of its peers
 
-**Found by** accident, in [30 minutes of random faults](../separate-machines.md), then tried on purpose for 45 to 50 s
+**Found by** accident, in [30 minutes of random faults](../evidence.md), then tried on purpose for 45 to 50 s
 each. Every answer stayed exact. Gossip knew whether a node is alive and whether two *sites* are linked, and these
 faults are neither.
 

@@ -1,6 +1,6 @@
 # A killed node could not start again: its port was taken
 
-**Found by** killing both nodes of a local cluster's site for two minutes under `audit.py`, and starting them again.
+**Found by** killing both nodes of a local cluster's site for two minutes under an outside client, and starting them again.
 `cluster start` failed for one: `cannot serve clients at 127.0.0.1:25450: Address already in use`. Sixteen seconds later
 the same command worked.
 

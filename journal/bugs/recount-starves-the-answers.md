@@ -1,7 +1,7 @@
 # A recount starved the generation that answers
 
 **Found by** the first run of `SiteFaultTest.aLostSiteMayBeRetiredReappearAndBeReplaced` at full length, on 8 cores, where T grew 29.2 s old while
-a site was restored. The [second check](../second-check.md) met it too, with 30.7 s.
+a site was restored. A [recorded history](../evidence.md) met it too, with 30.7 s.
 
 A recount is always behind, so it always has work, and it had the same right to the processors as the generation that answers. Also, the restored site was
 out of reach while it started, which counts as an outage and so excuses admission, although T did not yet depend on that site.

@@ -7,7 +7,7 @@ stays out of reach. The two are a majority, so they take batches.
 
 **Cause.** The time is the median of the sites' clocks. Of two, a running node takes the one nearer to the time that it
 already has. After a cold start it has none, and took the earlier, reasoning that a late clock only costs freshness. That
-holds for seals, but not for stamps, which the contract keeps within 2 s of true time. The error is bounded only by the
+holds for seals, but not for stamps, which the guarantees keep within 2 s of true time. The error is bounded only by the
 length of the outage.
 
 **Fix.** The time first becomes known when most of the sites that are heard agree within 1 s, or when all are heard. Until

@@ -1,5 +1,7 @@
 package dev.tercet.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
@@ -48,8 +50,10 @@ public record RingScore(long expected, long returned, long matched, double preci
         long matched = 0;
         for (History.Answer answer : answers) {
             expected += planted.stream().filter(ring -> ring.liesIn(answer)).count();
-            for (Set<Long> group :
-                    answer.rings().stream().map(Set::copyOf).distinct().toList()) {
+            for (Set<Long> group : requireNonNull(answer.rings()).stream()
+                    .map(Set::copyOf)
+                    .distinct()
+                    .toList()) {
                 Optional<Planted> source = planted.stream()
                         .filter(ring -> ring.members.containsAll(group))
                         .findFirst();
