@@ -107,6 +107,19 @@ class AgreedClockTest {
     }
 
     @Test
+    void twoSitesThatDifferAtAColdStartWaitForTheThird() {
+        try (Gossipers cluster = new Gossipers(3, 1, Map.of("b-1", -3_000L))) {
+            cluster.world.cutLink(0, 2);
+            cluster.world.cutLink(1, 2);
+            cluster.coldStart();
+            assertUnknown(cluster, 10_000);
+            cluster.world.heal();
+            cluster.world.runFor(2_000);
+            assertTrueTime(cluster, 1_000);
+        }
+    }
+
+    @Test
     void oneWrongMachineAtEachOfMostSitesIsStillAMinority() {
         for (long offsetMillis : List.of(-HOUR_MILLIS, HOUR_MILLIS)) {
             try (Gossipers cluster =
