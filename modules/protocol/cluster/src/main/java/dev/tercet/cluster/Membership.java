@@ -1,13 +1,8 @@
 package dev.tercet.cluster;
 
-import dev.tercet.model.Homes;
-import dev.tercet.model.Part;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scrubber;
-import dev.tercet.platform.Signal;
-import java.util.List;
-import java.util.Optional;
 
 /** Builds and starts the parts of this module. Whoever wires a node together hands each class the parts that it uses. */
 public final class Membership {
@@ -84,111 +79,5 @@ public final class Membership {
 
     Mesh mesh() {
         return mesh;
-    }
-
-    // The rest only delegates, for classes that are still given the whole of this one.
-
-    public String self() {
-        return state.self();
-    }
-
-    public int site() {
-        return state.site();
-    }
-
-    public Homes homes() {
-        return state.homes();
-    }
-
-    public Signal changed() {
-        return state.changed();
-    }
-
-    public ClusterRecord record() {
-        return state.record();
-    }
-
-    public Progress progress() {
-        return state.progress();
-    }
-
-    public void learn(ClusterRecord committed) {
-        state.learn(committed);
-    }
-
-    public void learn(Progress committed) {
-        state.learn(committed);
-    }
-
-    public boolean isSettled() {
-        return peers.isSettled();
-    }
-
-    public boolean isAlive(String node) {
-        return peers.isAlive(node);
-    }
-
-    public List<String> liveNodes(int site) {
-        return peers.liveNodes(site);
-    }
-
-    public boolean isReachable(int site) {
-        return peers.isReachable(site);
-    }
-
-    public Optional<Report> report(String node) {
-        return peers.report(node);
-    }
-
-    public List<Report> liveReports() {
-        return peers.liveReports();
-    }
-
-    public Optional<From<LaneReport>> lane(int site, int index) {
-        return peers.lane(site, index);
-    }
-
-    public Optional<LaneWait> laneWait(int site, int index) {
-        return peers.laneWait(site, index);
-    }
-
-    public List<From<SliceReport>> slices(Part part) {
-        return peers.slices(part);
-    }
-
-    public List<From<TallyReport>> tallies(Part part) {
-        return peers.tallies(part);
-    }
-
-    public int roundTripMillis(int from, int to) {
-        return links.roundTripMillis(from, to);
-    }
-
-    public boolean isLinkUp(int from, int to) {
-        return links.isLinkUp(from, to);
-    }
-
-    public boolean needsRelay(String node) {
-        return links.needsRelay(node);
-    }
-
-    public boolean isHardToReach(String node) {
-        return links.isHardToReach(node);
-    }
-
-    public boolean isStranded(String node) {
-        return links.isStranded(node);
-    }
-
-    public boolean hasVerifiedCopy(Part part, long epoch) {
-        return peers.hasVerifiedCopy(part, epoch);
-    }
-
-    public String spokesman() {
-        return peers.siteLeader();
-    }
-
-    public List<String> replicas(Part part) {
-        return state.record().replicas(part);
     }
 }

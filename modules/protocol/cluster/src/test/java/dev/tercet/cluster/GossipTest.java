@@ -66,7 +66,7 @@ class GossipTest {
     void newsAndCallsGoRoundADeadLink() {
         world.cutLink(0, 1);
         cluster.throughout(6_000, this::assertAllSitesInReach);
-        assertThat(cluster.at("a-2").isLinkUp(0, 1)).isFalse();
+        assertThat(cluster.at("a-2").links().isLinkUp(0, 1)).isFalse();
         assertThat(cluster.greet("a-2", "b-3")).isEqualTo("b-3 greets a-2");
 
         Progress progress = new Progress(7, 70, 0, 0, Map.of(), List.of());
@@ -88,12 +88,12 @@ class GossipTest {
                 .isNotNull();
         world.runFor(1_000);
         assertThat(cluster.greet("a-3", "b-2")).isEqualTo("b-2 greets a-3");
-        assertThat(cluster.at("a-3").needsRelay("b-2")).isTrue();
+        assertThat(cluster.at("a-3").links().needsRelay("b-2")).isTrue();
         assertThat(stranded()).isEmpty();
 
         world.heal();
         world.runFor(3_000);
-        assertThat(cluster.at("a-3").needsRelay("b-2")).isFalse();
+        assertThat(cluster.at("a-3").links().needsRelay("b-2")).isFalse();
     }
 
     @Test
@@ -115,7 +115,7 @@ class GossipTest {
     private List<String> stranded() {
         return cluster.running().stream()
                 .map(node -> node.state().self())
-                .filter(cluster.at("c-3")::isStranded)
+                .filter(cluster.at("c-3").links()::isStranded)
                 .toList();
     }
 

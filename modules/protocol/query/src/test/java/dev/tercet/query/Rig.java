@@ -124,7 +124,7 @@ final class Rig implements AutoCloseable {
     }
 
     List<TallyReport> reports(String node) {
-        return memberships.get(node).report(node).orElseThrow().tallies();
+        return memberships.get(node).peers().report(node).orElseThrow().tallies();
     }
 
     /** Asks every kind of question, and holds each answer to the slow count at its own watermark. */
@@ -172,17 +172,18 @@ final class Rig implements AutoCloseable {
                 List.of(),
                 generations,
                 List.of());
-        memberships.forEach((node, membership) -> world.machine(node).run(() -> membership.learn(record)));
+        memberships.forEach((node, membership) ->
+                world.machine(node).run(() -> membership.state().learn(record)));
     }
 
     private FeedSource slice(Platform platform, Membership membership, Generation generation, Part part) {
-        CreditCodec codec = new CreditCodec(membership.homes(), generation, SEED);
+        CreditCodec codec = new CreditCodec(membership.state().homes(), generation, SEED);
         List<Part> parts = generation.allParts();
         return (after, tags, _) -> {
             if (after >= sealed()) {
                 platform.scheduler().sleep(record.settings().stampOf(after + 1) - world.nowMillis());
             }
-            if (after < membership.progress().talliedThrough(generation.id()) - KEPT_EPOCHS) {
+            if (after < membership.state().progress().talliedThrough(generation.id()) - KEPT_EPOCHS) {
                 throw new TercetException(ErrorCode.TRIMMED, "those credits are gone");
             }
             List<Chunk.Item> items = LongStream.rangeClosed(after + 1, sealed())
@@ -212,7 +213,7 @@ final class Rig implements AutoCloseable {
                 Progress next = new Progress(
                         old.version() + 1, watermark, generation, 0, Map.of(generation, tallied), List.of());
                 if (scheduler.await(platform.registry().write(Progress.KEY, Json.write(next), old.registryVersion()))) {
-                    membership.learn(next);
+                    membership.state().learn(next);
                 }
             } catch (TercetException noQuorum) {
                 // T stands still until the quorum is back.
@@ -222,7 +223,7 @@ final class Rig implements AutoCloseable {
 
     private long least(Membership membership, int generation, ToLongFunction<TallyReport> epoch) {
         return record.generation(generation).orElseThrow().allParts().stream()
-                .mapToLong(part -> membership.tallies(part).stream()
+                .mapToLong(part -> membership.peers().tallies(part).stream()
                         .mapToLong(heard -> epoch.applyAsLong(heard.report()))
                         .max()
                         .orElse(0))

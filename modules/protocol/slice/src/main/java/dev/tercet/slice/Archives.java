@@ -37,7 +37,7 @@ final class Archives {
 
     /** The slice's own part first, and then the nearest. */
     List<Holder> holders() {
-        ClusterRecord record = membership.record();
+        ClusterRecord record = membership.state().record();
         List<Holder> holders = new ArrayList<>(List.of(new Holder(part.site(), List.of(part), held)));
         List<Integer> nearestFirst = IntStream.range(0, record.sites())
                 .boxed()
@@ -77,7 +77,8 @@ final class Archives {
         long missing = held;
         for (Holder holder : holders()) {
             if (holder.site != part.site()
-                    && holder.parts.stream().allMatch(other -> membership.hasVerifiedCopy(other, epoch))) {
+                    && holder.parts.stream()
+                            .allMatch(other -> membership.peers().hasVerifiedCopy(other, epoch))) {
                 missing &= ~holder.classes;
             }
         }
@@ -98,8 +99,9 @@ final class Archives {
     }
 
     private boolean reaches(Part other, long epoch, ToLongFunction<SliceReport> extent) {
-        return membership.slices(other).stream()
+        return membership.peers().slices(other).stream()
                 .anyMatch(replica -> extent.applyAsLong(replica.report()) >= epoch
-                        && !(other.equals(part) && replica.node().equals(membership.self())));
+                        && !(other.equals(part)
+                                && replica.node().equals(membership.state().self())));
     }
 }

@@ -38,7 +38,9 @@ final class Closer {
         this.tuning = slice.tuning();
         this.credits = credits;
         this.codec = new CreditCodec(
-                membership.homes(), slice.generation(), membership.record().seed());
+                membership.state().homes(),
+                slice.generation(),
+                membership.state().record().seed());
         this.counted = slice.plan().counted(slice.part().site());
         this.kept = slice.plan().held().get(slice.part().site()) & ~counted;
         this.loggedBefore = slice.log().through();
@@ -117,16 +119,21 @@ final class Closer {
     /** A little more is kept than the tallies have on disk, so that a slower replica need not copy from the faster. */
     long creditAfter() {
         return Math.max(
-                slice.snapshots().ended(), tallied() - membership.record().epochs(tuning.creditSlackMillis));
+                slice.snapshots().ended(),
+                tallied() - membership.state().record().epochs(tuning.creditSlackMillis));
     }
 
     private long tallied() {
-        return membership.progress().talliedThrough(slice.part().generation());
+        return membership.state().progress().talliedThrough(slice.part().generation());
     }
 
     /** Tallies that are catching up race through epochs, and their replicas drift apart. So that much more is kept. */
     private long lagEpochs() {
-        long now = membership.record().settings().epochAt(membership.clock().nowMillis());
-        return Math.max(0, now - membership.progress().watermark());
+        long now = membership
+                .state()
+                .record()
+                .settings()
+                .epochAt(membership.clock().nowMillis());
+        return Math.max(0, now - membership.state().progress().watermark());
     }
 }

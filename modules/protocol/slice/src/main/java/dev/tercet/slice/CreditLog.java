@@ -49,7 +49,7 @@ final class CreditLog implements FeedSource {
         this.generation = generation;
         this.folder = folder;
         this.onDamage = onDamage;
-        this.recent = new EpochBuffer(platform, membership.record().firstEpoch());
+        this.recent = new EpochBuffer(platform, membership.state().record().firstEpoch());
     }
 
     /** Must come before the first append. */
@@ -76,10 +76,10 @@ final class CreditLog implements FeedSource {
 
     /** Returns whether another step's credits may be appended. */
     boolean makeRoom() {
-        long tallied = membership.progress().talliedThrough(generation);
+        long tallied = membership.state().progress().talliedThrough(generation);
         recent.shrink(tuning.creditMemoryBytes, tallied);
         boolean haveWaited = through() - Math.max(tallied, recent.start())
-                > membership.record().epochs(tuning.creditMemoryMillis);
+                > membership.state().record().epochs(tuning.creditMemoryMillis);
         if (recent.bytes() > (haveWaited ? 0 : tuning.creditMemoryBytes) && maySpill()) {
             spill();
         }
@@ -111,7 +111,7 @@ final class CreditLog implements FeedSource {
 
     /** Running ahead only saves time. So it leaves a recount the processors, and the lanes most of the disk. */
     private boolean maySpill() {
-        ClusterRecord record = membership.record();
+        ClusterRecord record = membership.state().record();
         long bytes = spilledBytesByEpoch.values().stream().reduce(recent.bytes(), Long::sum);
         return record.generations().size() == 1
                 && bytes <= record.settings().backlogMb() << 20

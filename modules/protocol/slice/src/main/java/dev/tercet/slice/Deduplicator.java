@@ -32,7 +32,7 @@ final class Deduplicator {
         this.tuning = slice.tuning();
         this.held = slice.held();
         this.archives = slice.archives();
-        this.codec = new EdgeCodec(membership.homes());
+        this.codec = new EdgeCodec(membership.state().homes());
     }
 
     void run() {
@@ -55,7 +55,7 @@ final class Deduplicator {
     }
 
     private boolean lanesAreGone() {
-        return slice.log().through() < membership.progress().archived();
+        return slice.log().through() < membership.state().progress().archived();
     }
 
     private void siftLanes(Merge merge) {
@@ -68,10 +68,11 @@ final class Deduplicator {
     private void siftLostEpochs(Merge merge) {
         if (held == 0) {
             // A plan may give a site no edges at all. Its past is empty, so there is no archive to look for.
-            sift(new Merge.Step(membership.progress().archived(), List.of()));
+            sift(new Merge.Step(membership.state().progress().archived(), List.of()));
             return;
         }
-        Map<FeedId, Long> sources = archives.reaching(membership.progress().archived());
+        Map<FeedId, Long> sources =
+                archives.reaching(membership.state().progress().archived());
         if (sources.isEmpty()) {
             scheduler.sleep(slice.deadlines().retryMillis);
         } else {
@@ -83,7 +84,8 @@ final class Deduplicator {
     private Map<FeedId, Long> shortcut() {
         return scheduler.monotonicMillis() < lanesOnlyUntilMillis
                 ? Map.of()
-                : archives.reaching(slice.log().through() + membership.record().epochs(tuning.farAheadMillis));
+                : archives.reaching(
+                        slice.log().through() + membership.state().record().epochs(tuning.farAheadMillis));
     }
 
     private void siftArchives(Merge merge, Map<FeedId, Long> sources) {
@@ -98,7 +100,7 @@ final class Deduplicator {
     }
 
     private boolean areStillAhead(Map<FeedId, Long> sources) {
-        long epoch = slice.log().through() + membership.record().epochs(tuning.stillAheadMillis);
+        long epoch = slice.log().through() + membership.state().record().epochs(tuning.stillAheadMillis);
         return sources.keySet().stream().allMatch(feed -> archives.reaches(feed.part(), epoch));
     }
 

@@ -62,7 +62,8 @@ final class LogKeeper {
         List<String> setAside = repair.setAside();
         // The log may have lost its last files, so it must also reach what the lanes no longer hold.
         long needed = Math.max(
-                repair.lastEpochOf(setAside), slice.membership().progress().archived());
+                repair.lastEpochOf(setAside),
+                slice.membership().state().progress().archived());
         log.verify(throttle);
         if (!log.gaps().isEmpty()) {
             repair.awaitRepair(slice.tuning().rescrubMillis);

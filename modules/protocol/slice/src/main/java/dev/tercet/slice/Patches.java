@@ -48,7 +48,7 @@ final class Patches {
         this.scheduler = slice.scheduler();
         this.membership = slice.membership();
         this.tuning = slice.tuning();
-        this.codec = new EdgeCodec(membership.homes());
+        this.codec = new EdgeCodec(membership.state().homes());
         this.timeoutMillis = tuning.patchTimeoutMillis;
     }
 
@@ -91,8 +91,8 @@ final class Patches {
     /** This node is asked too, since it may still have the epochs in memory, or in a file that it set aside. */
     private Patch fromPart(Request request) {
         Patch best = Patch.NONE;
-        for (String node : membership.replicas(request.part)) {
-            if (!best.fits(request.gap) && membership.isAlive(node)) {
+        for (String node : membership.state().record().replicas(request.part)) {
+            if (!best.fits(request.gap) && membership.peers().isAlive(node)) {
                 best = best.or(ask(node, request));
             }
         }
@@ -105,7 +105,8 @@ final class Patches {
         try {
             return scheduler.await(membership.network().call(node, RPC, request, timeoutMillis));
         } catch (TercetException unavailable) {
-            if (scheduler.monotonicMillis() - askedMillis >= timeoutMillis && membership.isAlive(node)) {
+            if (scheduler.monotonicMillis() - askedMillis >= timeoutMillis
+                    && membership.peers().isAlive(node)) {
                 timeoutMillis = Math.min(2 * timeoutMillis, tuning.maxPatchTimeoutMillis);
             }
             return Patch.NONE;
@@ -127,7 +128,7 @@ final class Patches {
 
     /** The graph cannot say when it first saw an edge, so the log before the gap is searched instead. */
     private Patch fromLanes(Gap gap) {
-        long archived = membership.progress().archived();
+        long archived = membership.state().progress().archived();
         if (gap.after() < archived) {
             return Patch.askAgainAfter(archived);
         }
@@ -137,7 +138,7 @@ final class Patches {
                     .flatMap(epoch -> epoch.payloads().stream())
                     .toList()));
             long[] epochsSeen =
-                    slice.dating().scanFor(records, membership.record().firstEpoch(), gap.after());
+                    slice.dating().scanFor(records, membership.state().record().firstEpoch(), gap.after());
             return Patch.of(gap, scheduler.offload(() -> deduplicate(step, records, epochsSeen)));
         } catch (TercetException unavailable) {
             return Patch.NONE;

@@ -117,7 +117,7 @@ public final class SiteGraph {
 
     private EdgeList edges(ListEdges q) {
         Plan plan = generation(q.generation).plan();
-        Homes homes = membership.homes();
+        Homes homes = membership.state().homes();
         List<SliceQuestions.Found> among = askAll(
                 q.generation,
                 SliceQuestions.AMONG,
@@ -125,7 +125,8 @@ public final class SiteGraph {
                 part -> new SliceQuestions.Among(part, q.epoch, q.numbers));
         List<Corners> edges = among.stream()
                 .flatMap(SiteGraph::pairs)
-                .filter(edge -> plan.edgeCounter(homes.of(edge.low), homes.of(edge.high)) == membership.site())
+                .filter(edge -> plan.edgeCounter(homes.of(edge.low), homes.of(edge.high))
+                        == membership.state().site())
                 .toList();
         Map<Corners, Long> epochs = date(q.generation, edges, q.since, among);
         return new EdgeList(edges.stream()
@@ -163,7 +164,7 @@ public final class SiteGraph {
     private <Q> List<SliceQuestions.Found> askAll(
             int generation, Rpc<Q, SliceQuestions.Found> rpc, long timeoutMillis, Function<Part, Q> question) {
         List<CompletableFuture<SliceQuestions.Found>> asked = generation(generation).allParts().stream()
-                .filter(part -> part.site() == membership.site())
+                .filter(part -> part.site() == membership.state().site())
                 .map(part ->
                         platform.scope().async(() -> askEitherReplica(part, rpc, question.apply(part), timeoutMillis)))
                 .toList();
@@ -173,10 +174,11 @@ public final class SiteGraph {
     private <Q> SliceQuestions.Found askEitherReplica(
             Part part, Rpc<Q, SliceQuestions.Found> rpc, Q question, long timeoutMillis) {
         TercetException failure = new TercetException(ErrorCode.NOT_READY, "no node is running part " + part.index());
-        for (var replica : membership.slices(part).stream()
+        for (var replica : membership.peers().slices(part).stream()
                 .sorted(Comparator.comparing((From<SliceReport> candidate) ->
                                 candidate.report().loading())
-                        .thenComparing(candidate -> !candidate.node().equals(membership.self())))
+                        .thenComparing(candidate ->
+                                !candidate.node().equals(membership.state().self())))
                 .toList()) {
             try {
                 CompletableFuture<SliceQuestions.Found> reply =
@@ -185,7 +187,7 @@ public final class SiteGraph {
                     return platform.scheduler().await(reply);
                 }
             } catch (TercetException e) {
-                failure = e.code() == ErrorCode.NO_REPLY && membership.isAlive(replica.node())
+                failure = e.code() == ErrorCode.NO_REPLY && membership.peers().isAlive(replica.node())
                         ? new TercetException(ErrorCode.OVERLOADED, replica.node() + " did not answer in time")
                         : e;
             }
@@ -194,7 +196,8 @@ public final class SiteGraph {
     }
 
     private boolean endsWhileAlive(CompletableFuture<?> reply, String node) {
-        while (!reply.isDone() && (membership.isAlive(node) || !membership.isSettled())) {
+        while (!reply.isDone()
+                && (membership.peers().isAlive(node) || !membership.peers().isSettled())) {
             try {
                 platform.scheduler().await(reply, GLANCE_MILLIS);
             } catch (TercetException failedOrSlow) {
@@ -206,6 +209,7 @@ public final class SiteGraph {
 
     private Generation generation(int id) {
         return membership
+                .state()
                 .record()
                 .generation(id)
                 .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, "generation " + id + " is not known here"));

@@ -82,8 +82,9 @@ final class Slice implements HostedParts.Replica {
         this.membership = membership;
         this.feeds = feeds;
         this.part = part;
-        this.generation = membership.record().generation(part.generation()).orElseThrow();
-        this.seed = membership.record().seed();
+        this.generation =
+                membership.state().record().generation(part.generation()).orElseThrow();
+        this.seed = membership.state().record().seed();
         this.scope = scope;
         this.counting = scope.child();
         this.folder = folder;
@@ -95,20 +96,21 @@ final class Slice implements HostedParts.Replica {
     @Override
     public void run() {
         credits.deleteOldFiles();
-        EpochLog files = new EpochLog(platform, folder, membership.record().firstEpoch(), salt());
+        EpochLog files =
+                new EpochLog(platform, folder, membership.state().record().firstEpoch(), salt());
         LogRepair repair = new LogRepair(platform, files);
         log = new FirstSeenLog(platform, files, repair);
         graph = new SharedGraph(
                 scheduler(),
                 new SliceGraph(
-                        membership.homes(),
+                        membership.state().homes(),
                         plan(),
                         part.site(),
                         part.index(),
                         generation.parts(part.site()),
                         seed,
                         platform.threads()));
-        dating = new Dating(scheduler(), log, membership.homes(), tuning());
+        dating = new Dating(scheduler(), log, membership.state().homes(), tuning());
         snapshots = new Snapshots(this, platform, folder + "/snapshots");
         closer = new Closer(this, credits);
         feeds.offer(scope, FeedId.firstSeen(part), log);
@@ -154,7 +156,7 @@ final class Slice implements HostedParts.Replica {
     /** What this replica's log has of a gap. */
     Patch patch(Gap gap) {
         if (log == null) {
-            throw new TercetException(ErrorCode.NOT_READY, membership.self() + " is opening " + folder);
+            throw new TercetException(ErrorCode.NOT_READY, membership.state().self() + " is opening " + folder);
         }
         return scheduler().await(scope.async(() -> log.patch(gap)));
     }
@@ -177,11 +179,13 @@ final class Slice implements HostedParts.Replica {
     <T> T ask(long epoch, long patienceMillis, Supplier<T> question) {
         if (counting.isClosed()) {
             throw new TercetException(
-                    ErrorCode.NOT_READY, membership.self() + " has let go of its graph to make room for a recount");
+                    ErrorCode.NOT_READY,
+                    membership.state().self() + " has let go of its graph to make room for a recount");
         }
         return scheduler().await(counting.async(() -> {
             if (!advanced.await(() -> closer != null && applied() >= epoch, patienceMillis)) {
-                throw new TercetException(ErrorCode.NOT_READY, membership.self() + " is catching up");
+                throw new TercetException(
+                        ErrorCode.NOT_READY, membership.state().self() + " is catching up");
             }
             return question.get();
         }));
@@ -209,7 +213,7 @@ final class Slice implements HostedParts.Replica {
     }
 
     void addLanes(Merge merge) {
-        ClusterRecord record = membership.record();
+        ClusterRecord record = membership.state().record();
         for (int site = 0; site < record.sites(); site++) {
             for (int lane = 0; lane < record.settings().lanesPerSite(); lane++) {
                 merge.add(FeedId.lane(site, lane), held());
@@ -219,7 +223,7 @@ final class Slice implements HostedParts.Replica {
 
     /** As {@link Merge#next}, but returns edges only when the graph has room for them. */
     Merge.Step next(Merge merge, long cursor, long maxBytes, long timeoutMillis) {
-        membership.changed().await(() -> !holdsUpTheAnswers(), tuning().giveWayMillis);
+        membership.state().changed().await(() -> !holdsUpTheAnswers(), tuning().giveWayMillis);
         MemoryBudget memory = membership.memory();
         Merge.Step step = merge.next(memory.stepBytes(cursor, maxBytes), timeoutMillis);
         if (!step.epochs().isEmpty()) {
@@ -231,8 +235,8 @@ final class Slice implements HostedParts.Replica {
 
     /** A recount takes processor time that the generation that answers may need, unless that cannot advance. */
     private boolean holdsUpTheAnswers() {
-        ClusterRecord record = membership.record();
-        Progress progress = membership.progress();
+        ClusterRecord record = membership.state().record();
+        Progress progress = membership.state().progress();
         return part.generation() > progress.generation()
                 && applied() < progress.watermark() - record.epochs(deadlines().lateMillis)
                 && membership.diagnosis().lagMillis() > deadlines().lateMillis

@@ -210,7 +210,7 @@ final class Snapshots {
     }
 
     private boolean isAtEase() {
-        long stamp = membership.record().settings().stampOf(slice.applied());
+        long stamp = membership.state().record().settings().stampOf(slice.applied());
         return !slice.closer().isLoading() && membership.clock().nowMillis() - stamp < tuning.busyLagMillis;
     }
 
