@@ -37,8 +37,8 @@ repeats them. The mixed seeds are `SimulationTest`'s. Each change deals the seed
 | The mesh; stranded means "has lost every other site" | 600 | 7 | The owner reached a bookie but no voter, so it could not change partners |
 | Stranded also means "has lost most voters" | 1,500, and the 2,049 mixed ones | 3 | A node that is heard but hears nobody seemed alive. A node that had lost its own site stayed a gateway |
 | A deaf node stops sending reports; stranded gateways come last | 1,200, and the mixed ones | 3 | A node that reached one or two peers could not tell a lost voter from a dead one, or tried bookie after bookie |
-| Stranded means "has broken paths to two sites" | 2,400 | 1 | The heir lost a race with the old owner's change of ledger, and then read from the bookie that it could not reach |
-| The heir tries again at once, and reads from a bookie within reach | 2,400 | 0 | T was at worst 10.5 s old |
+| Stranded means "has broken paths to two sites" | 2,400 | 1 | The successor lost a race with the old owner's change of ledger, and then read from the bookie that it could not reach |
+| The successor tries again at once, and reads from a bookie within reach | 2,400 | 0 | T was at worst 10.5 s old |
 
 We twice tried to list what a log's writer needs, and twice missed a case. Asking only "is this node the common factor?" is simpler, and held.
 

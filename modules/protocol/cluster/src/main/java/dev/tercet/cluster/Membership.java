@@ -12,6 +12,7 @@ public final class Membership {
     private final AgreedClock clock;
     private final Mesh mesh;
     private final LinkHealth links;
+    private final CrossSiteCalls crossSite;
     private final Scrubber scrubber;
     private final Reporter reporter;
     private final MemoryBudget memory;
@@ -25,6 +26,7 @@ public final class Membership {
         clock = new AgreedClock(platform);
         mesh = new Mesh(platform, state, peers);
         links = new LinkHealth(platform, state, peers, mesh);
+        crossSite = new CrossSiteCalls(platform, state, peers, links, mesh);
         scrubber = new Scrubber(platform);
         reporter = new Reporter(platform, state, clock, links, scrubber, boot);
         memory = new MemoryBudget(platform, state, clock, reporter::memoryBytes);
@@ -56,6 +58,10 @@ public final class Membership {
         return mesh;
     }
 
+    public CrossSiteCalls crossSite() {
+        return crossSite;
+    }
+
     public LinkHealth links() {
         return links;
     }
@@ -75,9 +81,5 @@ public final class Membership {
 
     public Diagnosis diagnosis() {
         return diagnosis;
-    }
-
-    Mesh mesh() {
-        return mesh;
     }
 }

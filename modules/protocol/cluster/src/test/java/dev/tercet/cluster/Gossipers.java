@@ -12,14 +12,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** A world in which every node runs only its membership and its courier. */
+/** A world in which every node runs only its membership and its calls to other sites. */
 final class Gossipers implements AutoCloseable {
     static final Rpc<String, String> GREET = new Rpc<>("greet", String.class, String.class);
 
     final World world;
     private ClusterRecord record;
     private final Map<String, Membership> memberships = new TreeMap<>();
-    private final Map<String, Courier> couriers = new TreeMap<>();
+    private final Map<String, CrossSiteCalls> crossSite = new TreeMap<>();
     private int boots;
 
     /** @param clockOffsets of the nodes whose clocks are wrong from the start */
@@ -40,7 +40,7 @@ final class Gossipers implements AutoCloseable {
             Membership membership = new Membership(platform, node, ++boots, record, Progress.initial(record));
             membership.start();
             memberships.put(node, membership);
-            couriers.put(node, new Courier(platform, membership));
+            crossSite.put(node, membership.crossSite());
             membership.network().serve(GREET, caller -> node + " greets " + caller);
         });
     }
@@ -72,7 +72,7 @@ final class Gossipers implements AutoCloseable {
     String greet(String from, String to) {
         Machine caller = world.machine(from);
         return caller.call(
-                () -> caller.platform().scheduler().await(couriers.get(from).call(to, GREET, from, 1_000)));
+                () -> caller.platform().scheduler().await(crossSite.get(from).call(to, GREET, from, 1_000)));
     }
 
     /** Runs the check ten times a second. */

@@ -2,7 +2,7 @@ package dev.tercet.ingest;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
-import dev.tercet.cluster.Courier;
+import dev.tercet.cluster.CrossSiteCalls;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -28,15 +28,15 @@ final class BatchLookup {
     private final Tuning tuning;
     private final ClusterState state;
     private final Peers peers;
-    private final Courier courier;
+    private final CrossSiteCalls crossSite;
     private final Leadership leadership;
 
-    BatchLookup(Platform platform, ClusterState state, Peers peers, Courier courier, Leadership leadership) {
+    BatchLookup(Platform platform, ClusterState state, Peers peers, CrossSiteCalls crossSite, Leadership leadership) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning();
         this.state = state;
         this.peers = peers;
-        this.courier = courier;
+        this.crossSite = crossSite;
         this.leadership = leadership;
     }
 
@@ -65,7 +65,8 @@ final class BatchLookup {
             Optional<String> leader = question.lane.leader(peers).filter(_ -> mayAnswerFor(site));
             try {
                 if (leader.isPresent()) {
-                    return scheduler.await(courier.call(leader.get(), STAMP_OF, question, deadline.remainingMillis()));
+                    return scheduler.await(
+                            crossSite.call(leader.get(), STAMP_OF, question, deadline.remainingMillis()));
                 }
             } catch (TercetException failure) {
                 trouble = failure.getMessage();

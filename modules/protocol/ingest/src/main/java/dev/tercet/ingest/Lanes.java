@@ -3,7 +3,7 @@ package dev.tercet.ingest;
 import dev.tercet.api.Ingest;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
-import dev.tercet.cluster.Courier;
+import dev.tercet.cluster.CrossSiteCalls;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.feed.Feeds;
@@ -28,19 +28,19 @@ public final class Lanes implements Ingest {
     private final ClusterState state;
     private final Peers peers;
     private final Network network;
-    private final Courier courier;
+    private final CrossSiteCalls crossSite;
     private final Feeds feeds;
     private final ClusterHealth health;
     private final Leadership leadership;
     private final BatchRouter router;
     private final BatchLookup lookup;
 
-    public Lanes(Platform platform, Membership membership, Courier courier, Feeds feeds) {
+    public Lanes(Platform platform, Membership membership, Feeds feeds) {
         this.platform = platform;
         this.state = membership.state();
         this.peers = membership.peers();
         this.network = membership.network();
-        this.courier = courier;
+        this.crossSite = membership.crossSite();
         this.feeds = feeds;
         health = new ClusterHealth(platform, state, peers, membership.links(), membership.diagnosis());
         leadership = new Leadership(
@@ -53,7 +53,7 @@ public final class Lanes implements Ingest {
                 (id, log, permitted) ->
                         new Lane(platform, state, peers, membership.clock(), health, id, log, permitted));
         router = new BatchRouter(platform, state, peers, network, health, leadership);
-        lookup = new BatchLookup(platform, state, peers, courier, leadership);
+        lookup = new BatchLookup(platform, state, peers, crossSite, leadership);
         membership.reporter().lanes(leadership::reports);
         membership.reporter().laneWaits(leadership::waits);
     }
@@ -100,7 +100,7 @@ public final class Lanes implements Ingest {
         long timeoutMillis = platform.tuning().ingest().replyMillis;
         Map<LaneId, CompletableFuture<long[]>> replies = new TreeMap<>();
         for (LaneId id : LaneId.all(record)) {
-            id.leader(peers).ifPresent(node -> replies.put(id, courier.call(node, TRAFFIC, id, timeoutMillis)));
+            id.leader(peers).ifPresent(node -> replies.put(id, crossSite.call(node, TRAFFIC, id, timeoutMillis)));
         }
         long[][] traffic = new long[record.sites()][Regions.classes(record.sites())];
         replies.forEach((id, reply) -> {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.cluster.ClusterRecord;
-import dev.tercet.cluster.Courier;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.Membership;
@@ -97,7 +96,7 @@ final class Cluster implements AutoCloseable {
         Membership membership = new Membership(platform, machine.name(), ++boots, record, progress);
         membership.start();
         Feeds feeds = new Feeds(platform, membership);
-        Lanes lanes = new Lanes(platform, membership, new Courier(platform, membership), feeds);
+        Lanes lanes = new Lanes(platform, membership, feeds);
         lanes.start();
         nodes.put(machine.name(), new Node(membership, feeds, lanes));
         Reader reader = readers.computeIfAbsent(machine.name(), _ -> new Reader());

@@ -3,7 +3,6 @@ package dev.tercet.query;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
-import dev.tercet.cluster.Courier;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.ErrorCode;
@@ -36,10 +35,10 @@ public final class Answerer implements Answers {
     private final TriangleLister lister;
     private final RingFinder ringFinder;
 
-    public Answerer(Platform platform, Membership membership, Courier courier) {
+    public Answerer(Platform platform, Membership membership) {
         this.state = membership.state();
         Peers peers = membership.peers();
-        Hedge hedge = new Hedge(platform, state, peers, membership.links(), courier);
+        Hedge hedge = new Hedge(platform, state, peers, membership.links(), membership.crossSite());
         GraphClient graphs = new GraphClient(platform, state, peers, hedge);
         this.watermarks = new Watermarks(platform, state);
         this.gather = new Gather(platform, state, watermarks);

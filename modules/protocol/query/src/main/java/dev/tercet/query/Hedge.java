@@ -1,7 +1,7 @@
 package dev.tercet.query;
 
 import dev.tercet.cluster.ClusterState;
-import dev.tercet.cluster.Courier;
+import dev.tercet.cluster.CrossSiteCalls;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.ErrorCode;
@@ -36,16 +36,16 @@ final class Hedge {
     private final ClusterState state;
     private final Peers peers;
     private final LinkHealth links;
-    private final Courier courier;
+    private final CrossSiteCalls crossSite;
 
-    Hedge(Platform platform, ClusterState state, Peers peers, LinkHealth links, Courier courier) {
+    Hedge(Platform platform, ClusterState state, Peers peers, LinkHealth links, CrossSiteCalls crossSite) {
         this.scheduler = platform.scheduler();
         this.counters = platform.counters();
         this.hedgeDelayMillis = platform.tuning().query().hedgeDelayMillis;
         this.state = state;
         this.peers = peers;
         this.links = links;
-        this.courier = courier;
+        this.crossSite = crossSite;
     }
 
     /**
@@ -64,7 +64,7 @@ final class Hedge {
                 if (!next.equals(targets.getFirst())) {
                     counters.increment(Counter.QUERY_FAILOVERS);
                 }
-                pending.put(next, courier.call(next.node(), rpc, request.apply(next.part()), timeoutMillis));
+                pending.put(next, crossSite.call(next.node(), rpc, request.apply(next.part()), timeoutMillis));
                 waitMillis += roundTripMillis(next);
             }
             awaitAny(pending.values(), waitMillis);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterRecord;
-import dev.tercet.cluster.Courier;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.SliceReport;
@@ -70,10 +69,9 @@ final class Rig implements AutoCloseable {
     void boot(String node) {
         Platform platform = world.machine(node).boot();
         Membership membership = new Membership(platform, node, ++boots, record, Progress.initial(record));
-        Courier courier = new Courier(platform, membership);
         Feeds feeds = new Feeds(platform, membership);
         memberships.put(node, membership);
-        answerers.put(node, new Answerer(platform, membership, courier));
+        answerers.put(node, new Answerer(platform, membership));
         membership
                 .reporter()
                 .slices(() -> record.partsOf(node).stream()

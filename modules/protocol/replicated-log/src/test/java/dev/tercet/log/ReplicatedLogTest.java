@@ -53,12 +53,12 @@ class ReplicatedLogTest {
         try (Writers writers = new Writers(1, Topologies.of(3, 2))) {
             Writers.Writer old = writers.takeOver("a-1");
             writers.write(old, 0, 700);
-            Writers.Writer heir = writers.takeOver("a-2");
-            assertThat(heir.log().term()).isGreaterThan(old.log().term());
-            assertThat(heir.log().mark()).isEqualTo(699);
+            Writers.Writer successor = writers.takeOver("a-2");
+            assertThat(successor.log().term()).isGreaterThan(old.log().term());
+            assertThat(successor.log().mark()).isEqualTo(699);
             assertThatThrownBy(() -> writers.world.await(old.append(700))).hasMessageContaining("no longer writes");
             for (long from : new long[] {0, 49, 333, 650, 699, 700}) {
-                assertThat(writers.marks(heir, from)).isEqualTo(Writers.range(from, 700));
+                assertThat(writers.marks(successor, from)).isEqualTo(Writers.range(from, 700));
             }
         }
     }
@@ -70,11 +70,11 @@ class ReplicatedLogTest {
             writers.write(old, 0, 100);
             old.machine().losePower();
             long startMillis = writers.world.nowMillis();
-            Writers.Writer heir = writers.takeOver("a-1");
+            Writers.Writer successor = writers.takeOver("a-1");
             assertThat(writers.world.nowMillis() - startMillis)
                     .as("virtual milliseconds")
                     .isLessThan(3_000);
-            assertThat(writers.marks(heir, 0)).isEqualTo(Writers.range(0, 100));
+            assertThat(writers.marks(successor, 0)).isEqualTo(Writers.range(0, 100));
         }
     }
 
@@ -84,9 +84,9 @@ class ReplicatedLogTest {
             Writers.Writer old = writers.takeOver("a-2");
             writers.write(old, 0, 12_000);
             old.machine().wipe();
-            Writers.Writer heir = writers.takeOver("a-1");
+            Writers.Writer successor = writers.takeOver("a-1");
             long startMillis = writers.world.nowMillis();
-            assertThat(writers.marks(heir, 0)).isEqualTo(Writers.range(0, 12_000));
+            assertThat(writers.marks(successor, 0)).isEqualTo(Writers.range(0, 12_000));
             assertThat(writers.world.nowMillis() - startMillis)
                     .as("virtual milliseconds")
                     .isLessThan(60_000);
@@ -104,11 +104,11 @@ class ReplicatedLogTest {
             partner.pause();
             old.machine().rollBack(backup);
             writers.boot(old.machine());
-            CompletableFuture<Writers.Writer> heir = writers.startTakeover("a-1");
+            CompletableFuture<Writers.Writer> successor = writers.startTakeover("a-1");
             writers.world.runFor(20_000);
-            assertThat(heir).isNotDone();
+            assertThat(successor).isNotDone();
             writers.boot(partner);
-            assertThat(writers.marks(writers.world.await(heir), 0)).isEqualTo(Writers.range(0, 200));
+            assertThat(writers.marks(writers.world.await(successor), 0)).isEqualTo(Writers.range(0, 200));
         }
     }
 
@@ -122,13 +122,13 @@ class ReplicatedLogTest {
             writers.boot(partner);
             writers.awaitRedundant(writer);
             writer.machine().wipe();
-            Writers.Writer heir = writers.takeOver("a-1");
-            assertThat(heir.log().isRedundant()
-                            && writers.world.runUntil(() -> !heir.log().isRedundant(), 3_000))
+            Writers.Writer successor = writers.takeOver("a-1");
+            assertThat(successor.log().isRedundant()
+                            && writers.world.runUntil(() -> !successor.log().isRedundant(), 3_000))
                     .isTrue();
-            writers.awaitRedundant(heir);
+            writers.awaitRedundant(successor);
             partner.wipe();
-            assertThat(writers.marks(heir, 0)).isEqualTo(Writers.range(0, 700));
+            assertThat(writers.marks(successor, 0)).isEqualTo(Writers.range(0, 700));
         }
     }
 

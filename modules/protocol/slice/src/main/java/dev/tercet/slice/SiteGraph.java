@@ -26,9 +26,6 @@ import java.util.stream.Stream;
 /** Answers questions about one site's graph, exactly at an epoch, by putting its slices' answers together. */
 public final class SiteGraph {
     private static final int NEIGHBOURS_PER_PAGE = 4_096;
-    private static final long LOOK_MILLIS = 2_500;
-    private static final long GLANCE_MILLIS = 100;
-    private static final long SCAN_MILLIS = 15_000;
 
     /** Stands for the triangle of these two and the subscriber asked about, or for a place in the list of them. */
     public record Corners(long low, long high) implements Comparable<Corners> {
@@ -74,7 +71,7 @@ public final class SiteGraph {
         List<SliceQuestions.Found> neighbours = askAll(
                 q.generation,
                 SliceQuestions.NEIGHBOURS,
-                LOOK_MILLIS,
+                platform.tuning().slice().lookupMillis,
                 part -> new SliceQuestions.Neighbours(part, q.epoch, q.number, afterNeighbour, NEIGHBOURS_PER_PAGE));
         long[] others = neighbours.stream()
                 .flatMapToLong(found -> Arrays.stream(found.values()))
@@ -88,7 +85,7 @@ public final class SiteGraph {
         List<SliceQuestions.Found> wedges = askAll(
                 q.generation,
                 SliceQuestions.WEDGES,
-                LOOK_MILLIS,
+                platform.tuning().slice().lookupMillis,
                 part -> new SliceQuestions.Wedges(part, q.epoch, q.number, others, afterApex, q.limit));
         List<Corners> found = wedges.stream()
                 .flatMap(SiteGraph::pairs)
@@ -121,7 +118,7 @@ public final class SiteGraph {
         List<SliceQuestions.Found> among = askAll(
                 q.generation,
                 SliceQuestions.AMONG,
-                LOOK_MILLIS,
+                platform.tuning().slice().lookupMillis,
                 part -> new SliceQuestions.Among(part, q.epoch, q.numbers));
         List<Corners> edges = among.stream()
                 .flatMap(SiteGraph::pairs)
@@ -150,7 +147,7 @@ public final class SiteGraph {
         for (SliceQuestions.Found found : askAll(
                 generation,
                 SliceQuestions.DATES,
-                SCAN_MILLIS,
+                platform.tuning().slice().scanMillis,
                 part -> new SliceQuestions.Dates(part, after, through, ends))) {
             for (int i = 0; i < edges.size(); i++) {
                 if (found.values()[i] != 0) {
@@ -199,7 +196,7 @@ public final class SiteGraph {
         while (!reply.isDone()
                 && (membership.peers().isAlive(node) || !membership.peers().isSettled())) {
             try {
-                platform.scheduler().await(reply, GLANCE_MILLIS);
+                platform.scheduler().await(reply, platform.tuning().deadlines().pollMillis);
             } catch (TercetException failedOrSlow) {
                 // The caller takes the outcome from the future.
             }

@@ -176,14 +176,14 @@ final class Slice implements HostedParts.Replica {
     /**
      * Runs a question once the graph has reached the epoch. The graph outlives it.
      */
-    <T> T ask(long epoch, long patienceMillis, Supplier<T> question) {
+    <T> T ask(long epoch, long timeoutMillis, Supplier<T> question) {
         if (counting.isClosed()) {
             throw new TercetException(
                     ErrorCode.NOT_READY,
                     membership.state().self() + " has let go of its graph to make room for a recount");
         }
         return scheduler().await(counting.async(() -> {
-            if (!advanced.await(() -> closer != null && applied() >= epoch, patienceMillis)) {
+            if (!advanced.await(() -> closer != null && applied() >= epoch, timeoutMillis)) {
                 throw new TercetException(
                         ErrorCode.NOT_READY, membership.state().self() + " is catching up");
             }

@@ -12,7 +12,6 @@ import java.util.stream.LongStream;
 
 /** What one slice can be asked about its graph. The graph runs ahead of T, so answers may include newer edges. */
 final class SliceQuestions {
-    private static final long PATIENCE_MILLIS = 1_000;
     /** Past this, a subscriber is no candidate for a ring, and its neighbours are not looked through. */
     private static final int MAX_RING_DEGREE = 4_096;
 
@@ -35,8 +34,10 @@ final class SliceQuestions {
     static final Rpc<Dates, Found> DATES = new Rpc<>("slice.dates", Dates.class, Found.class);
 
     private final HostedParts<Slice> hosted;
+    private final long epochWaitMillis;
 
-    SliceQuestions(Network network, HostedParts<Slice> hosted) {
+    SliceQuestions(Network network, HostedParts<Slice> hosted, long epochWaitMillis) {
+        this.epochWaitMillis = epochWaitMillis;
         this.hosted = hosted;
         network.serve(NEIGHBOURS, q -> look(q.part, q.epoch, graph -> graph.neighbours(q.number, q.after, q.limit)));
         network.serve(WEDGES, q -> look(q.part, q.epoch, graph -> wedges(graph, q)));
@@ -45,14 +46,14 @@ final class SliceQuestions {
             Slice slice = hosted.get(q.part);
             return slice.ask(
                     q.through,
-                    PATIENCE_MILLIS,
+                    epochWaitMillis,
                     () -> new Found(slice.dating().epochsOf(Edges.wrap(q.ends), q.after, q.through), q.through));
         });
     }
 
     private Found look(Part part, long epoch, Function<SliceGraph, long[]> question) {
         Slice slice = hosted.get(part);
-        return slice.ask(epoch, PATIENCE_MILLIS, () -> new Found(slice.graph().look(question), slice.entered()));
+        return slice.ask(epoch, epochWaitMillis, () -> new Found(slice.graph().look(question), slice.entered()));
     }
 
     private static long[] wedges(SliceGraph graph, Wedges q) {

@@ -18,7 +18,7 @@ public final class Slices {
                 membership.peers(),
                 HostedParts.SLICES,
                 (part, scope, folder) -> new Slice(platform, membership, feeds, part, scope, folder));
-        new SliceQuestions(membership.network(), hosted);
+        new SliceQuestions(membership.network(), hosted, platform.tuning().slice().epochWaitMillis);
         Patches.serve(membership.network(), hosted);
         new SiteGraph(platform, membership);
     }

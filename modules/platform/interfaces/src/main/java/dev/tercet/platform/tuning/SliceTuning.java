@@ -74,6 +74,15 @@ public final class SliceTuning extends DerivedSection {
     /** A search through at most this many epochs of the log runs at once. Longer ones queue, and share one scan. */
     public final long shortScanEpochs = shrink(100, 8);
 
+    /** How long a question waits for a replica to reach the epoch asked about, before the other replica is tried. */
+    public final long epochWaitMillis = 1_000;
+
+    /** How long a replica has to list some neighbours, that wait included. */
+    public final long lookupMillis = epochWaitMillis + deadlines.nodeSilenceMillis;
+
+    /** How long a replica has to find when some edges were first seen, which reads up to 15 minutes of its log. */
+    public final long scanMillis = deadlines.freshMillis;
+
     SliceTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder("a shortcut is not left as soon as it is taken", stillAheadMillis, farAheadMillis);

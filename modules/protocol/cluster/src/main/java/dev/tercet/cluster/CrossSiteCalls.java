@@ -11,19 +11,19 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Makes calls to other sites, through a third site if {@link LinkHealth} knows no good direct link. */
-public final class Courier {
+public final class CrossSiteCalls {
     private final Platform platform;
     private final ClusterState state;
     private final Peers peers;
     private final LinkHealth links;
     private final Mesh mesh;
 
-    public Courier(Platform platform, Membership membership) {
+    CrossSiteCalls(Platform platform, ClusterState state, Peers peers, LinkHealth links, Mesh mesh) {
         this.platform = platform;
-        this.state = membership.state();
-        this.peers = membership.peers();
-        this.links = membership.links();
-        this.mesh = membership.mesh();
+        this.state = state;
+        this.peers = peers;
+        this.links = links;
+        this.mesh = mesh;
     }
 
     /** Like {@link Network#call}, but fails at once with SITE_UNREACHABLE if no way there is known to work. */
