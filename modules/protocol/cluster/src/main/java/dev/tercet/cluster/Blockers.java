@@ -176,15 +176,26 @@ final class Blockers {
         List<Cause> causes = new ArrayList<>();
         for (int site = 0; site < record.sites(); site++) {
             for (int index = 0; index < record.settings().lanesPerSite(); index++) {
-                String detail = "down, and lane " + topology.nameOf(site, index)
-                        + " cannot fail over without its copy of the log";
-                peers.laneWait(site, index).stream()
-                        .flatMap(wait -> wait.nodes().stream())
+                peers.laneWait(site, index).ifPresent(wait -> wait.nodes().stream()
                         .filter(node -> peers.isReachable(topology.siteOf(node)))
-                        .forEach(node -> causes.add(new Cause("node", node, detail, start(node))));
+                        .forEach(node -> causes.add(cause(wait, node))));
             }
         }
         return causes;
+    }
+
+    private Cause cause(LaneWait wait, String node) {
+        String lane = "lane " + topology.nameOf(wait.site(), wait.index());
+        if (!wait.isLost()) {
+            return new Cause("node", node, "down, and " + lane + " cannot fail over without its copy of the log", start(node));
+        }
+        return new Cause(
+                "node",
+                node,
+                "has lost the end of the log of " + lane + ", and so has the other copy",
+                "start either node on the disk that it had before; if both disks are gone, `tercet site retire "
+                        + topology.siteName(topology.siteOf(node))
+                        + "` goes on without the lane's last batches, although they were acknowledged");
     }
 
     private String start(String node) {

@@ -130,8 +130,16 @@ public final class Peers {
         return liveReports().stream()
                 .flatMap(report -> report.laneWaits().stream())
                 .filter(wait -> wait.site() == site && wait.index() == index)
-                .filter(wait -> !wait.nodes().stream().allMatch(this::isAlive))
+                .filter(wait -> wait.isLost() || !wait.nodes().stream().allMatch(this::isAlive))
                 .findFirst();
+    }
+
+    /** The newest epoch that some slice or answer has taken from all the lanes. */
+    public long readFromLanesThrough() {
+        return heard.values().stream()
+                .flatMap(last -> last.report.slices().stream())
+                .mapToLong(SliceReport::deduplicated)
+                .reduce(state.progress().watermark(), Math::max);
     }
 
     /** From the part's live replicas. */

@@ -20,7 +20,7 @@ class GossipBytesTest {
                 1,
                 2,
                 List.of(new LaneReport(0, 1, 2, 3, 4, 5, "b-1", true)),
-                List.of(new LaneWait(1, 0, List.of("b-2"))),
+                List.of(new LaneWait(1, 0, List.of("b-2"), false)),
                 List.of(new SliceReport(part, 4, 5, 6, false, 7, 8)),
                 List.of(new TallyReport(part, 4, 5, true, 6, new byte[] {7, 8, 9, 10})),
                 List.of(new Scrubber.Result("slices/1-3", 1, 2, "damaged")),
@@ -36,7 +36,7 @@ class GossipBytesTest {
         assertBytes(new Gossip.News("a-1", 0, 7, progress, List.of(report)), """
                 9f63612d310007bf6776657273696f6e016977617465726d61726b026a67656e65726174696f6e036861726368697665
                 64046774616c6c696564bf0305ff6864697370757465648102ff819f63612d310102819f00010203040563622d31f5ff
-                819f01008163622d32ff819f9f010203ff040506f40708ff819f9f010203ff0405f506440708090aff819f6a736c6963
+                819f01008163622d32f4ff819f9f010203ff040506f40708ff819f9f010203ff0405f506440708090aff819f6a736c6963
                 65732f312d3301026764616d61676564ff030424685354455050494e478206070881019f8163612d3282001828ffffff
                 """);
     }

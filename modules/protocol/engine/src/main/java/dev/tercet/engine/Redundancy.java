@@ -40,6 +40,13 @@ final class Redundancy {
                                 tally.node().equals(node) && tally.report().applied() >= needed);
     }
 
+    /** Counting runs ahead of the disk, and the lanes are trimmed as soon as either replica has synced. */
+    private boolean isOnDisk(Part part, String node) {
+        long needed = state.progress().archived() - state.record().epochs(lateMillis);
+        return peers.slices(part).stream()
+                .anyMatch(slice -> slice.node().equals(node) && slice.report().durable() >= needed);
+    }
+
     private List<String> lanes() {
         ClusterRecord record = state.record();
         List<String> repairs = new ArrayList<>();
@@ -71,6 +78,8 @@ final class Redundancy {
                     repairs.add(node + " is " + absence + ", and with it a copy of " + name);
                 } else if (!isCurrent(part, node)) {
                     repairs.add(node + " is catching up on " + name);
+                } else if (!isOnDisk(part, node)) {
+                    repairs.add(node + " has not got all of " + name + " on its disk");
                 }
             }
         }

@@ -102,6 +102,11 @@ final class Cluster implements AutoCloseable {
         }
     }
 
+    /** Returns at the moment of the acknowledgement, when only the lane has the batch. */
+    void saveOneBatch() {
+        lastStamp = world.await(saveBatch());
+    }
+
     /** Does not wait for one batch before it sends the next, so that no epoch is empty. */
     void growInEveryEpoch(int batches) {
         List<CompletableFuture<Long>> stamps = new ArrayList<>();

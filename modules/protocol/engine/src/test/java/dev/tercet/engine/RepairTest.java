@@ -108,6 +108,20 @@ class RepairTest {
         cluster.assertExact();
     }
 
+    /** A log that has lost its last file is only shorter, and has no gap. */
+    @Test
+    void theEndOfALogIsSalvagedAlthoughNoOtherLogReachesIt() {
+        growCold();
+        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
+        world.machines(KEEPER).forEach(Machine::kill);
+        PermanentRecord.on(first).erase(0, 0.1);
+        PermanentRecord.on(second).erase(0.6, 1);
+        world.machines(KEEPER).forEach(cluster::start);
+
+        retire(OTHER_HOLDER);
+        cluster.assertExact();
+    }
+
     @Test
     void aRetiredSiteThatHasTheLastCopyCanBeRestored() {
         growCold();

@@ -40,6 +40,19 @@ class SlowDiskTest {
     }
 
     @Test
+    void aReplicaThatHasItsEdgesOnlyInMemoryIsNotACopy() {
+        Machine machine = world.machine("b-2");
+        world.machines().forEach(cluster::start);
+        startWithSyncsThatHang(machine, 0);
+        world.runFor(8_000);
+        cluster.grow(10);
+        world.runFor(60_000);
+
+        assertThat(cluster.status().redundant()).isFalse();
+        assertThat(cluster.status().repairs()).singleElement().asString().contains("b-2", "disk");
+    }
+
+    @Test
     void theOldGenerationStaysUntilTheNewOneIsOnDisk() {
         startWithSyncsThatHang(1);
         cluster.grow(30);
@@ -79,14 +92,16 @@ class SlowDiskTest {
     }
 
     private void startWithSyncsThatHang(int generation) {
-        for (Machine machine : world.machines()) {
-            start(machine, (operation, path) -> {
-                if (operation == DiskOperation.SYNC && new PermanentRecord(machine, generation).includes(path)) {
-                    machine.platform().scheduler().block(DAY_MILLIS);
-                }
-            });
-        }
+        world.machines().forEach(machine -> startWithSyncsThatHang(machine, generation));
         world.runFor(8_000);
+    }
+
+    private void startWithSyncsThatHang(Machine machine, int generation) {
+        start(machine, (operation, path) -> {
+            if (operation == DiskOperation.SYNC && new PermanentRecord(machine, generation).includes(path)) {
+                machine.platform().scheduler().block(DAY_MILLIS);
+            }
+        });
     }
 
     private void start(Machine machine, BiConsumer<DiskOperation, String> beforeDiskCall) {

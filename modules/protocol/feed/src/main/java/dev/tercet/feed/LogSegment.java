@@ -188,12 +188,14 @@ final class LogSegment {
         return true;
     }
 
+    /** Records may come twice or out of order, after a write that the disk put in the wrong place. */
     private void index(LogRecords.Header header, long offset) {
-        if (header.epoch() <= through()) {
+        if (header.epoch() <= start || resumesAfter(header.epoch() - 1) < header.epoch()) {
             return;
         }
         Run run = new Run(header.after(), header.epoch(), offset, header.recordBytes());
-        Run last = runsByLastEpoch.get(through());
+        Map.Entry<Long, Run> before = runsByLastEpoch.lowerEntry(run.through);
+        Run last = before == null ? null : before.getValue();
         if (last != null && last.isFollowedBy(run) && run.end() - last.offset <= RUN_BYTES) {
             runsByLastEpoch.remove(last.through);
             run = new Run(last.after, run.through, last.offset, last.length + run.length);

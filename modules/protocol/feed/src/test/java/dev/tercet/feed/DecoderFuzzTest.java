@@ -59,7 +59,7 @@ class DecoderFuzzTest {
                         1,
                         2,
                         List.of(new LaneReport(0, 1, 2, 3, 4, 5, "b-1", true)),
-                        List.of(new LaneWait(0, 1, List.of("b-2"))),
+                        List.of(new LaneWait(0, 1, List.of("b-2"), false)),
                         List.of(new SliceReport(part, 1, 2, 3, false, 4, 5)),
                         List.of(),
                         List.of(new Scrubber.Result("slices/0-0", 1, 2, null)),

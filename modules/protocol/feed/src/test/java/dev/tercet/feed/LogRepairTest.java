@@ -56,6 +56,18 @@ class LogRepairTest {
     }
 
     @Test
+    void aRecordThatIsWrittenToTheWrongPlaceCostsOnlyTheOneThatItCovers() {
+        byte[] bytes = machine.disk().read("log/37");
+        System.arraycopy(bytes, 30 * RECORD_BYTES, bytes, 2 * RECORD_BYTES, RECORD_BYTES);
+        machine.disk().write("log/37", bytes);
+        open();
+        assertThat(log.gaps()).containsExactly(new Gap(39, 40));
+
+        fill(gap -> gap.after() == 39 ? INTACT_REPLICA.apply(gap) : Patch.NONE);
+        assertWhole();
+    }
+
+    @Test
     void recordsAfterDamageToTheLastFileAreKept() {
         damage(80);
         open();

@@ -46,10 +46,11 @@ public final class Lanes implements Ingest {
         leadership = new Leadership(
                 platform,
                 state,
+                peers,
                 new Assignment(platform, state, peers, membership.links()),
                 feeds,
-                (scope, key, rolling, waitingFor) ->
-                        ReplicatedLog.takeOver(platform, membership, scope, key, rolling, waitingFor),
+                (scope, key, rolling, waitingFor, checkEnd) ->
+                        ReplicatedLog.takeOver(platform, membership, scope, key, rolling, waitingFor, checkEnd),
                 (id, log, permitted) ->
                         new Lane(platform, state, peers, membership.clock(), health, id, log, permitted));
         router = new BatchRouter(platform, state, peers, network, health, leadership);

@@ -4,6 +4,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.LaneWait;
+import dev.tercet.cluster.Peers;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Feeds;
 import dev.tercet.log.ReplicatedLog;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +35,7 @@ final class Leadership {
     /** See {@link ReplicatedLog#takeOver}. */
     interface Logs {
         ReplicatedLog takeOver(
-                Scope scope, String key, ReplicatedLog.Rolling rolling, Consumer<List<String>> waitingFor);
+                Scope scope, String key, ReplicatedLog.Rolling rolling, Consumer<List<String>> waitingFor, Consumer<ReplicatedLog.End> checkEnd);
     }
 
     interface LaneFactory {
@@ -45,6 +47,7 @@ final class Leadership {
     private final IngestTuning tuning;
     private final long retryMillis;
     private final ClusterState state;
+    private final Peers peers;
     private final Assignment assignment;
     private final Feeds feeds;
     private final Logs logs;
@@ -53,14 +56,16 @@ final class Leadership {
     private final Set<LaneId> attempted = new TreeSet<>();
     private final Map<LaneId, Lane> led = new TreeMap<>();
     private final Map<String, LaneWait> waitsByLog = new TreeMap<>();
+    private final Map<LaneId, LaneWait> lostEnds = new TreeMap<>();
 
     Leadership(
-            Platform platform, ClusterState state, Assignment assignment, Feeds feeds, Logs logs, LaneFactory factory) {
+            Platform platform, ClusterState state, Peers peers, Assignment assignment, Feeds feeds, Logs logs, LaneFactory factory) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().ingest();
         this.retryMillis = platform.tuning().deadlines().retryMillis;
         this.state = state;
+        this.peers = peers;
         this.assignment = assignment;
         this.feeds = feeds;
         this.logs = logs;
@@ -70,6 +75,7 @@ final class Leadership {
 
     /** To be called several times a second, even while no takeover may start. */
     void review(boolean mayTakeOver, boolean mayRebalance) {
+        lostEnds.keySet().removeIf(id -> id.leader(peers).isPresent());
         for (LaneId id : assignment.wanted(mayRebalance)) {
             if (mayTakeOver && !isRetired() && attempted.add(id)) {
                 platform.scope().spawn("lane " + id, () -> attempt(id));
@@ -94,7 +100,7 @@ final class Leadership {
     }
 
     List<LaneWait> waits() {
-        return List.copyOf(waitsByLog.values());
+        return Stream.concat(lostEnds.values().stream(), waitsByLog.values().stream()).toList();
     }
 
     /** Fails unless this node's site was still in the cluster at some moment after the call began. */
@@ -120,7 +126,7 @@ final class Leadership {
                 LOG.info("No longer the leader of lane {}: {}", name(id), ended.getMessage());
             } else {
                 LOG.debug("Could not take over lane {}: {}", name(id), ended.getMessage());
-                pauseMillis = retryMillis;
+                pauseMillis = lostEnds.containsKey(id) ? tuning.deposedMillis : retryMillis;
             }
             if (ended.code() == ErrorCode.FENCED) {
                 // Random backoff, so that two would-be leaders stop fencing each other.
@@ -137,11 +143,13 @@ final class Leadership {
         long startMillis = scheduler.monotonicMillis();
         CompletableFuture<Receipts> receipts = scope.async(() -> loadReceipts(id, scope));
         long rollBytes = Math.min((state.record().settings().backlogMb() << 20) / 8, tuning.maxLedgerBytes);
+        long readThrough = peers.readFromLanesThrough();
         ReplicatedLog log = logs.takeOver(
                 scope,
                 id.logKey(),
                 new ReplicatedLog.Rolling(tuning.ledgerMillis, rollBytes),
-                waitReporter(id, id.logKey()));
+                waitReporter(id, id.logKey()),
+ end -> checkEnd(id, end, readThrough));
         // If the site is retired after this check, the survivors' takeover comes after ours, and fences it.
         Lane lane = factory.create(id, log, scope.async(this::awaitPermission));
         led.put(id, lane);
@@ -155,6 +163,24 @@ final class Leadership {
         lane.run(scope, receipts);
     }
 
+    /**
+     * A log that ends before an epoch that was read from it has lost confirmed records at both bookies. To go on would
+     * delete their ledger, and show later readers empty epochs where earlier ones saw edges. Only a retirement allows it.
+     */
+    private void checkEnd(LaneId id, ReplicatedLog.End end, long readThrough) {
+        ClusterRecord record = state.record();
+        boolean isShort = Math.max(end.mark(), record.firstEpoch()) < readThrough;
+        boolean mayComeBack = !end.nodes().isEmpty()
+                && end.nodes().stream().noneMatch(node -> record.isRetired(record.topology().siteOf(node)));
+        if (isShort && lostEnds.put(id, new LaneWait(id.site(), id.index(), end.nodes(), true)) == null) {
+            LOG.error("Lane {} was read through epoch {}, but {} have it only through {}", name(id), readThrough, end.nodes(), end.mark());
+        }
+        if (isShort && mayComeBack) {
+            throw new TercetException(ErrorCode.NOT_READY, "both copies of the end of its log are lost");
+        }
+        lostEnds.remove(id);
+    }
+
     /** Retries by itself, since a passing failure here would otherwise cost the lane a second failover. */
     private Receipts loadReceipts(LaneId id, Scope scope) {
         ReplicatedLog.Rolling rolling =
@@ -163,7 +189,7 @@ final class Leadership {
         ReplicatedLog log = null;
         while (log == null) {
             try {
-                log = logs.takeOver(scope, id.receiptsKey(), rolling, waitingFor);
+                log = logs.takeOver(scope, id.receiptsKey(), rolling, waitingFor, _ -> {});
             } catch (TercetException failed) {
                 scheduler.sleep(retryMillis);
             }
@@ -174,7 +200,7 @@ final class Leadership {
     /** Puts the absent nodes that one of the lane's two logs is waiting for into gossip. */
     private Consumer<List<String>> waitReporter(LaneId id, String key) {
         return nodes ->
-                waitsByLog.compute(key, (_, _) -> nodes.isEmpty() ? null : new LaneWait(id.site(), id.index(), nodes));
+                waitsByLog.compute(key, (_, _) -> nodes.isEmpty() ? null : new LaneWait(id.site(), id.index(), nodes, false));
     }
 
     private boolean awaitPermission() {

@@ -36,6 +36,9 @@ public final class ReplicatedLog implements AutoCloseable {
     /** When a healthy ledger is closed, so that it can be trimmed. */
     public record Rolling(long afterMillis, long afterBytes) {}
 
+    /** The last mark that a takeover has found, and the nodes that it asked. A new log has no nodes. */
+    public record End(long mark, List<String> nodes) {}
+
     private final Platform platform;
     private final Scheduler scheduler;
     private final Scope scope;
@@ -79,6 +82,7 @@ public final class ReplicatedLog implements AutoCloseable {
      *
      * @param scope the log's tasks run in it, and the log is closed with it
      * @param waitingFor is told which absent nodes the takeover cannot end without, and when there are none
+     * @param checkEnd sees where the log would end before anything is deleted, and may throw to stop the takeover
      */
     public static ReplicatedLog takeOver(
             Platform platform,
@@ -86,9 +90,10 @@ public final class ReplicatedLog implements AutoCloseable {
             Scope scope,
             String key,
             Rolling rolling,
-            Consumer<List<String>> waitingFor) {
+            Consumer<List<String>> waitingFor,
+            Consumer<End> checkEnd) {
         Bookies bookies = new Bookies(platform, membership.state(), membership.peers(), membership.links());
-        Takeover.Result taken = new Takeover(platform, bookies, waitingFor).run(scope, key);
+        Takeover.Result taken = new Takeover(platform, bookies, waitingFor, checkEnd).run(scope, key);
         ReplicatedLog log = new ReplicatedLog(platform, scope.child(), key, rolling, bookies, taken);
         membership.scrubber().register(log.scope, key, log::scrub);
         return log;

@@ -66,7 +66,11 @@ final class Tail {
      * @param confirmed the part of the ledger that both bookies have taken
      * @param rest the entries after it, which may have one copy only
      */
-    record End(Segment confirmed, List<Entry> rest) {}
+    record End(Segment confirmed, List<Entry> rest) {
+        long mark() {
+            return rest.isEmpty() ? confirmed.mark() : rest.getLast().mark();
+        }
+    }
 
     /**
      * Waits for as long as it takes. Returns null if the writer never used the ledger.

@@ -26,9 +26,11 @@ final class Takeover {
     private final Scheduler scheduler;
     private final Bookies bookies;
     private final Consumer<List<String>> waitingFor;
+    private final Consumer<ReplicatedLog.End> checkEnd;
     private @Nullable Draft unlisted;
 
-    Takeover(Platform platform, Bookies bookies, Consumer<List<String>> waitingFor) {
+    Takeover(Platform platform, Bookies bookies, Consumer<List<String>> waitingFor, Consumer<ReplicatedLog.End> checkEnd) {
+        this.checkEnd = checkEnd;
         this.waitingFor = waitingFor;
         this.platform = platform;
         this.scheduler = platform.scheduler();
@@ -63,6 +65,7 @@ final class Takeover {
                     .toList();
             catalog.save();
             Tail.End end = settle(catalog, tails);
+            checkEnd.accept(new ReplicatedLog.End(end.mark(), nodesOf(catalog.open())));
             Futures.succeeds(scheduler, early, Scheduler.FOREVER);
             Segment segment = copy(end, catalog);
             Ledgers.Writer writer = Objects.requireNonNull(unlisted).writer();
@@ -97,6 +100,10 @@ final class Takeover {
             return end;
         }
         return new Tail.End(open.isEmpty() ? Segment.ORIGIN : open.getFirst(), List.of());
+    }
+
+    private static List<String> nodesOf(List<Segment> segments) {
+        return segments.stream().flatMap(segment -> segment.nodes().stream()).distinct().toList();
     }
 
     private Segment copy(Tail.End end, Catalog catalog) {

@@ -73,7 +73,7 @@ final class Writers implements AutoCloseable {
         return machine.start(() -> new Writer(
                 machine,
                 platform,
-                ReplicatedLog.takeOver(platform, membership, platform.scope(), KEY, rolling, _ -> {})));
+                ReplicatedLog.takeOver(platform, membership, platform.scope(), KEY, rolling, _ -> {}, _ -> {})));
     }
 
     Writer takeOver(String node) {

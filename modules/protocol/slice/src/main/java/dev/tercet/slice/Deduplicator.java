@@ -3,7 +3,9 @@ package dev.tercet.slice;
 import dev.tercet.cluster.Membership;
 import dev.tercet.feed.Chunk;
 import dev.tercet.feed.FeedId;
+import dev.tercet.feed.Gap;
 import dev.tercet.feed.Merge;
+import dev.tercet.feed.Patch;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
 import dev.tercet.model.TercetException;
@@ -23,6 +25,7 @@ final class Deduplicator {
     private final long held;
     private final EdgeCodec codec;
     private final Archives archives;
+    private final Patches patches;
     private long lanesOnlyUntilMillis = Long.MIN_VALUE;
 
     Deduplicator(Slice slice) {
@@ -32,6 +35,7 @@ final class Deduplicator {
         this.tuning = slice.tuning();
         this.held = slice.held();
         this.archives = slice.archives();
+        this.patches = new Patches(slice);
         this.codec = new EdgeCodec(membership.state().homes());
     }
 
@@ -74,10 +78,24 @@ final class Deduplicator {
         Map<FeedId, Long> sources =
                 archives.reaching(membership.state().progress().archived());
         if (sources.isEmpty()) {
-            scheduler.sleep(slice.deadlines().retryMillis);
+            siftPatch();
         } else {
             siftArchives(merge, sources);
         }
+    }
+
+    /** The lost end of a log is a gap like any other. Shorter logs and files that were set aside may have its pieces. */
+    private void siftPatch() {
+        Gap end = new Gap(slice.log().through(), membership.state().progress().archived());
+        Patch patch = patches.fromReplicas(end);
+        if (!patch.fits(end)) {
+            scheduler.sleep(tuning.repairRetryMillis);
+            return;
+        }
+        List<Merge.Epoch> epochs = patch.chunk().items().stream()
+                .map(item -> new Merge.Epoch(item.epoch(), List.of(item.payload())))
+                .toList();
+        sift(slice.admit(new Merge.Step(patch.chunk().through(), epochs), end.after()));
     }
 
     /** Logs that are far ahead are the quicker way there: they have no repeats, and often no other slice's edges. */

@@ -64,7 +64,7 @@ final class Patches {
         return patch.fits(gap) ? patch : patch.or(fromLanes(gap));
     }
 
-    private Patch fromReplicas(Gap gap) {
+    Patch fromReplicas(Gap gap) {
         List<Chunk> chunks = new ArrayList<>();
         Patch later = Patch.NONE;
         long missing = slice.held();

@@ -3,7 +3,6 @@ package dev.tercet.slice;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
-import dev.tercet.cluster.MemoryBudget;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.SliceReport;
 import dev.tercet.feed.EpochLog;
@@ -224,10 +223,13 @@ final class Slice implements HostedParts.Replica {
     /** As {@link Merge#next}, but returns edges only when the graph has room for them. */
     Merge.Step next(Merge merge, long cursor, long maxBytes, long timeoutMillis) {
         membership.state().changed().await(() -> !holdsUpTheAnswers(), tuning().giveWayMillis);
-        MemoryBudget memory = membership.memory();
-        Merge.Step step = merge.next(memory.stepBytes(cursor, maxBytes), timeoutMillis);
+        return admit(merge.next(membership.memory().stepBytes(cursor, maxBytes), timeoutMillis), cursor);
+    }
+
+    /** Waits until the graph has room for the step's edges, which follow the cursor. */
+    Merge.Step admit(Merge.Step step, long cursor) {
         if (!step.epochs().isEmpty()) {
-            memory.awaitRoom(cursor);
+            membership.memory().awaitRoom(cursor);
             taken = Math.max(taken, step.through());
         }
         return step;

@@ -1,0 +1,19 @@
+# A lane that had lost both copies of its end went on as if nothing had happened
+
+**Found by** reading the failover with two faults in mind. Both nodes that hold a lane's open ledger start on empty folders, as when their disks fail to mount.
+
+**Cause.** Two restarted bookies that both lack an entry end the log there, which is right if at most one of them has lost data. Here the new leader took the ledger for
+unused, deleted it, and sealed its epochs as empty. Status said FRESH and `redundant`. Putting a disk back did not help, since its ledger was now garbage: the test's
+count had 21,778 edges of 22,752. A replica that was behind could also have read empty epochs where the others had read edges.
+
+**Fix.** A lane never resumes before an epoch that has been read from it. T and the slices' reports say how far that is. The takeover stops before it deletes anything,
+and status names both nodes. Either disk ends the wait. If both are gone, retiring one of the two sites accepts the loss.
+
+**What it costs.** Losing both disks now freezes T until an operator acts, even if the lane was idle, because nobody can know that it was.
+
+**What is left.** The loss goes unnoticed if nothing had been read from the lost entries yet, which is the first moment of a new ledger. After the retirement, the sites may
+differ about the edges of the lost epochs. A cluster of two sites cannot retire one, so there only a disk ends the wait.
+
+**A wrong guess.** I expected the two rebuilt replicas to miss the edges of the whole ledger. They got them from the other first-seen logs. Only what no slice had read was lost.
+
+**Held by** `LostLaneEndTest`. Both of its tests fail on the old code.

@@ -1,0 +1,76 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Status;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import java.util.Comparator;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Both nodes that hold the end of a lane's log start on empty folders, as when their disks fail to mount. */
+@Tag("slow")
+class LostLaneEndTest {
+    private final Cluster cluster = new Cluster(5, Topologies.of(3, 2)).startAll();
+    private final World world = cluster.world;
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void nothingIsLostIfOneOfTheDisksComesBack() {
+        cluster.grow(20);
+        List<Machine> holders = holders();
+        cluster.saveOneBatch();
+        Machine.Backup disk = holders.getLast().backUp();
+        startEmpty(holders);
+        world.runFor(60_000);
+
+        holders.getLast().rollBack(disk);
+        cluster.start(holders.getLast());
+        cluster.awaitWhole(0);
+        cluster.grow(2);
+        cluster.assertExact();
+    }
+
+    @Test
+    void statusNamesBothNodesAndARetirementEndsTheWait() {
+        cluster.grow(20);
+        world.runFor(1_000);
+        List<Machine> holders = holders();
+        startEmpty(holders);
+        world.runFor(60_000);
+
+        Status status = cluster.status();
+        assertThat(status.state()).isEqualTo(Status.State.FROZEN);
+        for (Machine holder : holders) {
+            assertThat(status.heldBackBy())
+                    .anyMatch(cause -> cause.name().equals(holder.name())
+                            && String.valueOf(cause.remedy()).contains("tercet site retire"));
+        }
+
+        int partnerSite = holders.getLast().site();
+        cluster.operate(operations -> operations.retire(cluster.topology.siteName(partnerSite)));
+        world.machines(partnerSite).forEach(Machine::losePower);
+        cluster.awaitWhole(1);
+    }
+
+    /** The leader of the lane that has taken the batches, and its partner. */
+    private List<Machine> holders() {
+        Status.Buffer lane = cluster.status().buffers().stream()
+                .max(Comparator.comparingLong(Status.Buffer::records))
+                .orElseThrow();
+        return List.of(world.machine(lane.node()), world.machine(lane.partner()));
+    }
+
+    private void startEmpty(List<Machine> machines) {
+        machines.forEach(Machine::wipe);
+        machines.forEach(cluster::start);
+    }
+}
