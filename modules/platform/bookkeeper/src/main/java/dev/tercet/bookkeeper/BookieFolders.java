@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A bookie's files are in the highest of some numbered folders, and the lower ones are set aside. Damaged files are
@@ -25,6 +26,15 @@ record BookieFolders(Path root) {
                 .filter(number -> number < highest)
                 .map(this::folder)
                 .toList();
+    }
+
+    /**
+     * Those that are set aside, once no live ledger is old enough to be in them.
+     *
+     * @param firstLedger a number that was drawn after they were set aside
+     */
+    List<Path> unneeded(Set<Long> live, long firstLedger) throws IOException {
+        return live.stream().allMatch(ledger -> ledger > firstLedger) ? setAside() : List.of();
     }
 
     private Path folder(int number) {

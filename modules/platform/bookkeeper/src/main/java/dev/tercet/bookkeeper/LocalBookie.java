@@ -134,9 +134,8 @@ final class LocalBookie implements AutoCloseable {
 
     private void deleteSetAside(long firstLedger) throws InterruptedException {
         try {
-            List<Path> setAside = folders.setAside();
-            if (!setAside.isEmpty() && ids.live().get().stream().allMatch(ledger -> ledger > firstLedger)) {
-                for (Path folder : setAside) {
+            if (!folders.setAside().isEmpty()) {
+                for (Path folder : folders.unneeded(ids.live().get(), firstLedger)) {
                     LOG.info("Deleting {}, since none of its ledgers is in use any more", folder);
                     Folders.delete(folder);
                 }

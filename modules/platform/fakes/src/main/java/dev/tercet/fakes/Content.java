@@ -20,6 +20,9 @@ final class Content {
     /** A byte that the device cannot read, or -1. */
     long unreadableOffset = -1;
 
+    /** Damage that the page cache hides for now. */
+    private Runnable onceUncached = () -> {};
+
     int size() {
         return size;
     }
@@ -91,6 +94,15 @@ final class Content {
 
     void flipBit(int offset, int bit) {
         bytes[Objects.checkIndex(offset, size)] ^= (byte) (1 << bit);
+    }
+
+    void flipBitBehindCache(int offset, int bit) {
+        onceUncached = () -> flipBit(offset, bit);
+    }
+
+    void dropCache() {
+        onceUncached.run();
+        onceUncached = () -> {};
     }
 
     void cutShort(int newSize) {

@@ -77,6 +77,11 @@ public final class DiskFaults {
         machine.drive.existing(path).flipBit(offset, loop.random.nextInt(8));
     }
 
+    /** As {@link #flipBit}, but reads see the old byte until the process asks to read the file from the device. */
+    public void flipBitBehindCache(String path, int offset) {
+        machine.drive.existing(path).flipBitBehindCache(offset, loop.random.nextInt(8));
+    }
+
     /** Reads that include this byte of the file fail, until the file is cut off before it or replaced. */
     public void spoilSector(String path, int offset) {
         machine.drive.existing(path).unreadableOffset = offset;

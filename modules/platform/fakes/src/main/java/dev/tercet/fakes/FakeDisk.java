@@ -140,6 +140,11 @@ final class FakeDisk implements Disk {
         }
 
         @Override
+        public void dropCache() {
+            content().dropCache();
+        }
+
+        @Override
         public void close() {
             closed = true;
         }

@@ -176,9 +176,10 @@ final class Blockers {
         List<Cause> causes = new ArrayList<>();
         for (int site = 0; site < record.sites(); site++) {
             for (int index = 0; index < record.settings().lanesPerSite(); index++) {
-                peers.laneWait(site, index).ifPresent(wait -> wait.nodes().stream()
-                        .filter(node -> peers.isReachable(topology.siteOf(node)))
-                        .forEach(node -> causes.add(cause(wait, node))));
+                peers.laneWait(site, index)
+                        .ifPresent(wait -> wait.nodes().stream()
+                                .filter(node -> peers.isReachable(topology.siteOf(node)))
+                                .forEach(node -> causes.add(cause(wait, node))));
             }
         }
         return causes;
@@ -187,7 +188,8 @@ final class Blockers {
     private Cause cause(LaneWait wait, String node) {
         String lane = "lane " + topology.nameOf(wait.site(), wait.index());
         if (!wait.isLost()) {
-            return new Cause("node", node, "down, and " + lane + " cannot fail over without its copy of the log", start(node));
+            return new Cause(
+                    "node", node, "down, and " + lane + " cannot fail over without its copy of the log", start(node));
         }
         return new Cause(
                 "node",

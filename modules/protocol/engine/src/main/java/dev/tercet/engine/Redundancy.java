@@ -47,6 +47,13 @@ final class Redundancy {
                 .anyMatch(slice -> slice.node().equals(node) && slice.report().durable() >= needed);
     }
 
+    /** A gap in a log holds it back too, and is named by the scrubber. */
+    private boolean reportsDamage(String node) {
+        return peers.report(node).stream()
+                .flatMap(report -> report.scrubbed().stream())
+                .anyMatch(result -> result.problem() != null);
+    }
+
     private List<String> lanes() {
         ClusterRecord record = state.record();
         List<String> repairs = new ArrayList<>();
@@ -78,7 +85,7 @@ final class Redundancy {
                     repairs.add(node + " is " + absence + ", and with it a copy of " + name);
                 } else if (!isCurrent(part, node)) {
                     repairs.add(node + " is catching up on " + name);
-                } else if (!isOnDisk(part, node)) {
+                } else if (!isOnDisk(part, node) && !reportsDamage(node)) {
                     repairs.add(node + " has not got all of " + name + " on its disk");
                 }
             }

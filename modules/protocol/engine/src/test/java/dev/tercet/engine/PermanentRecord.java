@@ -44,7 +44,10 @@ record PermanentRecord(Machine machine, int generation) {
 
     /** Wide enough damage hits the same epochs at every site, although their files differ. */
     void erase(double from, double to) {
-        String path = mainFile();
+        erase(mainFile(), from, to);
+    }
+
+    void erase(String path, double from, double to) {
         byte[] bytes = machine.disk().read(path);
         Arrays.fill(bytes, (int) (from * bytes.length), (int) (to * bytes.length), (byte) 0);
         machine.disk().write(path, bytes);

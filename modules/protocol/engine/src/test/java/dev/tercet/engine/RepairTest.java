@@ -152,6 +152,20 @@ class RepairTest {
         assertRecountIsExact();
     }
 
+    /** A recount would hide the other slices' edges as repeats, so this looks at the size. */
+    @Test
+    void aPatchFromASiteThatIsSplitDifferentlyHasOnlyTheSlicesOwnEdges() {
+        growCold();
+        long bytes = permanentBytes();
+        for (Machine machine : world.machines(OTHER_HOLDER)) {
+            PermanentRecord record = PermanentRecord.on(machine);
+            record.files().forEach(path -> record.erase(path, 0.2, 0.8));
+        }
+        awaitRepair();
+
+        assertThat(permanentBytes()).isBetween(bytes, bytes * 11 / 10);
+    }
+
     @Test
     void whatEveryReplicaLostComesFromTheLanes() {
         // While a site is away the lanes keep everything, and the other sites count on.

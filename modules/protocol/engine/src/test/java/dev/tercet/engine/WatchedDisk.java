@@ -42,6 +42,11 @@ record WatchedDisk(Disk disk, BiConsumer<DiskOperation, String> before) implemen
             }
 
             @Override
+            public void dropCache() {
+                file.dropCache();
+            }
+
+            @Override
             public void close() {
                 file.close();
             }

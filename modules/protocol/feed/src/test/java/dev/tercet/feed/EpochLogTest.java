@@ -72,6 +72,26 @@ class EpochLogTest {
     }
 
     @Test
+    void whatIsCalledDurableSurvivesAPowerLossInEveryFileAndAfterARestart() {
+        for (long seed = 0; seed < 20; seed++) {
+            try (World world = new World(seed, Topologies.of(2, 1)).bootAll()) {
+                Machine machine = world.machine("a-1");
+                machine.run(() -> {
+                    EpochLog log = new EpochLog(withSmallFiles(machine), "log", 0);
+                    LongStream.rangeClosed(1, 130).forEach(epoch -> log.append(chunk(epoch)));
+                });
+                // A killed process leaves its unsynced bytes in the page cache, where the next one finds them.
+                machine.boot();
+                assertThat(machine.call(() -> open(machine).durable())).isEqualTo(130);
+
+                machine.losePower();
+                machine.boot();
+                assertThat(machine.call(() -> epochs(open(machine)))).hasSize(130);
+            }
+        }
+    }
+
+    @Test
     void aMissingFileIsDamageAndATrimmedOneIsNot() {
         try (World world = new World(1, Topologies.of(2, 1)).bootAll()) {
             Machine machine = world.machine("a-1");

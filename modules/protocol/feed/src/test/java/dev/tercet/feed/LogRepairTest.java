@@ -197,6 +197,25 @@ class LogRepairTest {
         }
     }
 
+    /** A shorter log would hide the loss, where a gap shows it. Which unsynced files survive is a matter of chance. */
+    @Test
+    void powerLossWhileTheLastFileIsReplacedNeverShortensTheLog() {
+        for (int attempt = 0; attempt < 200; attempt++) {
+            machine.rollBack(intact);
+            damage(90);
+            open();
+            machine.losePowerAtWrite(1 + attempt % 25);
+            machine.start(() -> {
+                repair.fillGaps(INTACT_REPLICA);
+                return log;
+            });
+            world.runFor(5_000);
+
+            open();
+            assertThat(log.through()).isEqualTo(100);
+        }
+    }
+
     private void damage(long epoch) {
         long start = (epoch - 1) / 37 * 37;
         machine.disk().flipBit("log/" + start, (int) (epoch - start) * RECORD_BYTES - 1);

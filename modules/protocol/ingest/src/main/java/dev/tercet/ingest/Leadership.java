@@ -35,7 +35,11 @@ final class Leadership {
     /** See {@link ReplicatedLog#takeOver}. */
     interface Logs {
         ReplicatedLog takeOver(
-                Scope scope, String key, ReplicatedLog.Rolling rolling, Consumer<List<String>> waitingFor, Consumer<ReplicatedLog.End> checkEnd);
+                Scope scope,
+                String key,
+                ReplicatedLog.Rolling rolling,
+                Consumer<List<String>> waitingFor,
+                Consumer<ReplicatedLog.End> checkEnd);
     }
 
     interface LaneFactory {
@@ -59,7 +63,13 @@ final class Leadership {
     private final Map<LaneId, LaneWait> lostEnds = new TreeMap<>();
 
     Leadership(
-            Platform platform, ClusterState state, Peers peers, Assignment assignment, Feeds feeds, Logs logs, LaneFactory factory) {
+            Platform platform,
+            ClusterState state,
+            Peers peers,
+            Assignment assignment,
+            Feeds feeds,
+            Logs logs,
+            LaneFactory factory) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().ingest();
@@ -100,7 +110,8 @@ final class Leadership {
     }
 
     List<LaneWait> waits() {
-        return Stream.concat(lostEnds.values().stream(), waitsByLog.values().stream()).toList();
+        return Stream.concat(lostEnds.values().stream(), waitsByLog.values().stream())
+                .toList();
     }
 
     /** Fails unless this node's site was still in the cluster at some moment after the call began. */
@@ -149,7 +160,7 @@ final class Leadership {
                 id.logKey(),
                 new ReplicatedLog.Rolling(tuning.ledgerMillis, rollBytes),
                 waitReporter(id, id.logKey()),
- end -> checkEnd(id, end, readThrough));
+                end -> checkEnd(id, end, readThrough));
         // If the site is retired after this check, the survivors' takeover comes after ours, and fences it.
         Lane lane = factory.create(id, log, scope.async(this::awaitPermission));
         led.put(id, lane);
@@ -171,9 +182,15 @@ final class Leadership {
         ClusterRecord record = state.record();
         boolean isShort = Math.max(end.mark(), record.firstEpoch()) < readThrough;
         boolean mayComeBack = !end.nodes().isEmpty()
-                && end.nodes().stream().noneMatch(node -> record.isRetired(record.topology().siteOf(node)));
+                && end.nodes().stream()
+                        .noneMatch(node -> record.isRetired(record.topology().siteOf(node)));
         if (isShort && lostEnds.put(id, new LaneWait(id.site(), id.index(), end.nodes(), true)) == null) {
-            LOG.error("Lane {} was read through epoch {}, but {} have it only through {}", name(id), readThrough, end.nodes(), end.mark());
+            LOG.error(
+                    "Lane {} was read through epoch {}, but {} have it only through {}",
+                    name(id),
+                    readThrough,
+                    end.nodes(),
+                    end.mark());
         }
         if (isShort && mayComeBack) {
             throw new TercetException(ErrorCode.NOT_READY, "both copies of the end of its log are lost");
@@ -199,8 +216,8 @@ final class Leadership {
 
     /** Puts the absent nodes that one of the lane's two logs is waiting for into gossip. */
     private Consumer<List<String>> waitReporter(LaneId id, String key) {
-        return nodes ->
-                waitsByLog.compute(key, (_, _) -> nodes.isEmpty() ? null : new LaneWait(id.site(), id.index(), nodes, false));
+        return nodes -> waitsByLog.compute(
+                key, (_, _) -> nodes.isEmpty() ? null : new LaneWait(id.site(), id.index(), nodes, false));
     }
 
     private boolean awaitPermission() {

@@ -98,6 +98,28 @@ class TallyRepairTest {
         SITE_B.forEach(node -> assertThat(rig.reports(node)).allMatch(TallyReport::stuck));
     }
 
+    /** The page cache keeps good copies of files that the device has damaged, until the next power cut. */
+    @Test
+    void everyKindOfFileIsScrubbedFromTheDevice() {
+        machine("a-1").kill();
+        rig.world.runFor(3_000);
+        damageBehindCache("a-2", "/snapshot");
+        damageBehindCache("b-2", "/log/");
+        damageBehindCache("c-2", "/history/");
+        rig.world.runFor(SCRUBBED_MILLIS);
+
+        assertThat(count("a-2", Counter.TALLY_FILE_REPAIRS)).isPositive();
+        assertThat(count("b-2", Counter.TALLY_FILE_REPAIRS)).isPositive();
+        assertThat(count("c-2", Counter.TALLY_HISTORY_FETCHES)).isPositive();
+    }
+
+    private void damageBehindCache(String node, String kind) {
+        DiskFaults disk = machine(node).disk();
+        disk.files().stream()
+                .filter(path -> path.contains(kind) && disk.read(path).length > 0)
+                .forEach(path -> disk.flipBitBehindCache(path, disk.read(path).length / 2));
+    }
+
     private void damage(String node, Predicate<String> files, double where) {
         DiskFaults disk = machine(node).disk();
         List<String> paths = disk.files().stream()

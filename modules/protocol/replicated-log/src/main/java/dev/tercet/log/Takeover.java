@@ -29,7 +29,11 @@ final class Takeover {
     private final Consumer<ReplicatedLog.End> checkEnd;
     private @Nullable Draft unlisted;
 
-    Takeover(Platform platform, Bookies bookies, Consumer<List<String>> waitingFor, Consumer<ReplicatedLog.End> checkEnd) {
+    Takeover(
+            Platform platform,
+            Bookies bookies,
+            Consumer<List<String>> waitingFor,
+            Consumer<ReplicatedLog.End> checkEnd) {
         this.checkEnd = checkEnd;
         this.waitingFor = waitingFor;
         this.platform = platform;
@@ -103,7 +107,10 @@ final class Takeover {
     }
 
     private static List<String> nodesOf(List<Segment> segments) {
-        return segments.stream().flatMap(segment -> segment.nodes().stream()).distinct().toList();
+        return segments.stream()
+                .flatMap(segment -> segment.nodes().stream())
+                .distinct()
+                .toList();
     }
 
     private Segment copy(Tail.End end, Catalog catalog) {
