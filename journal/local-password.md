@@ -12,6 +12,9 @@ A local cluster listens on loopback without certificates. The user `nobody` wrot
 The same hooks cap the connections of each port: `PeerGate`, `BookieGate` and `RegistryAuthentication`. ZooKeeper has no setter for the
 first of them, so it is installed by reflection, and `PortsTest` fails if an upgrade moves it.
 
+**A miss.** The module's tests passed while real nodes still ran without the password: the launcher hands each node a copy of only some
+secrets. Trying it as `nobody` showed that, and `NodeFaultTest` now begins by asking a real voter without the password.
+
 **What it does not do.** The port for calls between nodes has no password, and a user who takes a stopped node's port learns the secret.
 [The documentation](../docs/security.md) says to use `--tls` among people whom one does not trust.
 

@@ -16,7 +16,7 @@ import java.util.UUID;
  * certificates will do.
  */
 public final class Password {
-    static final String FILE = "storage.password";
+    public static final String FILE = "storage.password";
     static final int TOKEN_BYTES = 32;
 
     private final String text;

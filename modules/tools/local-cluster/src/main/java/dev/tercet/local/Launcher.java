@@ -196,7 +196,7 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
                 PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         List<String> files = options.tls()
                 ? List.of(Tokens.PUBLIC_KEY_FILE, "ca.pem", node + ".pem", node + ".key")
-                : List.of(Tokens.PUBLIC_KEY_FILE);
+                : List.of(Tokens.PUBLIC_KEY_FILE, Password.FILE);
         for (String file : files) {
             Files.copy(folder.secrets().resolve(file), own.resolve(file), StandardCopyOption.REPLACE_EXISTING);
         }

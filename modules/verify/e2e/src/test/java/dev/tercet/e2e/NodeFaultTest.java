@@ -19,6 +19,7 @@ class NodeFaultTest {
     void anyNodeMayBeKilledPausedOrIsolated() throws Exception {
         Scenario.run("node-loss", Topology.halvard(), Scenario.TWO_NODES_A_SITE.withIsolation(), scenario -> {
             LocalCluster cluster = scenario.cluster;
+            assertThat(Stranger.askVoter(cluster, scenario.leader())).isEqualTo(Stranger.UNAUTHENTICATED);
             lose(scenario, "killed-leader", scenario.leader(), cluster::kill, cluster::start);
             lose(scenario, "paused-leader", scenario.leader(), cluster::pause, cluster::resume);
             lose(scenario, "isolated-leader", scenario.leader(), cluster::isolate, _ -> cluster.heal());
