@@ -16,4 +16,7 @@ differ about the edges of the lost epochs. A cluster of two sites cannot retire 
 
 **A wrong guess.** I expected the two rebuilt replicas to miss the edges of the whole ledger. They got them from the other first-seen logs. Only what no slice had read was lost.
 
-**Held by** `LostLaneEndTest`. Both of its tests fail on the old code.
+**A smaller relative.** With one disk empty, and the other's last entry that was known to be confirmed damaged, the takeover waited for that entry for ever, and named nobody.
+It now goes on from the next entry, as it always did past older damage. Only a reader that still needs the lost entry waits.
+
+**Held by** `LostLaneEndTest` and `ReplicatedLogTest.oneEntryThatBothBookiesHaveLostDoesNotStopATakeover`. The old code fails each of these cases.

@@ -87,6 +87,7 @@ final class Tail {
                         segment.ledger());
             }
             segment.nodes().stream().filter(bookies::isLostForGood).forEach(lost::add);
+            passLostHint();
             waitingFor.accept(neededNodes());
         }
         waitingFor.accept(List.of());
@@ -103,6 +104,17 @@ final class Tail {
     Entry awaitOpening() {
         learned.await(() -> found.containsKey(0L));
         return Objects.requireNonNull(found.get(0L));
+    }
+
+    /** A confirmed entry that both bookies have lost must not hide where the ledger ends. Only its readers wait for it. */
+    private void passLostHint() {
+        boolean isLost = gap == hint
+                && segment.nodes().stream()
+                        .allMatch(node -> lost.contains(node) || missingAt(node).containsKey(hint));
+        if (isLost && found.higherKey(hint) instanceof Long next) {
+            hint = next;
+            advance();
+        }
     }
 
     /** The nodes that are down, once no running bookie has anything left to say. */

@@ -94,6 +94,25 @@ class ReplicatedLogTest {
     }
 
     @Test
+    void oneEntryThatBothBookiesHaveLostDoesNotStopATakeover() {
+        for (long entry = 15; entry < 20; entry++) {
+            try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+                Writers.Writer old = writers.takeOver("a-2");
+                writers.write(old, 0, 20);
+                long damaged = entry;
+                writers.world.machine(old.log().partner()).disk().damageLedgers(id -> id == damaged);
+                old.machine().wipe();
+                writers.boot(old.machine());
+
+                CompletableFuture<Writers.Writer> successor = writers.startTakeover("a-1");
+                writers.world.runFor(20_000);
+                assertThat(successor).as("without entry %d", entry).isDone();
+                assertThat(successor.join().log().mark()).isEqualTo(19);
+            }
+        }
+    }
+
+    @Test
     void anOldDiskAloneCannotEndTheLog() {
         try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
             Writers.Writer old = writers.takeOver("a-2");
