@@ -128,14 +128,14 @@ final class CombinedActs {
         }
     }
 
-    /** Each group of machines is damaged in what it wrote during a period of its own. For single bits, the first period
+    /** Each group of machines is damaged in what it wrote during a period of its own. The first period
      * reaches back to the start of each file. */
     private void damageInDifferentRecords(List<List<Machine>> groups, int bitsPerFile) {
         List<Runnable> flips = new ArrayList<>();
         for (List<Machine> group : shuffled(groups)) {
             List<Map<String, Integer>> before = group.stream()
                     .map(machine ->
-                            flips.isEmpty() && bitsPerFile == 1 ? Map.<String, Integer>of() : harm.sizes(machine))
+                            flips.isEmpty() ? Map.<String, Integer>of() : harm.sizes(machine))
                     .toList();
             cluster.sleep(APART_MILLIS);
             for (int i = 0; i < group.size(); i++) {

@@ -138,7 +138,7 @@ final class DiskHarm {
             if (from < to) {
                 flipped.put(
                         path,
-                        cluster.random.ints(bits, from, to).sorted().boxed().toList());
+                        cluster.random.ints(bitsPerFile, from, to).sorted().boxed().toList());
             }
         });
         flipped.forEach(
