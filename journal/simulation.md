@@ -11,11 +11,11 @@ run against the production classes rather than a model of them.
 | Option | Cost of one hand-over | Verdict |
 |---|---|---|
 | State machines and callbacks | not built | Replayable, but a takeover is five round trips with retries, and reads far better as one method. |
-| Blocking code on virtual threads | 2.3 to 2.5 µs | What production runs (`host`), under one lock a node. The JDK chooses who runs next, so nothing replays. |
+| Blocking code on virtual threads | 2.3 to 2.5 µs | What production runs (`jvm`), under one lock a node. The JDK chooses who runs next, so nothing replays. |
 | The same code on bare continuations | 0.31 to 0.35 µs | Chosen for `fakes`. One thread, one event queue, one seed. |
 
 The figures are CPU time in two warm rounds on a busy machine; `bin/jmh TaskSwitch` repeats them with JMH.
- The price is an internal API, `jdk.internal.vm.Continuation`; only `fakes.Task` touches it, and no node ships it.
+The price is an internal API, `jdk.internal.vm.Continuation`; only `fakes.Task` touches it, and no node ships it.
 
 Three tests keep the arrangement honest. `RuntimeContract` runs against both runtimes. `ArchitectureTest` forbids clocks,
 threads, locks, files and sockets in protocol modules. `SimulationTest` runs seeds twice and compares a hash of every event.
@@ -23,8 +23,34 @@ threads, locks, files and sockets in protocol modules. `SimulationTest` runs see
 ## What a seed does
 
 It draws a cluster (2 to 5 sites of 2 to 4 nodes; delays, epoch length, lanes, slices, routing, length of history), starts
-`Engine` on every node with producers and analysts beside it, and plays one to three acts. After each, everything heals, and
-within 120 s every node must show a fresh T, be ready, and say that redundancy is whole. The next act takes it at its word.
+`Engine` on every node with producers and analysts beside it, and plays one to three *acts*. After each, every fault ends, and
+within 120 s every node must show a fresh T, be ready, and say that the cluster is redundant. The next act relies on that.
+
+Then the checkers of `Checker` judge what the clients recorded. Every batch holds one number that occurs nowhere else, so whether
+it counts can be asked directly. `Recount` finds triangles with three nested loops over maps.
+
+| Family | Seeds from | Acts | Tuning | Default set | Quick set |
+|---|--:|---|---|--:|--:|
+| Basic | 0 | The first table below | Shipped | 512 | 16 |
+| Combined | 1,000,000 | The second table | Drawn for odd seeds | 256 | 12 |
+| Tuned | 2,000,000 | The first table | Drawn | 128 | 6 |
+
+```
+bin/test -pl :tercet-simulation -am -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false    # the default set
+    ... -Dtercet.quick=true                  # the quick set
+    ... -Dseeds=5000 -DfirstSeed=1010000     # any other range
+    ... -Dseed=144                           # one seed, with every node's log in virtual time
+```
+
+The sets are the same on every machine. A seed replays exactly on one commit, but any change to the protocol's timing makes it
+a different run. So a bug that a seed finds also gets a test of its own.
+
+**Drawn tunings.** Every value of `Tuning` that has a range is drawn from that range, and all promises must still hold. Half of the
+drawn tunings are also *cramped*: buffers, files and horizons shrink to a few hundred bytes or a few seconds, because a simulated
+site takes under two batches a second and would never fill the real ones. Tiny buffers limit throughput, so cramped seeds are not held
+to the 15 s of freshness. This replaced a script that rewrote the sources, which the tests never ran and which went out of date unnoticed.
+
+### Basic acts
 
 | Act | What happens |
 |---|---|
@@ -33,77 +59,83 @@ within 120 s every node must show a fresh T, be ready, and say that redundancy i
 | `PARTIAL_PARTITION` | A node loses some of its peers, in one direction or both; or two nodes do, in a storm. It is added to the end of every odd seed. |
 | `CUT`, `OUTAGE` | One site, or two of five, are cut off. A site is down for a minute and fails again as it replays. |
 | `STORM` | A random few kinds of fault overlap: all the above, full and slow disks, lost messages, late registry writes, replans. |
-| `SITE_DISKS` | Every disk of one site is spoilt at once, and nobody retires it. |
+| `SITE_DISKS` | Every disk of one site is emptied, rolled back or corrupted at once, and nobody retires the site. |
 | `REPLAN`, `RETIRE` | A new plan or node. A site is retired, dead or alive; it may reappear, and may be restored. |
 
-Then the fourteen checkers of `Checker` judge what the clients recorded. Every batch holds one number that occurs nowhere
-else, so whether it counts can be asked directly. `Recount` finds triangles with three nested loops over maps.
+### Combined acts
 
-```
-mvn -pl modules/verify/simulation -am test -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false    # 64 seeds a core
-    ... -Dseeds=5000 -DfirstSeed=10000    # other seeds
-    ... -Dseed=144                        # one seed, with every node's log in virtual time
-```
+The basic acts missed several ways to lose edges, because their disks gave no passing errors, only stopped nodes were damaged, and
+the registry could not be harmed. Each combined act leaves a good copy of every record and a majority of right clocks. So no
+answer may be wrong, T may not go backward, no acknowledged edge may be lost, and once the faults end the cluster must recover and
+every site must acknowledge batches again. Freshness during the act is not demanded.
 
-A seed replays exactly on one commit. Any change to the protocol's timing makes it a different run.
+| Act | What happens |
+|---|---|
+| `IO_ERRORS` | From 1% to all of some disk calls fail for up to 90 s, perhaps on every machine, while nodes restart. Then the power may fail, or a site be destroyed. |
+| `BAD_DISKS_AT_A_COLD_START` | All power fails, perhaps during a split. One site returns with empty, old or damaged disks, its voter included. |
+| `DAMAGE_THEN_LOSS` | Files and ledgers of a running site are damaged: flipped bits, bad sectors, misdirected writes, files cut short, misplaced or gone. After 45 s for the scrubber, and once status says redundant, another site is destroyed. |
+| `DAMAGE_IN_EVERY_REPLICA` | Every node of one site is damaged, in different records, and another site is destroyed at once. |
+| `DAMAGE_AT_EVERY_SITE` | Each site loses records and ledger entries that the others keep. A cold start, a new plan or a storm follows. |
+| `OLD_FILES_AMONG_NEW` | An old backup is copied over one site's files, while it runs or before a cold start. |
+| `WRONG_DISK` | Two nodes swap disks, or one gets another node's or another cluster's, perhaps with a flipped bit in every file, perhaps at a cold start. |
+| `WRONG_CLOCKS_IN_A_SPLIT` | A minority of sites agree on a time that is wrong by up to a year, while the sites are split and nodes restart. The error may move to other sites. |
+| `STORM_DURING_REPAIR` | A storm with I/O errors, slow syncs and damage, during a repair or a change of plan. |
+| `LOSS_AT_A_DELETION` | Syncs are slow. At the instant when any node deletes any file or ledger, all power fails and a site is destroyed. |
+
+No act knows the layout of a file, so they will outlive it. Two things needed a trick for that:
+
+- **"Different records."** Each replica is damaged only in the bytes that its files gained during a period of its own. Bytes written
+  seconds apart cannot belong to the same record, whatever the format.
+- **"No deletion removes the last good copy."** Checking that by looking at the disks would need a second reader for every format.
+  `LOSS_AT_A_DELETION` instead makes the deletion matter at once, and lets the ordinary audit find what is missing. It samples
+  deletions; it does not check each one.
+
+**Voters.** In these seeds each voter's position in the registry's history lies on its machine's disk, and only a bare majority has
+the newest write. The real `ColdStart.mayStart` decides who may vote, and the run fails if a leader is elected that lacks a committed
+write or belongs to another cluster. A copy of the documents for each voter would have shown the same loss later, and only if it happened to matter.
 
 ## Can it fail?
 
-Its first 64 seeds passed, which was more worrying than reassuring. `PlantedBugsTest` plants bugs between an engine and its
+`CheckerTest` gives every checker a history that breaks its promise and no other. `PlantedBugsTest` plants bugs between an engine and its
 platform, so production code has no switch for them, and checks that the same seed passes without the bug.
 
-| Planted bug | Caught by | First seed that did |
-|---|---|---|
-| Credits are delivered again after a reconnect | `EXACT_AT_T` | 0 |
-| An append is done before its second copy | `LONE_SITE_ACKNOWLEDGES_NOTHING`, `ACKNOWLEDGED_SURVIVES` | 0, 7 |
-| A silent feed is taken to be empty | `EXACT_AT_T` | 0 |
+| Planted bug | Caught by |
+|---|---|
+| Count deltas are delivered again after a reconnect | `EXACT_AT_T` |
+| An append is done before its second copy | `LONE_SITE_ACKNOWLEDGES_NOTHING`, `ACKNOWLEDGED_SURVIVES` |
+| A silent feed is taken to be empty | `EXACT_AT_T` |
+| Files are never synced | No recovery after `LOSS_AT_A_DELETION` |
 
 At first the right checker caught the first two in none of 20 seeds. A run that did not recover was reported as only that,
-and its history was thrown away. Such a history is now judged too, up to the first batch in doubt. `CheckerTest` gives every
-checker a history that breaks its promise and no other.
+and its history was thrown away. Such a history is now judged too, up to the first batch in doubt.
 
-JaCoCo over 100 seeds showed 5,027 of the protocol modules' 5,266 lines run. The largest gap was whatever happens only when a
-buffer or a file fills, since a simulated site takes under two batches a second. `cramped.sed` shrinks those limits from
-megabytes to a few hundred or thousand bytes. In a spare checkout:
+The combined acts were first run against the protocol as it was at `80fd9a5`, whose bugs were known:
 
-```
-sed -i -E -f modules/verify/simulation/cramped.sed modules/{log,route,lane,slice,tally,engine,simulation}/src/main/java/dev/tercet/*/*.java
-```
+| Known bug | Seeds that failed |
+|---|---|
+| A passing I/O error deleted the first-seen logs; nothing scrubbed them, and one bad record cost a whole log; a swapped disk gave wrong answers | 34 of the first 200, with examples of each |
+| A minority of wrong clocks stopped ingest | 1 of those 200. After the act was made to favour five sites and to cut off the right clocks, 7 of 24 seeds with that act. |
+
+Two bugs that had been planted in `Publisher` had survived 300 basic seeds. Of 48 seeds of `LOSS_AT_A_DELETION`, 5 caught the one that trims
+the lanes before the logs are synced, and 1 the one that switches generations too early.
 
 ## What it found
 
-| Seeds | Faults | Failed | Why |
-|---|---|---|---|
-| 400 | the first acts | 4 | [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md); one of the four was traced. |
-| 600 | storms of a few kinds, outages, bulky batches | 1 | The checker's fault: it judged freshness before any analyst had an answer. An act now waits up to 15 s for one. |
-| 500 | plus lost messages, and sites destroyed or retired in mid-storm | 0 | |
-| 300 | the same, cramped | 2 | [Two clocks after a cold start](bugs/two-clocks-after-a-cold-start.md). And pages of three neighbours made a listing outlast a history of six seconds. |
-| 700 | seeds 0 to 699, with freshness demanded at every site | 0 | 44,000 virtual seconds, 251,497 batches, 288,256 answers. Through one fault, T was at worst 12.1 s old (seed 248). |
-| under 250 | the same, cramped; stopped early | 1 | The audit's fault: a hub's many pages outlasted the six seconds of history, and got the 410 that the API promises. It now accepts a 410 that is due, and no other. |
+| Seeds | Failed | Why |
+|---|--:|---|
+| 400 basic | 4 | [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md); one of the four was traced. |
+| 300 cramped | 2 | [Two clocks after a cold start](bugs/two-clocks-after-a-cold-start.md), and a listing that outlasted a history of six seconds, which was the audit's fault. |
+| 90 with damage | 5 | Four stalled because a log file that had lost both of its labels was given up whole; its records are now salvaged. One ended with a lane short of a copy, before ledgers were scrubbed. |
+| 110 of `OLD_FILES_AMONG_NEW` | 3 | [Two snapshots were mixed](bugs/two-snapshots-mixed.md). |
+| 300 combined | 1 | A wrong clock that moved between sites set the time at a cold start. |
 
-No seed has produced a wrong answer or lost an acknowledged batch. One run of 775 virtual seconds, through eight storms, ended with
-as many tasks as it began with, but its ledger copies grew from 18 to 100. Receipts are kept for two hours, which explains some;
-whether any are orphans was not established.
-
-A seed costs 3 to 4 s of CPU for about 60 virtual seconds. The profile is flat: encoding and decoding messages 16%, switching tasks
-12%, the event queue 10%, and the rest is the protocol's own gossip and polling. Skipping the encoding would gain little, and would
-let nodes share objects.
+A basic seed costs 3 to 4 s of CPU for about 60 virtual seconds. The profile is flat: no method has more than 5% of it. Skipping
+the encoding of messages would gain little, and would let nodes share objects.
 
 ## What it cannot see
 
-- ZooKeeper, BookKeeper, gRPC and HTTP. They are modelled by their contracts, so a voter with an old disk, for one, is left to the tests of `storage`.
-- Load. Computation takes no virtual time, so admission under overload is hardly exercised.
-- Races between offloaded work and tasks: the work runs at one instant, at a random point of its wait.
-- Faults outside the model: two sites' disks lost before repair, or two sites' clocks wrong at once.
-
-## The newer parts, cramped
-
-A seed is too short and too light for most of what was added last. A site is retired at most 10 s after its loss, before anybody
-stands in for it, and no node is ever short of memory. So `cramped.sed` now also shortens the waits before a stand-in, a spill of
-credits, a deduplicator's shortcut and a snapshot. Counters, put into the spare copy, showed that each is then reached.
-
-| Seeds | Build | Failed | Reached |
-|---|---|---|---|
-| 100 to 229 | Cramped | 0 | 67 takeovers by a stand-in, 6,611 reads of spilled credits, 746 shortcuts, 290 graphs restored from snapshots |
-| 70 retirements, 45 outages | Cramped | 0 | 68 takeovers by a stand-in, 4,371 reads of spilled credits, 496 shortcuts, 162 graphs restored |
-| 50 retirements, 30 new plans | Cramped but with slower snapshots, and the old graph let go at once: by every node after a retirement, otherwise by each site's first | 0 | Not counted |
+- ZooKeeper, BookKeeper, gRPC and HTTP, which are modelled by their contracts. The simulation assumes that a damaged voter notices
+  the damage, and that a bookie refuses a foreign folder. The tests of `bookkeeper` and `e2e` hold the real ones to that.
+- Load and memory. Computation takes no virtual time and no budget fills, so those are left to the tests of `ingest` and `engine`.
+- Races between offloaded work and tasks: the work runs at one instant, except where it waits for a slow or failing disk.
+- Faults outside the model: every copy of a record lost before repair, most clocks wrong, or a monotonic clock that stops or drifts.

@@ -157,6 +157,23 @@ class WorldTest {
     }
 
     @Test
+    void votersThatTrustAnOldDiskEndTheRun() {
+        try (World fallible = new World(1, Topologies.of(3, 1))) {
+            fallible.makeVotersFallible((_, _, _) -> true);
+            Machine first = fallible.bootAll().machine("a-1");
+            Machine.Backup old = first.backUp();
+            fallible.machine("c-1").kill();
+            fallible.await(first.platform().registry().write("key", BYTES, Registry.ABSENT));
+
+            fallible.machine("b-1").kill();
+            first.rollBack(old);
+            fallible.machine("c-1").boot();
+            assertThatThrownBy(() -> fallible.await(first.boot().registry().read("key")))
+                    .hasMessageContaining("was committed");
+        }
+    }
+
+    @Test
     void aFencedOrRestartedBookieTakesNoAppendsAndARestartedOneVouchesForNoGap() {
         Ledgers ledgers = a.platform().ledgers();
         Ledgers.Writer writer = world.await(ledgers.create(new Ledgers.Author("log", 1), "a-2", "b-2"));

@@ -132,9 +132,6 @@ final class DiskHarm {
         sizes(machine).forEach((path, size) -> {
             int from = before.getOrDefault(path, 0);
             int to = Math.min(size, after.getOrDefault(path, 0));
-            // A file's header may be needed to read all of it, so heavy damage there could cost records of other
-            // periods.
-            int bits = from == 0 && to < size ? 1 : bitsPerFile;
             if (from < to) {
                 flipped.put(
                         path,

@@ -68,7 +68,7 @@ final class Traffic {
     /** Too large for one ledger entry. Its numbers are random and far apart, so that they do not compress well. */
     private LongStream giant() {
         return cluster.random.longs(
-                2 * (cluster.scenario.cramped() ? CRAMPED_GIANT_EDGES : GIANT_EDGES), Numbers.MAX / 10, Numbers.MAX);
+                2L * (cluster.scenario.cramped() ? CRAMPED_GIANT_EDGES : GIANT_EDGES), Numbers.MAX / 10, Numbers.MAX);
     }
 
     /** The first number is a hub, which everybody calls. */

@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.platform.Disk;
 import dev.tercet.feed.Chunk;
 import dev.tercet.model.Sections;
 import dev.tercet.model.Settings;
@@ -95,6 +96,41 @@ final class PlantedBugs {
                                 "append",
                                 (_, appending) -> hurry((CompletableFuture<?>) appending))));
         return with(platform, platform.network(), hasty);
+    }
+
+    /** Files are never synced, so whatever is deleted because they are durable was the last copy. */
+    static Platform skipSyncs(Platform platform) {
+        return platform.withDisk(intercept(Disk.class, platform.disk(), "open", (_, file) -> new UnsyncedFile((Disk.File) file)));
+    }
+
+    private record UnsyncedFile(Disk.File file) implements Disk.File {
+        @Override
+        public long size() {
+            return file.size();
+        }
+
+        @Override
+        public void append(byte[] bytes, int offset, int length) {
+            file.append(bytes, offset, length);
+        }
+
+        @Override
+        public byte[] read(long offset, int length) {
+            return file.read(offset, length);
+        }
+
+        @Override
+        public void truncate(long size) {
+            file.truncate(size);
+        }
+
+        @Override
+        public void sync() {}
+
+        @Override
+        public void close() {
+            file.close();
+        }
     }
 
     private static CompletableFuture<?> hurry(CompletableFuture<?> appending) {

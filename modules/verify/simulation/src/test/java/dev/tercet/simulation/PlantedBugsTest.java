@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A checker that never fails proves nothing. Each bug must be caught by the checker of the promise that it breaks. */
+@Tag("slow")
 class PlantedBugsTest {
     private static final int SEEDS = 20;
     private static final Topology TOPOLOGY = Topologies.of(3, 2, new Settings(250, 1, null, null, null));
@@ -34,11 +36,21 @@ class PlantedBugsTest {
                 platform -> PlantedBugs.advanceByTimeout(platform, TOPOLOGY.settings()), Act.CUT, Checker.EXACT_AT_T);
     }
 
+    /** The lost edges show as a freeze, since the cluster does not answer without them. */
+    @Test
+    void aDeletionOfTheLastDurableCopyIsCaught() {
+        assertCaught(PlantedBugs::skipSyncs, Act.LOSS_AT_A_DELETION, Recovery.PROMISE);
+    }
+
     private static void assertCaught(UnaryOperator<Platform> bug, Act act, Checker checker) {
+        assertCaught(bug, act, checker.name());
+    }
+
+    private static void assertCaught(UnaryOperator<Platform> bug, Act act, String checker) {
 
         OptionalLong caught = LongStream.range(0, SEEDS)
                 .filter(seed -> Simulation.run(new Scenario(seed, TOPOLOGY, List.of(act)), bug).violations().stream()
-                        .anyMatch(violation -> violation.promise().equals(checker.name())))
+                        .anyMatch(violation -> violation.promise().equals(checker)))
                 .findFirst();
         assertThat(caught).as("a seed in which %s catches the bug", checker).isPresent();
         System.out.println(checker + " caught the bug with seed " + caught.getAsLong());
