@@ -45,10 +45,19 @@ public final class LogReader {
                 }
                 reader = new SegmentReader(platform, catalog, segment, bookies.nearestFirst(segment.nodes()));
             }
-            if (entryId == 0) {
-                entryId = fromMark > catalog.trimmed().mark() ? reader.seek(fromMark, segment.last()) : 1;
+            Entry entry;
+            try {
+                if (entryId == 0) {
+                    entryId = fromMark > catalog.trimmed().mark() ? reader.seek(fromMark, segment.last()) : 1;
+                }
+                entry = reader.read(entryId, segment.last());
+            } catch (TercetException failed) {
+                if (catalog.lists(segment.ledger())) {
+                    throw failed;
+                }
+                // A repair or a trim has deleted the ledger meanwhile, so the failure says nothing about the record.
+                continue;
             }
-            Entry entry = reader.read(entryId, segment.last());
             entryId++;
             if (entry.part() != parts.size()) {
                 parts.clear();

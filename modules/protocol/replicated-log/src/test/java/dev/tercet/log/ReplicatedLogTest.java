@@ -1,5 +1,6 @@
 package dev.tercet.log;
 
+import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -152,6 +153,31 @@ class ReplicatedLogTest {
     }
 
     /** Neither copy is whole, in the closed segment or the open one, and no node restarts. */
+    @Test
+    void aReaderFollowsASegmentThatIsRepairedWhileItWaits() {
+        try (Writers writers = new Writers(9, Topologies.of(3, 2))) {
+            boolean[] isReplaced = {false};
+            writers.interceptLedgers = real -> (Ledgers) Proxy.newProxyInstance(
+                    Ledgers.class.getClassLoader(), new Class<?>[] {Ledgers.class}, (_, method, arguments) -> {
+                        boolean hangs = !isReplaced[0] && writers.world.whoRuns().endsWith(" reader");
+                        return hangs ? new CompletableFuture<>() : method.invoke(real, arguments);
+                    });
+            writers.rolling = new ReplicatedLog.Rolling(3_600_000, 2L * Tuning.SHIPPED.log().entryBytes);
+            Writers.Writer writer = writers.takeOver("a-2");
+            writers.write(writer, 0, 70);
+            writer.machine().disk().damageLedgers(entry -> entry == 40);
+            assertThat(writers.world.runUntil(() -> !writer.log().isRedundant(), 40_000))
+                    .isTrue();
+
+            writers.world.onDeletion((_, _) -> isReplaced[0] = true);
+            CompletableFuture<LogRecord> first = new CompletableFuture<>();
+            writer.platform()
+                    .scope()
+                    .spawn("reader", () -> first.complete(writer.log().read(0).next()));
+            assertThat(writers.world.await(first).mark()).isZero();
+        }
+    }
+
     @Test
     void aScrubMendsEachCopyFromTheOther() {
         try (Writers writers = new Writers(9, Topologies.of(3, 2))) {

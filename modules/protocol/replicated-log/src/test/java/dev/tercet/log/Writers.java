@@ -1,5 +1,7 @@
 package dev.tercet.log;
 
+import dev.tercet.platform.Ledgers;
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.cluster.ClusterRecord;
@@ -35,6 +37,7 @@ final class Writers implements AutoCloseable {
 
     final World world;
     ReplicatedLog.Rolling rolling = new ReplicatedLog.Rolling(30_000, 64 << 20);
+    UnaryOperator<Ledgers> interceptLedgers = UnaryOperator.identity();
     private final Map<String, Membership> memberships = new TreeMap<>();
     private final ClusterRecord record;
     private int boots;
@@ -68,7 +71,7 @@ final class Writers implements AutoCloseable {
 
     CompletableFuture<Writer> startTakeover(String node) {
         Machine machine = world.machine(node);
-        Platform platform = machine.platform();
+        Platform platform = machine.platform().withLedgers(interceptLedgers.apply(machine.platform().ledgers()));
         Membership membership = memberships.get(node);
         return machine.start(() -> new Writer(
                 machine,
