@@ -31,9 +31,9 @@ it counts can be asked directly. `Recount` finds triangles with three nested loo
 
 | Family | Seeds from | Acts | Tuning | Default set | Quick set |
 |---|--:|---|---|--:|--:|
-| Basic | 0 | The first table below | Shipped | 512 | 16 |
-| Combined | 1,000,000 | The second table | Drawn for odd seeds | 256 | 12 |
-| Tuned | 2,000,000 | The first table | Drawn | 128 | 6 |
+| Basic | 0 | The first table below | Shipped | 2,048 | 16 |
+| Combined | 1,000,000 | The second table | Drawn for odd seeds | 768 | 12 |
+| Tuned | 2,000,000 | The first table | Drawn | 256 | 6 |
 
 ```
 bin/test -pl :tercet-simulation -am -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false    # the default set
@@ -127,7 +127,8 @@ the lanes before the logs are synced, and 1 the one that switches generations to
 | 300 cramped | 2 | [Two clocks after a cold start](bugs/two-clocks-after-a-cold-start.md), and a listing that outlasted a history of six seconds, which was the audit's fault. |
 | 90 with damage | 5 | Four stalled because a log file that had lost both of its labels was given up whole; its records are now salvaged. One ended with a lane short of a copy, before ledgers were scrubbed. |
 | 110 of `OLD_FILES_AMONG_NEW` | 3 | [Two snapshots were mixed](bugs/two-snapshots-mixed.md). |
-| 300 combined | 1 | A wrong clock that moved between sites set the time at a cold start. |
+| 300 combined | 1 | [A wrong clock that moved between sites](bugs/wrong-clocks-in-a-split.md) set the time at a cold start. |
+| 896 of all families | 1 | [A repair made a reader believe that receipts were lost](bugs/repair-under-a-reader.md). |
 
 A basic seed costs 3 to 4 s of CPU for about 60 virtual seconds. The profile is flat: no method has more than 5% of it. Skipping
 the encoding of messages would gain little, and would let nodes share objects.

@@ -1,6 +1,5 @@
 package dev.tercet.log;
 
-import java.lang.reflect.Proxy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +10,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.tuning.Tuning;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -159,7 +159,8 @@ class ReplicatedLogTest {
             boolean[] isReplaced = {false};
             writers.interceptLedgers = real -> (Ledgers) Proxy.newProxyInstance(
                     Ledgers.class.getClassLoader(), new Class<?>[] {Ledgers.class}, (_, method, arguments) -> {
-                        boolean hangs = !isReplaced[0] && writers.world.whoRuns().endsWith(" reader");
+                        boolean hangs =
+                                !isReplaced[0] && writers.world.whoRuns().endsWith(" reader");
                         return hangs ? new CompletableFuture<>() : method.invoke(real, arguments);
                     });
             writers.rolling = new ReplicatedLog.Rolling(3_600_000, 2L * Tuning.SHIPPED.log().entryBytes);

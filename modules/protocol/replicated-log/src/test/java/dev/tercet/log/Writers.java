@@ -1,7 +1,5 @@
 package dev.tercet.log;
 
-import dev.tercet.platform.Ledgers;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.cluster.ClusterRecord;
@@ -12,6 +10,7 @@ import dev.tercet.fakes.World;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -71,7 +71,8 @@ final class Writers implements AutoCloseable {
 
     CompletableFuture<Writer> startTakeover(String node) {
         Machine machine = world.machine(node);
-        Platform platform = machine.platform().withLedgers(interceptLedgers.apply(machine.platform().ledgers()));
+        Platform platform = machine.platform()
+                .withLedgers(interceptLedgers.apply(machine.platform().ledgers()));
         Membership membership = memberships.get(node);
         return machine.start(() -> new Writer(
                 machine,

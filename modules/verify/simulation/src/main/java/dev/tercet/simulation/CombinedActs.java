@@ -134,8 +134,7 @@ final class CombinedActs {
         List<Runnable> flips = new ArrayList<>();
         for (List<Machine> group : shuffled(groups)) {
             List<Map<String, Integer>> before = group.stream()
-                    .map(machine ->
-                            flips.isEmpty() ? Map.<String, Integer>of() : harm.sizes(machine))
+                    .map(machine -> flips.isEmpty() ? Map.<String, Integer>of() : harm.sizes(machine))
                     .toList();
             cluster.sleep(APART_MILLIS);
             for (int i = 0; i < group.size(); i++) {

@@ -135,7 +135,11 @@ final class DiskHarm {
             if (from < to) {
                 flipped.put(
                         path,
-                        cluster.random.ints(bitsPerFile, from, to).sorted().boxed().toList());
+                        cluster.random
+                                .ints(bitsPerFile, from, to)
+                                .sorted()
+                                .boxed()
+                                .toList());
             }
         });
         flipped.forEach(

@@ -1,10 +1,10 @@
 package dev.tercet.simulation;
 
-import dev.tercet.platform.Disk;
 import dev.tercet.feed.Chunk;
 import dev.tercet.model.Sections;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Disk;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Network.Inbound;
@@ -100,7 +100,8 @@ final class PlantedBugs {
 
     /** Files are never synced, so whatever is deleted because they are durable was the last copy. */
     static Platform skipSyncs(Platform platform) {
-        return platform.withDisk(intercept(Disk.class, platform.disk(), "open", (_, file) -> new UnsyncedFile((Disk.File) file)));
+        return platform.withDisk(
+                intercept(Disk.class, platform.disk(), "open", (_, file) -> new UnsyncedFile((Disk.File) file)));
     }
 
     private record UnsyncedFile(Disk.File file) implements Disk.File {
