@@ -22,7 +22,7 @@ public record ClusterFile(@Nullable String token, @Nullable String ca, List<Node
     public static final String NAME = "cluster.json";
 
     /** @param pid of the node's latest process, which may have been killed since */
-    public record Node(String name, String site, Long pid, String url, String data) {}
+    public record Node(String name, String site, @Nullable Long pid, String url, String data) {}
 
     public static ClusterFile read(Path directory) {
         try {

@@ -1,5 +1,6 @@
 package dev.tercet.local;
 
+import static java.util.Objects.requireNonNull;
 import dev.tercet.api.Role;
 import dev.tercet.bookkeeper.Password;
 import dev.tercet.client.ClusterFile;
@@ -206,7 +207,7 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
     /** The cluster keeps its token, which never expires and has no quota, for as long as it keeps its key. */
     private String token() throws IOException {
         if (Files.exists(folder.root().resolve(ClusterFile.NAME))) {
-            String present = ClusterFile.read(folder.root()).token();
+            String present = requireNonNull(ClusterFile.read(folder.root()).token());
             try {
                 Tokens.load(folder.secrets()).verify(present);
                 return present;
