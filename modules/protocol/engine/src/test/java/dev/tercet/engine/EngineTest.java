@@ -28,9 +28,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whole engines on the simulated runtime, through each kind of change, checked against a clique's known counts. */
+@Tag("slow")
 class EngineTest {
     private final Topology topology = Topologies.of(4, 3);
     private final World world = new World(11, topology).bootAll();

@@ -20,9 +20,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What a restart costs. The graph is small, so the tests count work, or make it slow. */
+@Tag("slow")
 class RestartTest {
     private static final long SNAPSHOT_MILLIS = 35_000;
     private static final long LOAD_MILLIS = 120_000;

@@ -1,5 +1,7 @@
 package dev.tercet.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tercet.client.ClusterFile;
 import java.io.File;
 import java.io.IOException;
@@ -18,11 +20,12 @@ record Usage(long cpuMs, long residentBytes, long diskBytes) {
         long residentBytes = 0;
         long diskBytes = 0;
         for (ClusterFile.Node node : cluster.nodes()) {
-            cpuMs += ProcessHandle.of(node.pid())
+            long pid = requireNonNull(node.pid());
+            cpuMs += ProcessHandle.of(pid)
                     .flatMap(process -> process.info().totalCpuDuration())
                     .orElseThrow(() -> new IOException("node " + node.name() + " has stopped"))
                     .toMillis();
-            for (String line : Files.readAllLines(Path.of("/proc", node.pid().toString(), "status"))) {
+            for (String line : Files.readAllLines(Path.of("/proc", Long.toString(pid), "status"))) {
                 residentBytes += line.startsWith("VmRSS:") ? 1024 * Long.parseLong(line.replaceAll("\\D", "")) : 0;
             }
             diskBytes += sizeOf(new File(node.data()));

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SecretsCommandsTest {
-    private static final String EXAMPLE = "--config=../../deploy/five-sites.json";
+    private static final String EXAMPLE = "--config=../../../deploy/five-sites.json";
 
     @TempDir
     Path secrets;

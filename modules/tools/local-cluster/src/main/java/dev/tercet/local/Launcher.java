@@ -1,6 +1,7 @@
 package dev.tercet.local;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.tercet.api.Role;
 import dev.tercet.bookkeeper.Password;
 import dev.tercet.client.ClusterFile;
