@@ -41,7 +41,7 @@ to a fresh ledger in three round trips and always beat a takeover of five. That 
 | Takeover, the writer's bookie dead | 250 ms | 1,369 ms | `aTakeoverDoesNotWaitForTheDeadBookie` |
 | Power loss of an owner until a batch is acknowledged | 40 ms | 1,845 ms | `aBatchRidesOutATakeover...` |
 | Slowest confirmation, rolls included | 40 / 250 ms | 78 / 513 ms | `theWriterLeaves...`, `tenMinutes...` |
-| Slowest confirmation, partner paused / starved | 40 ms | 1,842 / 1,955 ms | `theWriterLeaves...` |
+| Slowest confirmation, partner paused / starved, before [slow bookies got more time](striping.md) | 40 ms | 1,842 / 1,955 ms | `theWriterLeaves...` |
 | Bytes to the partner site, per encoded byte, without references | | 2.007 | `aRecordCrossesToThePartnerOnce` |
 | The same, when it reads its own copy | | 1.007 | the same |
 

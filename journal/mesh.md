@@ -53,7 +53,7 @@ across broken streams.
 
 The same logs showed why a starved link was the simulation's worst single fault. The lanes' readers found it slow and left
 it; only then did the credits have a backlog, and their readers had to find it out again. Now a complaint is gossiped
-(`SlowLinks`), and all feeds at both ends prefer a path without one. Over 1,200 seeds of `LINK_FAULT` alone:
+(now part of [`LinkHealth`](link-health.md)), and all feeds at both ends prefer a path without one. Over 1,200 seeds of `LINK_FAULT` alone:
 
 | | Runs with T 9 s old or more | Worst |
 |---|--:|--:|
@@ -62,7 +62,7 @@ it; only then did the credits have a backlog, and their readers had to find it o
 | A stream that is opened again gets only the rest of the wait | 40 | 14.0 s |
 | And shared complaints | 9 | 12.6 s |
 
-The price: a wrong complaint moves all of a link's feeds to a detour for 20 s, not just one.
+The price: a wrong complaint moves all of a link's feeds to a detour for at least 20 s, not just one.
 
 ## What it does not do
 
