@@ -30,4 +30,4 @@ verify their copies where they lie, past the read cache, so no entries cross the
 whichever bookie has the entry.
 
 **Kept as** `IoErrorTest` with real nodes; `LedgersTest.anIoErrorIsNotTakenForDamage`, `aDamagedLengthDoesNotExhaustTheMemory` and `aScrubFindsDamageThatTheReadCacheHides`, and
-`ReplicatedLogTest.aScrubMendsEachCopyFromTheOther`.
+`ReplicatedLogTest.aScrubRepairsEachCopyFromTheOther`.

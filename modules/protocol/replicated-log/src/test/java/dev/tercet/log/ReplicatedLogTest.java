@@ -180,7 +180,7 @@ class ReplicatedLogTest {
     }
 
     @Test
-    void aScrubMendsEachCopyFromTheOther() {
+    void aScrubRepairsEachCopyFromTheOther() {
         try (Writers writers = new Writers(9, Topologies.of(3, 2))) {
             writers.rolling = new ReplicatedLog.Rolling(3_600_000, 4L * Tuning.SHIPPED.log().entryBytes);
             Writers.Writer writer = writers.takeOver("a-2");

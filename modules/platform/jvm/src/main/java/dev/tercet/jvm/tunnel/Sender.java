@@ -10,30 +10,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * The sending half of one direction of a tunnel. It has no thread, socket or clock of its own.
  *
- * <p>TCP still does the congestion control, and delivers every frame in the end. This class only makes it sooner:
+ * <p>TCP still does the congestion control, and delivers every frame in the end. This class only makes that happen sooner:
  *
  * <ol>
  *   <li>Each piece goes on the stripe with the least in flight. No stripe is given more than it has lately carried in
  *       about two round trips, so a backlog waits here, where new stripes can still share it.
  *   <li>A piece that is late is sent again on a stripe that is not, so a lost packet costs about one round trip however
- *       TCP fares with it.
+ *       long TCP takes to recover.
  *   <li>While pieces are late, it asks for enough stripes that each carries no more than a fresh connection may send at
- *       once. A clean link is never late, and keeps its one stripe.
+ *       once. While none are late, it keeps its one stripe.
  * </ol>
  *
  * <p>On a link that is simply too narrow, everything is late and neither remedy helps. So resends are rationed, and
- * stripes are added quickly only while some full frames still arrive on time.
+ * stripes are added quickly only while some full frames still arrive on time ({@link StripeCount}).
  */
 final class Sender {
     interface Wire {
         void write(int stripe, Frame.Data data);
     }
 
-    /** About TCP's initial window of ten packets. CUBIC's window seldom falls below that, even at 1% loss. */
+    /** About TCP's initial window of ten packets, which is also what CUBIC averages at 1% loss. */
     private static final int STRIPE_BYTES = 16 << 10;
-
-    /** Allows for jitter, and for an acknowledgement that waits for the receiver's next tick. */
-    private static final long SLACK_MILLIS = 2 * Tunnel.TICK_MILLIS;
 
     private static final int MIN_WINDOW_BYTES = 3 * Frame.MAX_PAYLOAD_BYTES;
 
@@ -42,12 +39,6 @@ final class Sender {
 
     private static final int SENT_BYTES_PER_RESENT_BYTE = 4;
     private static final int MAX_RESEND_BUDGET_BYTES = 1 << 20;
-    private static final int MAX_GROWTH = 8;
-    private static final int FEW_STRIPES = 3;
-    private static final long SLOW_GROWTH_MILLIS = 10_000;
-
-    /** The shortest round trip is forgotten at this rate, in case the link's route has become longer. */
-    private static final double FORGETTING = 0.001;
 
     private static final class Piece {
         final Frame.Data data;
@@ -85,23 +76,19 @@ final class Sender {
     private final Map<Integer, Stripe> stripes = new TreeMap<>();
     private final Deque<byte[]> waiting = new ArrayDeque<>();
     private final Deque<Piece> unacknowledged = new ArrayDeque<>();
+    private final RoundTrips roundTrips = new RoundTrips();
+    private final StripeCount count;
     private long nextNumber;
     private long consumed;
-    private double shortestMillis = Double.POSITIVE_INFINITY;
     private long tickedMillis;
     private long resendBudgetBytes = MAX_RESEND_BUDGET_BYTES;
-    private int stripesWanted = 1;
-    private long grownMillis;
-    private long arrivedMillis;
-    private long promptMillis;
-    private boolean linkHasRoom = true;
 
     /** @param onResend is told the size of each piece that is sent again */
     Sender(Wire wire, IntConsumer onResend, long nowMillis) {
         this.onResend = onResend;
         this.wire = wire;
         this.tickedMillis = nowMillis;
-        this.grownMillis = nowMillis;
+        this.count = new StripeCount(nowMillis);
     }
 
     void addStripe(int index, long nowMillis) {
@@ -120,7 +107,7 @@ final class Sender {
     }
 
     int stripesWanted() {
-        return stripesWanted;
+        return count.wanted();
     }
 
     /** Acknowledgements may come in any order. */
@@ -141,7 +128,7 @@ final class Sender {
     }
 
     void tick(long nowMillis) {
-        shortestMillis += (nowMillis - tickedMillis) * FORGETTING;
+        roundTrips.age(nowMillis - tickedMillis);
         // A byte for each millisecond, so that a stream that is stuck behind a dead stripe still earns a resend.
         earn(nowMillis - tickedMillis);
         tickedMillis = nowMillis;
@@ -159,13 +146,13 @@ final class Sender {
                 Stripe stripe = leastLoaded(nowMillis);
                 if (stripe == null
                         || isStalled(stripe, nowMillis)
-                        || isCongested()
+                        || roundTrips.showCongestion()
                         || piece.bytes() > resendBudgetBytes) {
                     break;
                 }
                 // Half of the budget is reserved for the pieces that have held the stream up longest.
                 if (resendBudgetBytes > MAX_RESEND_BUDGET_BYTES / 2
-                        || nowMillis - piece.firstSentMillis > 2 * lateMillis()) {
+                        || nowMillis - piece.firstSentMillis > 2 * roundTrips.lateMillis()) {
                     resendBudgetBytes -= piece.bytes();
                     onResend.accept(piece.bytes());
                     write(stripe, piece, nowMillis);
@@ -201,32 +188,22 @@ final class Sender {
         stripe.inFlightBytes -= copy.piece.bytes();
         copy.piece.arrived = true;
         long tookMillis = Math.max(1, nowMillis - copy.sentMillis);
-        shortestMillis = Math.min(shortestMillis, tookMillis);
-        double allowedMillis = 2 * shortestMillis + QUEUE_MILLIS;
+        roundTrips.add(tookMillis, nowMillis);
+        double allowedMillis = 2 * roundTrips.shortestMillis() + QUEUE_MILLIS;
         long carriedBytes = (long) (copy.aheadBytes * allowedMillis / tookMillis);
         stripe.windowBytes = Math.max(carriedBytes, tookMillis > allowedMillis ? MIN_WINDOW_BYTES : stripe.windowBytes);
-        arrivedMillis = nowMillis;
-        if (!isLate(copy.sentMillis, nowMillis)) {
-            promptMillis = nowMillis;
+        if (copy.piece.bytes() == Frame.MAX_PAYLOAD_BYTES && !isLate(copy.sentMillis, nowMillis)) {
+            count.fullFrameWasOnTime(copy.sentMillis);
         }
-        linkHasRoom |= copy.sentMillis >= grownMillis
-                && copy.piece.bytes() == Frame.MAX_PAYLOAD_BYTES
-                && !isLate(copy.sentMillis, nowMillis);
     }
 
     private void grow(long nowMillis) {
         int inFlightBytes = stripes.values().stream()
                 .mapToInt(stripe -> stripe.inFlightBytes)
                 .sum();
-        int enough = isFull() ? Frame.MAX_STRIPES : Math.min(2 + inFlightBytes / STRIPE_BYTES, Frame.MAX_STRIPES);
-        boolean mayGrow =
-                linkHasRoom ? 2 * stripes.size() > stripesWanted : nowMillis - grownMillis >= SLOW_GROWTH_MILLIS;
-        if (enough > stripesWanted && mayGrow) {
-            stripesWanted = Math.min(enough, linkHasRoom ? MAX_GROWTH * stripesWanted : stripesWanted + 1);
-            grownMillis = nowMillis;
-            // Small frames say nothing about the link's width, but neither do a few stripes for them harm it.
-            linkHasRoom = stripesWanted <= FEW_STRIPES;
-        }
+        // One stripe beyond those that the load needs is there for resends.
+        int enough = isFull() ? Frame.MAX_STRIPES : 2 + inFlightBytes / STRIPE_BYTES;
+        count.growToward(enough, stripes.size(), nowMillis);
     }
 
     /** Null if no stripe has room. */
@@ -250,17 +227,8 @@ final class Sender {
         return !stripe.inFlight.isEmpty() && isLate(stripe.inFlight.getFirst().sentMillis, nowMillis);
     }
 
-    /** While frames keep arriving but none on time, the link has a queue, and a resend would only lengthen it. */
-    private boolean isCongested() {
-        return arrivedMillis - promptMillis > 2 * lateMillis();
-    }
-
     private boolean isLate(long sentMillis, long nowMillis) {
-        return nowMillis - sentMillis > lateMillis();
-    }
-
-    private double lateMillis() {
-        return shortestMillis * 9 / 8 + SLACK_MILLIS;
+        return nowMillis - sentMillis > roundTrips.lateMillis();
     }
 
     private void earn(long bytes) {
