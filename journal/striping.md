@@ -37,7 +37,7 @@ gRPC and BookKeeper dial a local port in place of a node at another site. `jvm.t
 far node puts them in order and hands them to the port that was wanted. TLS runs inside, from end to end. ZooKeeper's traffic is small and goes directly.
 
 A tunnel begins with one connection, and adds more only while frames are late, up to 64. It keeps them until it closes. Small calls have a tunnel of their own, as they had a connection.
-All tunnels share one thread. At full rate and 0.1% loss a node had 50 to 240 connections to other sites. Two fault tests on one machine had 276 and 535 in their whole clusters.
+All tunnels share one thread. At full rate and 0.1% loss a node had 50 to 320 connections to other sites. Two fault tests on one machine had 276 and 535 in their whole clusters.
 
 A narrow link makes every frame late too, and neither remedy helps there. So resends are held to a quarter of the traffic and stop while nothing arrives
 on time, and stripes are added quickly only while some full frames do.
@@ -56,7 +56,8 @@ All of these were at 1% loss, in runs of 90 s at 2M records/s.
 
 ## Results, and what is left
 
-[performance.md](../docs/performance.md#on-an-ordinary-wan) has the cluster's figures.
+[performance.md](../docs/performance.md#on-an-ordinary-wan) has the cluster's figures. The first version of the tunnel, in two runs of 90 s, had a p99 of 1.96 s with stock settings
+at 0.1% loss, and 3.04 s with the shipped ones at 1%. Without the first 10 s, those were 1.32 and 2.48 s. So the later changes did nothing for a steady load; they are for what happens after a slow moment.
 
 - A tunnel needs 1.5 to 2 s to reach full speed from cold, so the first seconds of a sudden load, and a change of route, cost more than on a clean link.
 - At 1% loss, pings are sometimes late enough that a working path is relayed for a moment: about ten times in a run, mostly while the nodes start.
