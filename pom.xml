@@ -13,6 +13,7 @@
     <module>modules/core/api</module>
     <module>modules/core/planner</module>
     <module>modules/core/kernel</module>
+    <module>modules/core/graph</module>
     <module>modules/platform/interfaces</module>
     <module>modules/platform/fakes</module>
     <module>modules/platform/jvm</module>
@@ -127,6 +128,11 @@
       <dependency>
         <groupId>dev.tercet</groupId>
         <artifactId>tercet-kernel</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tercet</groupId>
+        <artifactId>tercet-graph</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

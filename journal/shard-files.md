@@ -1,0 +1,37 @@
+# Shard files
+
+**The running cluster does not use this yet.** `modules/core/graph` is the first layer of a new storage. It is tested and measured by itself, with no network, log or tally.
+
+**Problem.** Today's graph is all in memory, and every slice reads every new edge. So 100 billion edges would need hundreds of mostly idle machines, a change of shape recounts everything, and nothing can be removed.
+
+## The design
+
+A subscriber's row lies in one of a fixed number of shards. A shard is one immutable file and a delta in memory. An edge is deduplicated at its smaller end, and one of its two rows travels to the other.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| Files for a shard | One, rewritten | Levels | Every row grows all the time, so it would be in every level, and cost a read in each |
+| Code for a row | Elias-Fano runs, broken at gaps of 2^30 | Varint gaps; fixed widths | It can be searched without unpacking, and a 15-digit number costs only its own 7 bytes |
+| A row at a page's end | Split | Moved to the next page | Moving would waste half a row in each page, about 8% at degree 200. A fence names a neighbour as well as a key, so a lookup still reads one page |
+| What a page's CRC covers | Its bytes, place, shard, classes, epoch and seed | Its bytes | A misplaced or stale page is damage too. Replicas that rewrite at one epoch get the same bytes, so a repair copies one page |
+| A removal in the delta | Stored like an insertion; each layer flips what it lists | A state for each entry | One routine serves the file, both deltas and the epoch's own changes. The running checksum is signed, so a wrong flip is caught at the next rewrite |
+| When a shard changes | In the last step | Entry by entry, tagged with epochs | A pass that meets a damaged page is dropped and repeated, and there is nothing to undo |
+| The row in a message | Merged, and packed afresh | The file's bytes and the delta's | It costs CPU, but replicas send the same bytes whenever they rewrote, so a reader can change replica at any message |
+| Resident files | A cache as large as the files | Memory mapping | One path, each page verified once, and a simulated disk can serve it |
+| Long rows | The lighter end ships, in up to three rounds | The larger number always ships back | With two rounds, a hub would ship its whole row for each edge to another long row |
+
+## Why each triangle is credited once
+
+Take one half-epoch at one site. G is the graph before it, and C the edges that change: all absent from G if they arrive, all in G if they depart. Order edges by (smaller number, larger number).
+
+1. *The reference.* Change the edges of C one at a time, **greatest first**, and let each credit (or debit) the common neighbours of its ends at that moment. A triangle that appears is credited by the last of its edges to arrive,
+   which is its **least new edge**. One that disappears is debited by the first to go, its **greatest departing edge**. No other triangle is touched. This is the closing-edge rule, with the order inside an epoch reversed.
+2. *What an edge sees.* Of two edges x-y and x-w, x-w is the greater exactly if w > y. (If both are above x, or both below, the pairs differ only in w and y. Otherwise the one below x makes the lesser edge.)
+   So when x-y's turn comes, the row of x is its row in G with the changes to neighbours above y made. `Intersector` uses just these two rows, and so may take the edges in any order.
+3. *Each shard knows enough.* For u < v, the changes in u's row above v are all edges whose smaller end is u, and u's shard finds those itself. So it can ship in the first round, before it hears from anybody.
+   Every other row is used only after the first round's messages from all groups, which bring all reverse entries.
+4. *One shard.* An edge is offered once, by its smaller end. An offer with a row is intersected and ends there; one without is answered by exactly one offer; the third round's always have a row.
+   The choices compare weights: a degree in G, plus the changes known in that round. Neither depends on pages, cache, rewrites or grouping.
+5. *One site.* The plan gives the triangle's triple to one site, which holds its three classes. Other classes that the site holds change weights, but no triangle of that triple.
+
+**A wrong guess.** Departures looked like arrivals run backwards, with the least edge debiting. But that edge must not see u's other departing edges *below* it, and u's shard has not heard of those when it ships. Turning only the sign, and keeping the order, needs no further round.

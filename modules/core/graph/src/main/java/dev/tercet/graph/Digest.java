@@ -1,0 +1,16 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.Numbers;
+
+/**
+ * The number of a shard's entries, and a checksum of them that does not depend on their order or encoding. A shard
+ * carries it from epoch to epoch, so a rewrite can be checked and replicas can be compared at any epoch.
+ */
+public record Digest(long entries, long checksum) {
+    private static final long SALT = 0x5465726365743031L;
+
+    /** What one entry adds to the checksum. */
+    static long hash(long key, long neighbour) {
+        return Numbers.hash(neighbour, Numbers.hash(key, SALT));
+    }
+}

@@ -1,0 +1,28 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.Numbers;
+
+/**
+ * Says what a shard file holds. A file's bytes follow from its identity and its entries alone, so replicas that rewrite
+ * at the same epoch get the same file, and can repair each other page by page.
+ *
+ * @param classes a bit for each edge class that the file holds
+ * @param epoch the last one whose changes are in the file
+ */
+public record FileIdentity(Sharding sharding, int shard, long classes, long epoch) {
+    public FileIdentity {
+        if (shard < 0 || shard >= sharding.shards() || epoch < 0) {
+            throw new IllegalArgumentException("there is no shard " + shard + " at epoch " + epoch);
+        }
+    }
+
+    boolean holds(int edgeClass) {
+        return (classes >>> edgeClass & 1) != 0;
+    }
+
+    /** Mixed into a page's CRC, so that a page from another place, shard, duty or rewrite counts as damaged. */
+    int salt(int page) {
+        long hash = Numbers.hash((long) sharding.shards() << Integer.SIZE | shard, sharding.seed());
+        return (int) Numbers.hash(epoch, Numbers.hash(classes, hash)) + page;
+    }
+}

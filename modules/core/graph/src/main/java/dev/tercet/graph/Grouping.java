@@ -1,0 +1,41 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.Edges;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Which group runs each of a site's shards. All groups must use the same one for a half-epoch.
+ *
+ * @param groupOfShard from 0 to one less than the number of groups
+ * @param longRow a row of greater weight is not shipped unasked. It decides which shard credits a triangle, so all
+ *     replicas must agree on it.
+ */
+public record Grouping(Sharding sharding, int groups, int[] groupOfShard, int longRow) {
+    /** About one page. Up to here, shipping a row costs less than reading it again in a later round. */
+    public static final int USUAL_LONG_ROW = 1024;
+
+    public Grouping {
+        groupOfShard = groupOfShard.clone();
+        if (groupOfShard.length != sharding.shards()
+                || !Arrays.stream(groupOfShard).allMatch(group -> group >= 0 && group < groups)) {
+            throw new IllegalArgumentException("each shard needs one of the " + groups + " groups");
+        }
+    }
+
+    /** Splits records among the groups that deduplicate them: those of their first, smaller numbers. */
+    public List<Edges> deal(Edges records) {
+        List<Edges> dealt = Stream.generate(() -> new Edges(records.size() / groups))
+                .limit(groups)
+                .toList();
+        for (int i = 0; i < records.size(); i++) {
+            dealt.get(groupOf(records.first(i))).add(records.first(i), records.second(i));
+        }
+        return dealt;
+    }
+
+    int groupOf(long number) {
+        return groupOfShard[sharding.shardOfNumber(number)];
+    }
+}

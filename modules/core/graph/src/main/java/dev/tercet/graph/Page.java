@@ -1,0 +1,109 @@
+package dev.tercet.graph;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/**
+ * The layout of a page. Every page of a file starts with a CRC-32C of its other bytes, XORed with
+ * {@link FileIdentity#salt}. A data page goes on as follows, in little-endian order.
+ *
+ * <pre>
+ * 0     4       6            8                  8 + 8 * rows
+ * | CRC | rows  | run bytes  | directory        | runs, row after row | zeros |
+ *
+ * directory word = key (bits 0-49) | where the row's runs start, counted from the first run (bits 50-63)
+ * </pre>
+ *
+ * Keys ascend. The last row may go on in the next page. The header says where the runs end, so that retention can put
+ * a column of ages behind them, one for each entry in order, without moving anything else.
+ */
+final class Page {
+    static final int BYTES = 4096;
+    static final int CRC_BYTES = 4;
+    static final int DIRECTORY_AT = 8;
+
+    private static final int ROWS_AT = 4;
+    private static final int RUN_BYTES_AT = 6;
+    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final ValueLayout.OfChar CHAR = ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+    private Page() {}
+
+    /** A page of zeros, ready to be filled from just behind its CRC. */
+    static ByteBuffer blank() {
+        return ByteBuffer.allocate(BYTES).order(ByteOrder.LITTLE_ENDIAN).position(CRC_BYTES);
+    }
+
+    /** The bytes behind the CRC. */
+    static ByteBuffer body(MemorySegment page) {
+        return page.asByteBuffer().order(ByteOrder.LITTLE_ENDIAN).position(CRC_BYTES);
+    }
+
+    static byte[] seal(ByteBuffer page, int salt) {
+        return page.putInt(0, crc(page.position(CRC_BYTES)) ^ salt).array();
+    }
+
+    static boolean isIntact(MemorySegment page, int salt) {
+        return page.byteSize() == BYTES && page.get(INT, 0) == (crc(body(page)) ^ salt);
+    }
+
+    static ByteBuffer of(LongList directory, RunWriter runs) {
+        ByteBuffer page = blank().putChar((char) directory.size).putChar((char) runs.size);
+        for (int row = 0; row < directory.size; row++) {
+            page.putLong(directory.values[row]);
+        }
+        return page.put(runs.bytes, 0, runs.size);
+    }
+
+    static long directoryWord(long key, int runsStart) {
+        return key | (long) runsStart << Sharding.KEY_BITS;
+    }
+
+    static int rows(MemorySegment page) {
+        int rows = page.get(CHAR, ROWS_AT);
+        Corrupt.unless(DIRECTORY_AT + Long.BYTES * rows <= BYTES, "a page's directory is too long");
+        return rows;
+    }
+
+    static long key(MemorySegment page, int row) {
+        return directoryWord(page, row) & Sharding.KEY_MASK;
+    }
+
+    /** The key's place in the directory, or -1. */
+    static int find(MemorySegment page, long key) {
+        int row = 0;
+        int rows = rows(page);
+        for (int length = rows; length > 1; length -= length >>> 1) {
+            int half = length >>> 1;
+            row += half & (int) (key(page, row + half - 1) - key >> 63);
+        }
+        return rows > 0 && key(page, row) == key ? row : -1;
+    }
+
+    static void loadRuns(MemorySegment page, int row, RunReader runs) {
+        int rows = rows(page);
+        int runsAt = DIRECTORY_AT + Long.BYTES * rows;
+        int start = runsStart(page, row);
+        int end = row + 1 < rows ? runsStart(page, row + 1) : page.get(CHAR, RUN_BYTES_AT);
+        Corrupt.unless(start < end && runsAt + end <= BYTES, "a row lies outside its page");
+        runs.load(page, runsAt + start, end - start);
+    }
+
+    private static int runsStart(MemorySegment page, int row) {
+        return (int) (directoryWord(page, row) >>> Sharding.KEY_BITS);
+    }
+
+    private static long directoryWord(MemorySegment page, int row) {
+        return page.get(LONG, DIRECTORY_AT + (long) Long.BYTES * row);
+    }
+
+    private static int crc(ByteBuffer body) {
+        CRC32C crc = new CRC32C();
+        crc.update(body);
+        return (int) crc.getValue();
+    }
+}

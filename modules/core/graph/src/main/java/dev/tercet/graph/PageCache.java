@@ -1,0 +1,163 @@
+package dev.tercet.graph;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps verified pages off the heap within a fixed budget, and evicts by the clock algorithm. With a budget as large as
+ * the files, every page is read once and then stays. For one thread at a time.
+ *
+ * <p>Callers first say which pages they {@link #want}, so that the missing ones are read as one batch. That is only a
+ * hint: {@link #page} reads whatever is still missing, and so no result depends on the cache.
+ */
+public final class PageCache implements AutoCloseable {
+    private static final int MIN_FRAMES = 2;
+    /** A page, and its cells in the four arrays below. */
+    private static final int FRAME_BYTES = Page.BYTES + 8 + 4 + 1 + 1;
+
+    /** Which frame holds each of a file's data pages. */
+    static final class Table {
+        private static final int ABSENT = -1;
+
+        final ShardFile file;
+        private final int[] frames;
+
+        Table(ShardFile file) {
+            this.file = file;
+            frames = new int[file.dataPages()];
+            Arrays.fill(frames, ABSENT);
+        }
+    }
+
+    private final PageReader reader;
+    private final NativeBlock memory;
+    private final @Nullable Table[] owners;
+    private final int[] pages;
+    private final boolean[] used;
+    /** Frames that wait for their read, and so may be neither evicted nor served. */
+    private final boolean[] loading;
+
+    private final LongList queue = new LongList();
+    private int hand;
+    private long reads;
+
+    public PageCache(PageReader reader, long budgetBytes) {
+        int frames = Math.toIntExact(budgetBytes / FRAME_BYTES);
+        if (frames < MIN_FRAMES) {
+            throw new IllegalArgumentException("a page cache needs " + MIN_FRAMES * FRAME_BYTES + " bytes or more");
+        }
+        this.reader = reader;
+        memory = new NativeBlock(frames, Page.BYTES);
+        owners = new Table[frames];
+        pages = new int[frames];
+        used = new boolean[frames];
+        loading = new boolean[frames];
+    }
+
+    /** What the cache takes when it is full, which is never more than its budget. */
+    public long bytes() {
+        return (long) pages.length * FRAME_BYTES;
+    }
+
+    /** How many pages it has read so far. */
+    public long reads() {
+        return reads;
+    }
+
+    @Override
+    public void close() {
+        memory.close();
+    }
+
+    /** The hint is ignored once half of the frames are waiting, since more would only evict each other. */
+    void want(Table table, int page) {
+        if (table.frames[page] != Table.ABSENT) {
+            used[table.frames[page]] = true;
+        } else if (queue.size < pages.length / 2) {
+            enqueue(table, page);
+        }
+    }
+
+    /** The bytes are valid until the next call of this cache. */
+    MemorySegment page(Table table, int page) {
+        if (table.frames[page] == Table.ABSENT) {
+            if (queue.size > pages.length / 2) {
+                // Only a batch that failed can have left so many frames waiting.
+                fetch();
+            }
+            enqueue(table, page);
+        }
+        int frame = table.frames[page];
+        if (loading[frame]) {
+            fetch();
+            // A damaged page fails only the caller that needs it, not one that happened to share its batch.
+            if (table.frames[page] == Table.ABSENT) {
+                throw new DamagedPageException(table.file.identity().shard(), table.file.handle(), page);
+            }
+        }
+        used[frame] = true;
+        return memory.page(frame);
+    }
+
+    /** Frees the frames of a file that is no longer in use. */
+    void forget(Table table) {
+        for (int frame : table.frames) {
+            if (frame != Table.ABSENT) {
+                vacate(frame);
+            }
+        }
+    }
+
+    private void enqueue(Table table, int page) {
+        while (used[hand] || loading[hand]) {
+            used[hand] = false;
+            advanceHand();
+        }
+        vacate(hand);
+        owners[hand] = table;
+        pages[hand] = page;
+        loading[hand] = true;
+        table.frames[page] = hand;
+        queue.add(hand);
+        advanceHand();
+    }
+
+    private void fetch() {
+        List<PageReader.Read> batch = new ArrayList<>(queue.size);
+        for (int i = 0; i < queue.size; i++) {
+            int frame = (int) queue.values[i];
+            Table owner = owners[frame];
+            if (owner != null) {
+                batch.add(new PageReader.Read(owner.file.handle(), pages[frame], memory.page(frame)));
+            }
+        }
+        // If the reader throws, the frames stay queued, and the next miss asks for them again.
+        reader.read(batch);
+        reads += batch.size();
+        for (int i = 0; i < queue.size; i++) {
+            int frame = (int) queue.values[i];
+            Table owner = owners[frame];
+            loading[frame] = false;
+            if (owner != null && !owner.file.isIntact(pages[frame], memory.page(frame))) {
+                vacate(frame);
+            }
+        }
+        queue.size = 0;
+    }
+
+    private void vacate(int frame) {
+        Table owner = owners[frame];
+        if (owner != null) {
+            owner.frames[pages[frame]] = Table.ABSENT;
+        }
+        owners[frame] = null;
+        used[frame] = false;
+    }
+
+    private void advanceHand() {
+        hand = hand + 1 == pages.length ? 0 : hand + 1;
+    }
+}

@@ -1,0 +1,136 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.Credits;
+import dev.tercet.model.Edges;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One group's way through one half-epoch. In each of three rounds, every group sends one message to every group,
+ * itself included. Lists of messages are in the order of the groups. For an edge u-v with u &lt; v:
+ *
+ * <pre>
+ * {@link #deduplicate}  u's shard finds that the edge changes, and offers it with u's row, unless that is long.
+ * {@link #exchange}     v's shard notes the reverse entry, and intersects. If it got no row, it sends back
+ *                       v's row, or asks for u's if that is the lighter one.
+ * {@link #exchange}     u's shard intersects, or ships u's row after all.
+ * {@link #finish}       v's shard intersects what came last. Only now do the shards change.
+ * </pre>
+ *
+ * If a step throws, as it does for a damaged page, drop the pass. After the repair, begin the same half-epoch again,
+ * with the same records and messages. The other groups need repeat nothing.
+ */
+public final class Pass {
+    static final int ROUNDS = 3;
+    /** How many rows are looked up together. It bounds a batch of reads, and fills a fast disk's queue. */
+    static final int BATCH = 128;
+
+    private static final int OVER = -1;
+
+    /**
+     * @param credits all negative or zero for departures
+     * @param changes for the change log: one for each shard that changed
+     */
+    public record Outcome(Credits credits, List<Changes> changes) {}
+
+    private final ShardGroup group;
+    private final HalfEpoch half;
+    private final Entries changing = new Entries();
+    private final CreditSums sums;
+    /** The round whose messages were sent last. While a step runs it is OVER, and so it stays if the step fails. */
+    private int sent;
+
+    Pass(ShardGroup group, HalfEpoch half) {
+        this.group = group;
+        this.half = half;
+        sums = new CreditSums(group.grouping.sharding().seed(), half.departures() ? 0 : group.lastCredited);
+    }
+
+    /**
+     * @param records this group's share ({@link Grouping#deal}), in any order. Repeats, departures of absent edges and
+     *     classes that the shards do not hold are ignored.
+     */
+    public List<Message> deduplicate(Edges records) {
+        startStep(sent == 0);
+        Outbox outbox = new Outbox(group.grouping);
+        new Deduplicator(group, half, changing, sums).run(records, outbox);
+        return send(outbox, 1);
+    }
+
+    public List<Message> exchange(List<Message> inbox) {
+        int round = startStep(sent >= 1 && sent < ROUNDS);
+        List<Offer> offers = open(inbox, round);
+        if (round == 1) {
+            addReverseEntries(offers);
+        }
+        new Intersector(group, changing, sums).run(offers);
+        Outbox outbox = new Outbox(group.grouping);
+        new Responder(group, changing, offers).run(round + 1 < ROUNDS, outbox);
+        return send(outbox, round + 1);
+    }
+
+    public Outcome finish(List<Message> inbox) {
+        int round = startStep(sent == ROUNDS);
+        new Intersector(group, changing, sums).run(open(inbox, round));
+        group.requireBefore(half);
+        List<Changes> log = new ArrayList<>();
+        for (int from = 0, to = 0; from < changing.size(); from = to) {
+            Shard shard = group.shardOf(changing.key(from));
+            while (to < changing.size() && group.shardOf(changing.key(to)) == shard) {
+                to++;
+            }
+            Entries entries = changing.copy(from, to);
+            group.prefetch(changing.keys.values, from, to);
+            shard.apply(half, entries);
+            log.add(new Changes(shard.file().identity().shard(), half, entries));
+        }
+        Credits credits = sums.toCredits(half.sign());
+        if (!half.departures()) {
+            group.lastCredited = credits.size();
+        }
+        return new Outcome(credits, log);
+    }
+
+    private void addReverseEntries(List<Offer> offers) {
+        for (Offer offer : offers) {
+            for (long end : offer.others()) {
+                changing.add(group.grouping.sharding().key(end), offer.subscriber());
+            }
+        }
+        changing.sort();
+    }
+
+    /** A missing, repeated or stale message would miscount, so each one must be exactly the one that is due. */
+    private List<Offer> open(List<Message> inbox, int round) {
+        if (inbox.size() != group.grouping.groups()) {
+            throw new IllegalArgumentException("a round needs one message from each group");
+        }
+        List<Offer> offers = new ArrayList<>();
+        for (int sender = 0; sender < inbox.size(); sender++) {
+            Message message = inbox.get(sender);
+            if (!message.half.equals(half)
+                    || message.round != round
+                    || message.sender != sender
+                    || message.receiver != group.index) {
+                throw new IllegalArgumentException(
+                        "expected group " + sender + "'s message for round " + round + " of " + half);
+            }
+            offers.addAll(message.offers);
+        }
+        return offers;
+    }
+
+    private int startStep(boolean due) {
+        if (!due) {
+            throw new IllegalStateException("this step of " + half + " is not due");
+        }
+        int round = sent;
+        sent = OVER;
+        return round;
+    }
+
+    private List<Message> send(Outbox outbox, int round) {
+        sent = round;
+        return outbox.toMessages(half, round, group.index);
+    }
+}

@@ -1,0 +1,187 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.Homes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one shard's subscribers: a file, a frozen delta while a rewrite is due, and the active delta. It belongs
+ * to the thread that uses its cache.
+ *
+ * <pre>
+ * file + active  --freeze-->  file + frozen + active  --install-->  new file + active
+ * </pre>
+ */
+public final class Shard implements AutoCloseable {
+    private record Frozen(Delta delta, FileIdentity identity, Digest digest) {}
+
+    private final PageCache cache;
+    private FileRows stored;
+    private @Nullable Frozen frozen;
+    private Delta active;
+    private Digest digest;
+    /** No half-epoch at or before this position can be applied any more. */
+    private long position;
+
+    public Shard(ShardFile file, PageCache cache) {
+        this.cache = cache;
+        stored = new FileRows(file, cache);
+        active = new Delta();
+        digest = file.digest();
+        position = HalfEpoch.arrivalsOf(file.identity().epoch()).position();
+    }
+
+    public ShardFile file() {
+        return stored.file();
+    }
+
+    /** Of all entries as they stand now. It does not depend on when the shard was rewritten. */
+    public Digest digest() {
+        return digest;
+    }
+
+    /** The native memory of the deltas, which a rewrite gives back. */
+    public long deltaBytes() {
+        return active.bytes() + (frozen == null ? 0 : frozen.delta.bytes());
+    }
+
+    /** The heap memory that finds pages: 20 bytes for each. */
+    public long indexBytes() {
+        return stored.bytes();
+    }
+
+    /** All neighbours of one of this shard's subscribers, ascending. */
+    public long[] neighbours(long subscriber) {
+        return row(file().identity().sharding().key(subscriber), new Probe());
+    }
+
+    /**
+     * Applies a record of the change log, after a restart or a move. Records must come in order and without gaps. It
+     * skips those that the shard already has, and entries in classes that it does not hold. It reads no pages.
+     */
+    public void replay(Changes changes, Homes homes) {
+        FileIdentity identity = file().identity();
+        Entries all = changes.entries();
+        Entries held = new Entries();
+        for (int i = 0; i < all.size(); i++) {
+            Corrupt.unless(
+                    identity.sharding().shardOfKey(all.key(i)) == identity.shard(), "a change is of another shard");
+            if (identity.holds(homes.edgeClass(identity.sharding().number(all.key(i)), all.neighbour(i)))) {
+                held.add(all.key(i), all.neighbour(i));
+            }
+        }
+        if (isBefore(changes.half())) {
+            apply(changes.half(), held);
+        }
+    }
+
+    /**
+     * Sets the changes so far aside for a {@link #rewrite}. Later epochs go to a new delta.
+     *
+     * @param epoch the last one that the shard has been through, whether or not that changed it
+     */
+    public void freeze(long epoch) {
+        long end = HalfEpoch.arrivalsOf(epoch).position();
+        if (frozen != null || end < position) {
+            throw new IllegalStateException("the shard is frozen already, or is past epoch " + epoch);
+        }
+        FileIdentity old = file().identity();
+        frozen = new Frozen(active, new FileIdentity(old.sharding(), old.shard(), old.classes(), epoch), digest);
+        active = new Delta();
+        position = end;
+    }
+
+    /**
+     * Starts to merge the frozen delta into a new file. The rewrite may run on another thread, but must have stopped
+     * before {@link #install} or {@link #close} frees that delta. If it fails, start another.
+     */
+    public Rewrite rewrite(PageReader reader, PageSink sink) {
+        Frozen source = requireFrozen();
+        return Rewrite.merging(file(), reader, source.delta, source.digest, new ShardWriter(source.identity, sink));
+    }
+
+    /** Replaces the file and the frozen delta by the rewritten file, which may also come from a replica. */
+    public void install(ShardFile rewritten) {
+        Frozen source = requireFrozen();
+        Corrupt.unless(
+                rewritten.identity().equals(source.identity) && rewritten.digest().equals(source.digest),
+                "the new file of shard " + source.identity.shard() + " does not hold what was frozen");
+        stored.forget();
+        stored = new FileRows(rewritten, cache);
+        frozen = null;
+        source.delta.close();
+    }
+
+    @Override
+    public void close() {
+        stored.forget();
+        active.close();
+        if (frozen != null) {
+            frozen.delta.close();
+        }
+    }
+
+    FileRows stored() {
+        return stored;
+    }
+
+    boolean isBefore(HalfEpoch half) {
+        return position < half.position();
+    }
+
+    /** @param entries sorted; all absent if they arrive, and all present if they depart */
+    void apply(HalfEpoch half, Entries entries) {
+        long sum = 0;
+        for (int i = 0; i < entries.size(); i++) {
+            sum += Digest.hash(entries.key(i), entries.neighbour(i));
+        }
+        for (int from = 0, to; from < entries.size(); from = to) {
+            to = entries.rowEnd(from);
+            active.change(entries.key(from), entries.neighbours.values, from, to, half.sign());
+        }
+        digest = new Digest(
+                digest.entries() + (long) half.sign() * entries.size(), digest.checksum() + half.sign() * sum);
+        position = half.position();
+    }
+
+    /** By how much the deltas change the row's length. */
+    long netChange(long key) {
+        return (long) active.netChange(key) + (frozen == null ? 0 : frozen.delta.netChange(key));
+    }
+
+    long degree(long key, Probe scratch) {
+        return stored.degree(key, scratch.runs) + netChange(key);
+    }
+
+    /** Marks those of the probe's numbers that are in the row. */
+    void mark(long key, Probe probe) {
+        probe.clearMarks();
+        stored.flip(key, probe);
+        if (frozen != null) {
+            frozen.delta.flip(key, probe);
+        }
+        active.flip(key, probe);
+    }
+
+    long[] row(long key, Probe scratch) {
+        scratch.numbers.size = 0;
+        stored.appendRow(key, scratch.runs, scratch.numbers);
+        long[] row = scratch.numbers.toArray();
+        return overlay(frozen == null ? row : overlay(row, frozen.delta, key, scratch), active, key, scratch);
+    }
+
+    private static long[] overlay(long[] row, Delta delta, long key, Probe scratch) {
+        delta.read(key, scratch.unpacked);
+        if (scratch.unpacked.size == 0) {
+            return row;
+        }
+        scratch.numbers.setToDifference(row, row.length, scratch.unpacked.values, 0, scratch.unpacked.size);
+        return scratch.numbers.toArray();
+    }
+
+    private Frozen requireFrozen() {
+        if (frozen == null) {
+            throw new IllegalStateException("the shard is not frozen");
+        }
+        return frozen;
+    }
+}

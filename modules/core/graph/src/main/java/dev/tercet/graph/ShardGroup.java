@@ -1,0 +1,74 @@
+package dev.tercet.graph;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shards that one thread takes through an epoch together. They share a cache, so their reads form batches. A node
+ * runs a group for each core that it gives to the graph. A group owns nothing, and is cheap to make anew after a move.
+ */
+public final class ShardGroup {
+    final Grouping grouping;
+    final int index;
+    final Duty duty;
+
+    /** By shard number. */
+    private final @Nullable Shard[] shards;
+
+    /** Sizes the next table of credits, which saves growing it step by step. */
+    int lastCredited;
+
+    /** Only written to, so that the compiler keeps the loads that bring rows into the processor's cache. */
+    @SuppressWarnings("unused")
+    private long prefetched;
+
+    public ShardGroup(Grouping grouping, int index, Duty duty, List<Shard> members) {
+        this.grouping = grouping;
+        this.index = index;
+        this.duty = duty;
+        shards = new Shard[grouping.sharding().shards()];
+        for (Shard shard : members) {
+            FileIdentity identity = shard.file().identity();
+            if (!identity.sharding().equals(grouping.sharding()) || (duty.classes() & ~identity.classes()) != 0) {
+                throw new IllegalArgumentException("shard " + identity.shard() + " does not hold what the duty needs");
+            }
+            shards[identity.shard()] = shard;
+        }
+        for (int shard = 0; shard < shards.length; shard++) {
+            if ((shards[shard] != null) != (grouping.groupOfShard()[shard] == index)) {
+                throw new IllegalArgumentException("group " + index + " lacks, or must not have, shard " + shard);
+            }
+        }
+    }
+
+    /** Starts a half-epoch. All earlier ones that had edges must have been finished or replayed. */
+    public Pass begin(HalfEpoch half) {
+        requireBefore(half);
+        return new Pass(this, half);
+    }
+
+    void requireBefore(HalfEpoch half) {
+        for (Shard shard : shards) {
+            if (shard != null && !shard.isBefore(half)) {
+                throw new IllegalStateException("shard " + shard.file().identity().shard() + " is past " + half);
+            }
+        }
+    }
+
+    Shard shardOf(long key) {
+        Shard shard = shards[grouping.sharding().shardOfKey(key)];
+        if (shard == null) {
+            throw new IllegalArgumentException("a subscriber was sent to group " + index + ", which does not have it");
+        }
+        return shard;
+    }
+
+    /** Touches the deltas of several rows in one tight loop, so that their cache misses overlap. */
+    void prefetch(long[] keys, int from, int to) {
+        long sum = 0;
+        for (int i = from; i < to; i++) {
+            sum += shardOf(keys[i]).netChange(keys[i]);
+        }
+        prefetched = sum;
+    }
+}

@@ -1,0 +1,223 @@
+package dev.tercet.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.model.Credits;
+import dev.tercet.model.Edges;
+import dev.tercet.model.Numbers;
+import dev.tercet.model.Plan;
+import dev.tercet.model.Regions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PassTest {
+    private static final int REGIONS = Samples.HOMES.regions();
+    private static final Duty EVERYTHING = new Duty(Samples.HOMES, plan(new Random(0), 1), 0);
+    private static final Sharding FOUR = new Sharding(7, 4);
+
+    @Property(tries = 80, seed = "1")
+    void sitesAddUpToARecountUnderAnyPlanGroupingRewritesAndRestarts(@ForAll long seed) {
+        Random random = new Random(seed);
+        Sharding sharding = new Sharding(seed, 1 << random.nextInt(5));
+        int siteCount = 1 + random.nextInt(3);
+        Plan plan = plan(random, siteCount);
+        List<Replica> sites = new ArrayList<>();
+        for (int site = 0; site < siteCount; site++) {
+            Duty duty = new Duty(Samples.HOMES, plan, site);
+            long extraClasses = random.nextBoolean() ? 0 : random.nextLong();
+            sites.add(new Replica(sharding, duty, duty.classes() | extraClasses, Samples.SMALL_CACHE << random.nextInt(5)));
+        }
+        long[] people = people(random, 3 + random.nextInt(60));
+        NaiveCounter truth = new NaiveCounter();
+        Counts counted = new Counts();
+        for (int epoch = 1; epoch <= 10; epoch++) {
+            for (HalfEpoch half : List.of(HalfEpoch.departuresOf(epoch), HalfEpoch.arrivalsOf(epoch))) {
+                Edges records = records(random, people, random.nextInt(1 << random.nextInt(11)));
+                for (Replica site : sites) {
+                    site.run(grouping(random, sharding, random.nextInt(40)), half, records).forEach(counted::add);
+                }
+                truth.apply(records, half.departures());
+                assertThat(counted).isEqualTo(truth.count());
+            }
+            for (Replica site : sites) {
+                site.disturb(random, epoch);
+            }
+        }
+        sites.forEach(Replica::close);
+    }
+
+    /** The rows here span pages, and lie on both sides of the limit for long rows. */
+    @Property(tries = 4, seed = "1")
+    void whichShardCreditsFollowsFromTheRecordsAlone(@ForAll long seed) {
+        Random random = new Random(seed);
+        Grouping alone = new Grouping(FOUR, 4, new int[] {0, 1, 2, 3}, 100);
+        Grouping paired = new Grouping(FOUR, 2, new int[] {0, 1, 1, 0}, 100);
+        long[] people = people(random, 1_500);
+        NaiveCounter truth = new NaiveCounter();
+        Counts counted = new Counts();
+        try (Replica calm = replica(Samples.LARGE_CACHE);
+                Replica busy = replica(Samples.SMALL_CACHE);
+                Replica regrouped = replica(Samples.LARGE_CACHE)) {
+            for (int epoch = 1; epoch <= 6; epoch++) {
+                for (HalfEpoch half : List.of(HalfEpoch.departuresOf(epoch), HalfEpoch.arrivalsOf(epoch))) {
+                    Edges records = records(random, people, half.departures() ? 1_000 : 3_000);
+                    List<Credits> byShard = calm.run(alone, half, records);
+                    assertThat(counts(busy.run(alone, half, records))).isEqualTo(counts(byShard));
+                    assertThat(Arrays.deepEquals(busy.sent.toArray(), calm.sent.toArray())).isTrue();
+                    assertThat(counts(regrouped.run(paired, half, records)))
+                            .containsExactly(
+                                    new Counts().add(byShard.get(0)).add(byShard.get(3)),
+                                    new Counts().add(byShard.get(1)).add(byShard.get(2)));
+                    byShard.forEach(counted::add);
+                    truth.apply(records, half.departures());
+                }
+                busy.disturb(random, epoch);
+                regrouped.rewriteAll(epoch);
+                assertThat(busy.digests()).isEqualTo(calm.digests()).isEqualTo(regrouped.digests());
+            }
+        }
+        assertThat(counted).isEqualTo(truth.count());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, Numbers.MAX})
+    void aHubsRowStaysAtHomeWhicheverEndItIs(long hub) {
+        Grouping grouping = new Grouping(FOUR, 4, new int[] {0, 1, 2, 3}, Grouping.USUAL_LONG_ROW);
+        long plain = 47_000_000_001L;
+        long longish = 47_000_000_002L;
+        Edges history = new Edges(0);
+        for (int i = 0; i < 50_000; i++) {
+            long contact = 34_000_000_000L + 1_000L * i;
+            add(history, hub, contact);
+            if (i < 2_000) {
+                add(history, i < 10 ? plain : longish, contact);
+            }
+        }
+        try (Replica replica = replica(Samples.LARGE_CACHE)) {
+            replica.run(grouping, HalfEpoch.arrivalsOf(1), history);
+            replica.rewriteAll(1);
+            Edges records = new Edges(0);
+            add(records, hub, plain);
+            add(records, hub, longish);
+            replica.disk.pagesRead = 0;
+            List<Credits> credits = replica.run(grouping, HalfEpoch.arrivalsOf(2), records);
+            assertThat(credits.stream().mapToLong(Credits::triangles).sum()).isEqualTo(2_000);
+            assertThat(replica.sent.stream().mapToInt(bytes -> bytes.length).sum()).isLessThan(5_000);
+            assertThat(replica.disk.pagesRead).isLessThan(10);
+        }
+    }
+
+    @Test
+    void repeatsCostOneReadEachInFewBatches() {
+        Grouping grouping = new Grouping(FOUR, 1, new int[4], Grouping.USUAL_LONG_ROW);
+        Edges history = new Edges(0);
+        Edges repeats = new Edges(0);
+        Samples.carrierRows(new Random(1), 400, 200).forEach((subscriber, row) -> {
+            Arrays.stream(row).forEach(other -> add(history, subscriber, other));
+            add(repeats, subscriber, row[0]);
+        });
+        try (Replica replica = replica(Samples.LARGE_CACHE)) {
+            replica.run(grouping, HalfEpoch.arrivalsOf(1), history);
+            replica.rewriteAll(1);
+            replica.disk.pagesRead = 0;
+            replica.disk.batches = 0;
+            assertThat(counts(replica.run(grouping, HalfEpoch.arrivalsOf(2), repeats))).containsExactly(new Counts());
+            assertThat(replica.disk.pagesRead).isBetween(100L, 400L);
+            assertThat(replica.disk.batches).isLessThanOrEqualTo(4);
+        }
+    }
+
+    @Test
+    void aPassThatMeetsDamageChangesNothingAndCanBeRepeated() {
+        Grouping grouping = new Grouping(FOUR, 1, new int[4], 8);
+        Random random = new Random(1);
+        long[] people = people(random, 50);
+        Edges first = records(random, people, 400);
+        Edges second = records(random, people, 400);
+        NaiveCounter truth = new NaiveCounter();
+        truth.apply(first, false);
+        truth.apply(second, false);
+        try (Replica replica = replica(Samples.SMALL_CACHE)) {
+            Counts counted = new Counts().add(replica.run(grouping, HalfEpoch.arrivalsOf(1), first).getFirst());
+            replica.rewriteAll(1);
+            List<Digest> before = replica.digests();
+            byte[] page = replica.disk.pagesOf(replica.shards.getLast().file()).getFirst();
+            page[20] ^= 1;
+            assertThatThrownBy(() -> replica.run(grouping, HalfEpoch.arrivalsOf(2), second)).isInstanceOf(DamagedPageException.class);
+            assertThat(replica.digests()).isEqualTo(before);
+            page[20] ^= 1;
+            assertThat(counted.add(replica.run(grouping, HalfEpoch.arrivalsOf(2), second).getFirst())).isEqualTo(truth.count());
+        }
+    }
+
+    @Test
+    void refusesStepsAndMessagesThatAreNotDue() {
+        Grouping grouping = new Grouping(FOUR, 1, new int[4], 8);
+        try (Replica replica = replica(Samples.SMALL_CACHE)) {
+            ShardGroup group = replica.group(grouping, 0);
+            Pass pass = group.begin(HalfEpoch.arrivalsOf(1));
+            List<Message> first = pass.deduplicate(Edges.wrap(1, 2));
+            assertThatThrownBy(() -> pass.finish(first)).isInstanceOf(IllegalStateException.class);
+            List<Message> second = pass.exchange(first);
+            assertThatThrownBy(() -> pass.exchange(first)).isInstanceOf(IllegalArgumentException.class);
+            assertThatThrownBy(() -> pass.exchange(second)).isInstanceOf(IllegalStateException.class);
+            assertThatThrownBy(() -> group.begin(HalfEpoch.arrivalsOf(1)).deduplicate(Edges.wrap(2, 2)))
+                    .isInstanceOf(IllegalArgumentException.class);
+            replica.run(grouping, HalfEpoch.arrivalsOf(1), Edges.wrap(1, 2));
+            assertThatThrownBy(() -> group.begin(HalfEpoch.arrivalsOf(1))).isInstanceOf(IllegalStateException.class);
+        }
+    }
+
+    private static Replica replica(long cacheBytes) {
+        return new Replica(FOUR, EVERYTHING, Samples.ALL_CLASSES, cacheBytes);
+    }
+
+    private static List<Counts> counts(List<Credits> credits) {
+        return credits.stream().map(one -> new Counts().add(one)).toList();
+    }
+
+    /** Only the owners of triples matter here. */
+    private static Plan plan(Random random, int sites) {
+        List<Integer> owners = random.ints(Regions.triples(REGIONS), 0, sites).boxed().toList();
+        return new Plan(owners, List.of(), Collections.nCopies(REGIONS, 0), List.of());
+    }
+
+    private static Grouping grouping(Random random, Sharding sharding, int longRow) {
+        int groups = 1 + random.nextInt(5);
+        return new Grouping(sharding, groups, random.ints(sharding.shards(), 0, groups).toArray(), longRow);
+    }
+
+    private static long[] people(Random random, int count) {
+        return LongStream.generate(() -> random.nextLong(1, Math.powExact(10L, random.nextInt(2, 16))))
+                .distinct()
+                .limit(count)
+                .toArray();
+    }
+
+    /** The first few people are far busier than the rest. */
+    private static Edges records(Random random, long[] people, int count) {
+        Edges records = new Edges(count);
+        while (records.size() < count) {
+            int busy = random.nextInt(1 + random.nextInt(1 + random.nextInt(people.length)) / (random.nextBoolean() ? 1 : 50));
+            int other = random.nextInt(people.length);
+            if (busy != other) {
+                add(records, people[busy], people[other]);
+            }
+        }
+        return records;
+    }
+
+    private static void add(Edges edges, long a, long b) {
+        edges.add(Math.min(a, b), Math.max(a, b));
+    }
+}

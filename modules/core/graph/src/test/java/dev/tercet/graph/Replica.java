@@ -1,0 +1,107 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.Credits;
+import dev.tercet.model.Edges;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** One replica of a site: all of its shards, a disk and a change log. Every message and change goes through bytes. */
+final class Replica implements AutoCloseable {
+    final MemoryDisk disk = new MemoryDisk();
+    final List<Shard> shards = new ArrayList<>();
+    /** The messages of the last half-epoch. */
+    final List<byte[]> sent = new ArrayList<>();
+
+    private final Duty duty;
+    private final PageCache cache;
+    private final List<byte[]> log = new ArrayList<>();
+    private final Set<Integer> frozen = new HashSet<>();
+
+    Replica(Sharding sharding, Duty duty, long classes, long cacheBytes) {
+        this.duty = duty;
+        cache = new PageCache(disk, cacheBytes);
+        for (int shard = 0; shard < sharding.shards(); shard++) {
+            shards.add(new Shard(disk.write(new FileIdentity(sharding, shard, classes, 0), Map.of()), cache));
+        }
+    }
+
+    ShardGroup group(Grouping grouping, int index) {
+        List<Shard> members = shards.stream()
+                .filter(shard -> grouping.groupOfShard()[shard.file().identity().shard()] == index)
+                .toList();
+        return new ShardGroup(grouping, index, duty, members);
+    }
+
+    /** Returns each group's credits. */
+    List<Credits> run(Grouping grouping, HalfEpoch half, Edges records) {
+        sent.clear();
+        List<Edges> dealt = grouping.deal(records);
+        List<Pass> passes = each(grouping, index -> group(grouping, index).begin(half));
+        var first = each(grouping, index -> passes.get(index).deduplicate(dealt.get(index)));
+        var second = each(grouping, index -> passes.get(index).exchange(deliver(first, index)));
+        var third = each(grouping, index -> passes.get(index).exchange(deliver(second, index)));
+        var outcomes = each(grouping, index -> passes.get(index).finish(deliver(third, index)));
+        outcomes.forEach(outcome -> outcome.changes().forEach(changes -> log.add(changes.encode())));
+        return outcomes.stream().map(Pass.Outcome::credits).toList();
+    }
+
+    /** Between epochs, freezes, rewrites or restarts some shards. */
+    void disturb(Random random, long epoch) {
+        for (int index = 0; index < shards.size(); index++) {
+            Shard shard = shards.get(index);
+            int dice = random.nextInt(8);
+            if (dice == 0) {
+                restart(index);
+            } else if (dice < 4 && frozen.add(index)) {
+                shard.freeze(epoch);
+            } else if (dice < 6 && frozen.remove(index)) {
+                shard.install(disk.rewrite(shard));
+            }
+        }
+    }
+
+    void rewriteAll(long epoch) {
+        for (Shard shard : shards) {
+            shard.freeze(epoch);
+            shard.install(disk.rewrite(shard));
+        }
+    }
+
+    List<Digest> digests() {
+        return shards.stream().map(Shard::digest).toList();
+    }
+
+    @Override
+    public void close() {
+        shards.forEach(Shard::close);
+        cache.close();
+    }
+
+    private void restart(int index) {
+        ShardFile file = shards.get(index).file();
+        shards.get(index).close();
+        frozen.remove(index);
+        Shard restarted = new Shard(disk.open(file.handle(), file.identity().sharding(), index), cache);
+        log.stream()
+                .map(Changes::decode)
+                .filter(changes -> changes.shard() == index)
+                .forEach(changes -> restarted.replay(changes, Samples.HOMES));
+        shards.set(index, restarted);
+    }
+
+    private List<Message> deliver(List<List<Message>> outboxes, int receiver) {
+        List<byte[]> encoded = outboxes.stream().map(outbox -> outbox.get(receiver).encode()).toList();
+        sent.addAll(encoded);
+        return encoded.stream().map(Message::decode).toList();
+    }
+
+    private static <T> List<T> each(Grouping grouping, Function<Integer, T> step) {
+        return IntStream.range(0, grouping.groups()).boxed().map(step).toList();
+    }
+}

@@ -1,0 +1,195 @@
+package dev.tercet.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.model.Numbers;
+import dev.tercet.model.Regions;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ShardTest {
+    private final MemoryDisk disk = new MemoryDisk();
+    private final PageCache cache = new PageCache(disk, Samples.LARGE_CACHE);
+    private final Map<Long, long[]> rows = Samples.carrierRows(new Random(1), 900, 200);
+    private final Shard shard = new Shard(disk.write(Samples.IDENTITY, rows), cache);
+
+    @AfterEach
+    void close() {
+        shard.close();
+        cache.close();
+    }
+
+    @Test
+    void aRewriteGivesTheBytesOfAFreshFileWhileLaterEpochsGoOn() {
+        Random random = new Random(2);
+        for (int epoch = 4; epoch <= 10; epoch++) {
+            churn(random, epoch);
+        }
+        shard.freeze(10);
+        ShardFile expected = disk.write(new FileIdentity(Samples.ONE_SHARD, 0, Samples.ALL_CLASSES, 10), rows);
+        List<byte[]> pages = new ArrayList<>();
+        Rewrite rewrite = shard.rewrite(disk, pages::add);
+        int epoch = 11;
+        while (rewrite.advance()) {
+            churn(random, epoch++);
+            requireRows();
+        }
+        assertThat(epoch).isGreaterThan(12);
+        assertThat(pages).containsExactlyElementsOf(disk.pagesOf(expected));
+        shard.install(disk.open(disk.add(pages), Samples.ONE_SHARD, 0));
+        requireRows();
+        assertThat(shard.digest()).isEqualTo(disk.write(Samples.IDENTITY, rows).digest());
+    }
+
+    @Test
+    void aRewriteMayRunOnAnotherThread() {
+        Random random = new Random(3);
+        churn(random, 4);
+        shard.freeze(4);
+        MemoryDisk other = new MemoryDisk();
+        other.add(disk.pagesOf(shard.file()));
+        List<byte[]> pages = new ArrayList<>();
+        Rewrite rewrite = shard.rewrite(other, pages::add);
+        CompletableFuture<Void> done = CompletableFuture.runAsync(() -> MemoryDisk.complete(rewrite));
+        churn(random, 5);
+        done.join();
+        shard.install(disk.open(disk.add(pages), Samples.ONE_SHARD, 0));
+        requireRows();
+    }
+
+    @Test
+    void aRewriteThatMissesTheRunningChecksumCanNeverBeOpened() {
+        long subscriber = rows.keySet().iterator().next();
+        // Two wrong changes, which leave the number of entries right.
+        shard.apply(HalfEpoch.departuresOf(4), Samples.entries(Map.of(subscriber, new long[] {1})));
+        shard.apply(HalfEpoch.arrivalsOf(4), Samples.entries(Map.of(subscriber, new long[] {rows.get(subscriber)[0]})));
+        shard.freeze(4);
+        List<byte[]> pages = new ArrayList<>();
+        assertThatThrownBy(() -> MemoryDisk.complete(shard.rewrite(disk, pages::add))).hasMessageContaining("running checksum");
+        assertThatThrownBy(() -> disk.open(disk.add(pages), Samples.ONE_SHARD, 0)).isInstanceOf(DamagedPageException.class);
+    }
+
+    @Test
+    void aRewriteCanStartAgainAfterARepair() {
+        churn(new Random(4), 4);
+        shard.freeze(4);
+        disk.pagesOf(shard.file()).get(100)[9] ^= 1;
+        assertThatThrownBy(() -> disk.rewrite(shard)).hasMessageContaining("page 100 ");
+        disk.pagesOf(shard.file()).get(100)[9] ^= 1;
+        shard.install(disk.rewrite(shard));
+        requireRows();
+    }
+
+    @Test
+    void refusesToFreezeThePastOrToInstallOtherContent() {
+        shard.apply(HalfEpoch.departuresOf(5), new Entries());
+        assertThatThrownBy(() -> shard.freeze(4)).isInstanceOf(IllegalStateException.class);
+        shard.freeze(5);
+        assertThatThrownBy(() -> shard.freeze(6)).isInstanceOf(IllegalStateException.class);
+        ShardFile otherEpoch = shard.file();
+        ShardFile otherRows = disk.write(new FileIdentity(Samples.ONE_SHARD, 0, Samples.ALL_CLASSES, 5), Map.of());
+        assertThatThrownBy(() -> shard.install(otherEpoch)).hasMessageContaining("does not hold");
+        assertThatThrownBy(() -> shard.install(otherRows)).hasMessageContaining("does not hold");
+    }
+
+    @Test
+    void aRewriteGivesBackTheDeltasMemory() {
+        long empty = shard.deltaBytes();
+        shard.apply(HalfEpoch.arrivalsOf(4), Samples.entries(Samples.carrierRows(new Random(5), 5_000, 6)));
+        long full = shard.deltaBytes();
+        assertThat(full / 30_000.0).isBetween(8.0, 30.0);
+        shard.freeze(4);
+        assertThat(shard.deltaBytes()).isEqualTo(full + empty);
+        shard.install(disk.rewrite(shard));
+        assertThat(shard.deltaBytes()).isEqualTo(empty);
+        assertThat(shard.indexBytes()).isEqualTo(20L * shard.file().dataPages());
+    }
+
+    @Test
+    void aLongRowInTheDeltaIsSearchedInPlace() {
+        shard.apply(HalfEpoch.arrivalsOf(4), Samples.entries(Map.of(9L, LongStream.rangeClosed(1, 5_000).map(n -> 2 * n).toArray())));
+        assertThat(Samples.present(shard, 9, 1, 2, 777, 778, 10_000, 10_001)).containsExactly(2, 778, 10_000);
+    }
+
+    @Test
+    void aFilteredCopyFollowsTheUnfilteredLog() {
+        long classes = 1L << Regions.edgeClass(0, 1) | 1L << Regions.edgeClass(0, 3);
+        List<byte[]> pages = new ArrayList<>();
+        MemoryDisk.complete(Rewrite.filtering(shard.file(), disk, Samples.HOMES, classes, pages::add));
+        try (Shard copy = new Shard(disk.open(disk.add(pages), Samples.ONE_SHARD, 0), cache)) {
+            List<Changes> log = churn(new Random(6), 4);
+            // The second time round, it must skip what it already has.
+            Stream.concat(log.stream(), log.stream()).forEach(changes -> copy.replay(changes, Samples.HOMES));
+            assertThat(copy.digest().entries()).isBetween(1_000L, shard.digest().entries() / 4);
+            rows.forEach((subscriber, row) -> assertThat(copy.neighbours(subscriber))
+                    .isEqualTo(Arrays.stream(row)
+                            .filter(other -> (classes >> Samples.HOMES.edgeClass(subscriber, other) & 1) == 1)
+                            .toArray()));
+            assertThatThrownBy(() -> Rewrite.filtering(copy.file(), disk, Samples.HOMES, 1, _ -> {}))
+                    .isInstanceOf(IllegalArgumentException.class);
+        }
+    }
+
+    @Test
+    void aCacheThatFitsTheFileReadsEachPageOnce() {
+        requireRows();
+        requireRows();
+        assertThat(cache.reads()).isEqualTo(shard.file().dataPages());
+        assertThat(cache.bytes()).isBetween(Samples.LARGE_CACHE - 2 * Page.BYTES, Samples.LARGE_CACHE);
+    }
+
+    @Test
+    void aTinyCacheOutlivesFailedReads() {
+        try (PageCache tiny = new PageCache(disk, Samples.SMALL_CACHE);
+                Shard cramped = new Shard(shard.file(), tiny)) {
+            disk.failing = true;
+            rows.keySet().stream().limit(10).forEach(subscriber -> assertThatThrownBy(() -> cramped.neighbours(subscriber))
+                    .isInstanceOf(UncheckedIOException.class));
+            disk.failing = false;
+            rows.forEach((subscriber, row) -> assertThat(cramped.neighbours(subscriber)).isEqualTo(row));
+        }
+    }
+
+    /** Removes some entries and some whole rows, and then adds to old rows and new ones. */
+    private List<Changes> churn(Random random, int epoch) {
+        Map<Long, long[]> leaving = new TreeMap<>();
+        Map<Long, long[]> coming = Samples.carrierRows(random, 20, 5);
+        for (long subscriber : List.copyOf(rows.keySet())) {
+            long[] row = rows.get(subscriber);
+            int oneIn = random.nextInt(40) == 0 ? 1 : 50;
+            long[] gone = Arrays.stream(row).filter(_ -> random.nextInt(oneIn) == 0).toArray();
+            leaving.put(subscriber, gone);
+            long[] kept = Arrays.stream(row).filter(n -> Arrays.binarySearch(gone, n) < 0).toArray();
+            rows.put(subscriber, kept);
+            coming.put(subscriber, LongStream.concat(Arrays.stream(gone).limit(1), random.longs(2, 1, Numbers.MAX)).toArray());
+        }
+        coming.forEach((subscriber, more) -> rows.put(
+                subscriber,
+                LongStream.concat(Arrays.stream(rows.getOrDefault(subscriber, new long[0])), Arrays.stream(more)).sorted().toArray()));
+        List<Changes> log = List.of(
+                new Changes(0, HalfEpoch.departuresOf(epoch), Samples.entries(leaving)),
+                new Changes(0, HalfEpoch.arrivalsOf(epoch), Samples.entries(coming)));
+        log.forEach(changes -> shard.replay(changes, Samples.HOMES));
+        return log;
+    }
+
+    private void requireRows() {
+        Probe scratch = new Probe();
+        rows.forEach((subscriber, row) -> {
+            assertThat(shard.neighbours(subscriber)).isEqualTo(row);
+            assertThat(Samples.present(shard, subscriber, row)).isEqualTo(row);
+            assertThat(shard.degree(Samples.ONE_SHARD.key(subscriber), scratch)).isEqualTo(row.length);
+        });
+    }
+}
