@@ -18,7 +18,8 @@ final class StreamOptions {
     @Option(
             names = "--workload",
             paramLabel = "NAME",
-            description = "carrier (the default), kronecker, hubs, or lattice, whose counts are known in closed form.")
+            description = "carrier (the default); warm, a carrier with 200 contacts each and 95%% repeats; kronecker;"
+ + " hubs; or lattice, whose counts are known in closed form.")
     private Spec.Kind kind = Spec.Kind.CARRIER;
 
     @Option(
@@ -46,7 +47,7 @@ final class StreamOptions {
             names = "--subscribers",
             converter = Amount.class,
             paramLabel = "N",
-            description = "Default: as many as the whole stream gives about 22 contacts each.")
+            description = "Default: as many as the whole stream gives about 22 contacts each, times the density.")
     private long subscribers;
 
     @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
@@ -67,14 +68,14 @@ final class StreamOptions {
     @Option(
             names = "--repeats",
             paramLabel = "SHARE",
-            description = "Of a carrier's records, such as 0.95. Default: about half.")
+            description = "Of a carrier's records, such as 0.95. Default: about half, or 0.95 for warm.")
     private @Nullable Double repeats;
 
     @Option(
             names = "--density",
             paramLabel = "N",
-            description = "Makes a carrier's circles and degrees N times larger.")
-    private int density = 1;
+            description = "Makes a carrier's circles and degrees N times larger. Default: 1, or 10 for warm.")
+    private @Nullable Integer density;
 
     /** 0 for as fast as possible. */
     long rate() {
@@ -100,9 +101,9 @@ final class StreamOptions {
                         : fromRecord + recordsIn(Objects.requireNonNullElse(seconds, DEFAULT_SECONDS)),
                 subscribers,
                 rate == 0 ? UNPACED_PACE : rate,
-                repeats == null ? Spec.DEFAULT_NEW_SHARE : 1 - repeats,
+                repeats == null ? kind.usualNewShare() : 1 - repeats,
                 !scattered,
-                density);
+                Objects.requireNonNullElse(density, kind.usualDensity()));
     }
 
     long untilRecord(Spec spec, long fromRecord) {

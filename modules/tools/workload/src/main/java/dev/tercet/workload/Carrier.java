@@ -6,13 +6,18 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** The main job: a {@link Society}'s edges in turn, between repeats of earlier ones, with {@link Rings} planted. */
+/**
+ * The main job: a {@link Society}'s edges in turn, between repeats of earlier ones, with {@link Rings} planted. In
+ * {@code carrier} all earlier edges are equally likely to repeat; in {@code warm} a contact's share goes as 1/rank.
+ */
 final class Carrier implements Workload {
     private static final double ROAMING_SHARE = 0.031;
     /** A roaming record is of an edge that its home is about to see or has just seen, so that the two sites race. */
     private static final int ROAMING_WINDOW_EDGES = 20_000;
 
     private static final int WATCHED_PEOPLE = 30;
+    private static final int RANKS = 200;
+    private static final double LOG_RANKS = StrictMath.log(RANKS + 1);
 
     private final Spec spec;
     private final Society society;
@@ -35,7 +40,7 @@ final class Carrier implements Workload {
             long edgesSoFar = (long) Math.ceil(record * newShare);
             boolean repeat = (long) Math.ceil((record + 1) * newShare) == edgesSoFar;
             int home = site;
-            long edge = repeat ? Dice.below(Dice.roll(roll, 0), edgesSoFar) : edgesSoFar;
+            long edge = repeat ? repeated(Dice.roll(roll, 0), edgesSoFar) : edgesSoFar;
             if (repeat && Dice.fraction(roll) < roamingAmongRepeats) {
                 home = (site
                                 + 1
@@ -52,6 +57,16 @@ final class Carrier implements Workload {
             society.edge(home, edge, ends, at + turned, at + 1 - turned);
         }
         rings.plant(site, firstRecord, ends);
+    }
+
+    /** A society's edges come in random order, so an edge's place among them serves as its rank for both ends. */
+    private long repeated(long roll, long edgesSoFar) {
+        if (spec.kind() != Spec.Kind.WARM) {
+            return Dice.below(roll, edgesSoFar);
+        }
+        // StrictMath, because every machine must generate the same records.
+        double rank = StrictMath.exp(Dice.fraction(roll) * LOG_RANKS);
+        return (long) (edgesSoFar * (rank - 1) / RANKS);
     }
 
     @Override

@@ -37,12 +37,22 @@ public record Spec(
     public enum Kind {
         @JsonProperty("carrier")
         CARRIER,
+        @JsonProperty("warm")
+        WARM,
         @JsonProperty("kronecker")
         KRONECKER,
         @JsonProperty("hubs")
         HUBS,
         @JsonProperty("lattice")
-        LATTICE
+        LATTICE;
+
+        public double usualNewShare() {
+            return this == WARM ? 0.05 : DEFAULT_NEW_SHARE;
+        }
+
+        public int usualDensity() {
+            return this == WARM ? 10 : 1;
+        }
     }
 
     /** @param weight its records and subscribers, relative to the other sites' */
@@ -62,7 +72,7 @@ public record Spec(
 
     /** The reference form of a workload. */
     public static Spec of(Kind kind, Topology topology, long records, long seed) {
-        return new Spec(kind, seed, sitesOf(topology), records, 0, DEFAULT_PACE, DEFAULT_NEW_SHARE, true, 1);
+        return new Spec(kind, seed, sitesOf(topology), records, 0, DEFAULT_PACE, kind.usualNewShare(), true, kind.usualDensity());
     }
 
     public static List<Site> sitesOf(Topology topology) {
@@ -73,7 +83,7 @@ public record Spec(
 
     public Workload workload() {
         return switch (kind) {
-            case CARRIER -> new Carrier(this);
+            case CARRIER, WARM -> new Carrier(this);
             case KRONECKER -> new Kronecker(this);
             case HUBS -> new Hubs(this);
             case LATTICE -> new Lattice(this);

@@ -102,6 +102,20 @@ class WorkloadsTest {
     }
 
     @Test
+    void warmIsDenseAndRepeatsEveryContactButCloseOnesMost() {
+        Spec spec = Spec.of(Kind.WARM, HALVARD, 14_000_000, 1);
+        GraphShape shape = GraphShape.of(spec, 0, spec.records());
+        assertThat(shape.repeats()).isBetween(0.945, 0.96);
+        assertThat(shape.meanDegree()).isBetween(180.0, 220.0);
+
+        // Of 100,000 edges, the first and the last tenth get ln(21) / ln(201) and ln(201 / 181) / ln(201) of repeats.
+        long[] edges = new Spec(Kind.WARM, 1, SITES, 700_000, 6_100, 1_000, 1, true, 10).workload().batch(0, 0, 100_000);
+        long[] calls = spec.workload().batch(0, 2_000_000, 20_000);
+        assertThat(shareAmong(calls, Arrays.copyOfRange(edges, 0, 20_000))).isBetween(0.5, 0.56);
+        assertThat(shareAmong(calls, Arrays.copyOfRange(edges, 180_000, 200_000))).isBetween(0.012, 0.06);
+    }
+
+    @Test
     void kroneckerHasNoLocalityFewRepeatsAndManyTriangles() {
         Spec spec = Spec.of(Kind.KRONECKER, HALVARD, 16 << 17, 1);
         GraphShape shape = GraphShape.of(spec, 0, spec.records());
@@ -168,6 +182,15 @@ class WorkloadsTest {
         assertThat(folder.resolve("big.bin")).hasSize(16 * 90_000);
         assertThat(Json.read(Files.readAllBytes(folder.resolve("workload.json")), Export.class))
                 .isEqualTo(export);
+    }
+
+    private static double shareAmong(long[] calls, long[] edges) {
+        NaiveGraph graph = new NaiveGraph();
+        graph.add(edges);
+        return IntStream.range(0, calls.length / 2)
+                        .filter(call -> graph.contactsOf(calls[2 * call]).contains(calls[2 * call + 1]))
+                        .count()
+                / (calls.length / 2.0);
     }
 
     private static NaiveGraph naive(Spec spec, long fromRecord, long untilRecord) {
