@@ -20,6 +20,10 @@
       <artifactId>tercet-fakes</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-graph</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.openjdk.jmh</groupId>
       <artifactId>jmh-core</artifactId>
       <version>1.37</version>

@@ -114,7 +114,8 @@ final class Delta implements AutoCloseable {
             }
         }
         if (written > unread) {
-            MemorySegment.copy(memory, cell(row, written), memory, cell(row, unread), (long) Long.BYTES * (end - written));
+            MemorySegment.copy(
+                    memory, cell(row, written), memory, cell(row, unread), (long) Long.BYTES * (end - written));
         }
         return unread + end - written;
     }

@@ -58,8 +58,8 @@ public final class Rewrite {
             throw new IllegalArgumentException("the file does not hold all of those classes");
         }
         FileIdentity identity = new FileIdentity(old.sharding(), old.shard(), classes, old.epoch());
-        Filter filter =
-                (key, neighbour) -> identity.holds(homes.edgeClass(old.sharding().number(key), neighbour));
+        Filter filter = (key, neighbour) ->
+                identity.holds(homes.edgeClass(old.sharding().number(key), neighbour));
         return new Rewrite(source, reader, null, source.digest(), filter, new ShardWriter(identity, sink));
     }
 

@@ -103,7 +103,8 @@ public final class Shard implements AutoCloseable {
     public void install(ShardFile rewritten) {
         Frozen source = requireFrozen();
         Corrupt.unless(
-                rewritten.identity().equals(source.identity) && rewritten.digest().equals(source.digest),
+                rewritten.identity().equals(source.identity)
+                        && rewritten.digest().equals(source.digest),
                 "the new file of shard " + source.identity.shard() + " does not hold what was frozen");
         stored.forget();
         stored = new FileRows(rewritten, cache);

@@ -48,7 +48,8 @@ public final class ShardFile {
             throw new DamagedPageException(shard, handle, last);
         }
         Corrupt.unless(
-                trailer.identity().sharding().equals(sharding) && trailer.identity().shard() == shard,
+                trailer.identity().sharding().equals(sharding)
+                        && trailer.identity().shard() == shard,
                 "the file given for shard " + shard + " belongs to another shard or cluster");
         ShardFile file = new ShardFile(handle, trailer);
         file.read(reader, trailer.dataPages(), last, (page, bytes) -> {

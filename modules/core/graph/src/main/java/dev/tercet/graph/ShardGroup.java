@@ -50,7 +50,8 @@ public final class ShardGroup {
     void requireBefore(HalfEpoch half) {
         for (Shard shard : shards) {
             if (shard != null && !shard.isBefore(half)) {
-                throw new IllegalStateException("shard " + shard.file().identity().shard() + " is past " + half);
+                throw new IllegalStateException(
+                        "shard " + shard.file().identity().shard() + " is past " + half);
             }
         }
     }

@@ -55,7 +55,9 @@ final class Wire {
 
         Reader(byte[] bytes) {
             int rest = bytes.length - Integer.BYTES;
-            int length = rest < 0 ? -1 : ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt();
+            int length = rest < 0
+                    ? -1
+                    : ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt();
             Corrupt.unless(length >= 0 && length <= rest, "a message is cut short");
             fields = new PackedReader(bytes, Integer.BYTES, length);
             runs.load(MemorySegment.ofArray(bytes), Integer.BYTES + length, rest - length);

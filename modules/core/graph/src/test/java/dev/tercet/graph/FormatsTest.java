@@ -25,7 +25,8 @@ class FormatsTest {
             2,
             3,
             List.of(
-                    new Offer(12, new long[] {50}, 6, new Offer.Row(new long[] {100, 103, 110, 140}, new long[] {50, 60})),
+                    new Offer(12, new long[] {50}, 6, new Offer.Row(new long[] {100, 103, 110, 140}, new long[] {50, 60
+                    })),
                     new Offer(13, new long[] {Numbers.MAX}, 5_000, null)));
 
     @Test
@@ -33,7 +34,8 @@ class FormatsTest {
         RunWriter runs = new RunWriter();
         runs.writeAll(new long[] {100, 103, 110, 140}, 0, 4);
         // Distances 3, 10 and 40 at width 3: lower bits 3, 2 and 0, and upper bits at 0 + 0, 1 + 1 and 5 + 2.
-        assertThat(HexFormat.of().formatHex(runs.bytes, 0, runs.size)).isEqualTo("6400000000000c" + "0301" + "1300" + "85");
+        assertThat(HexFormat.of().formatHex(runs.bytes, 0, runs.size))
+                .isEqualTo("6400000000000c" + "0301" + "1300" + "85");
     }
 
     @Test
@@ -41,16 +43,22 @@ class FormatsTest {
         MemoryDisk disk = new MemoryDisk();
         assertThat(disk.pagesOf(disk.write(Samples.IDENTITY, ROWS)).stream()
                         .map(page -> HexFormat.of().formatHex(page).replaceFirst("(00)++$", "")))
-                .containsExactly("56c489b002001a00d1b58b3f1427000096c0385157f81d00" + "8199811d0100fc6400000000000c0301130085ff7fc6a47e8dff", "b5ce81a5d1b58b3f142700008199811d010004", "d28d9913534852440100000007000000000000000100000000000000"
- + "ffffffffffffffff03000000000000000100000006000000000000004c28c707b017e92a");
+                .containsExactly(
+                        "56c489b002001a00d1b58b3f1427000096c0385157f81d00"
+                                + "8199811d0100fc6400000000000c0301130085ff7fc6a47e8dff",
+                        "b5ce81a5d1b58b3f142700008199811d010004",
+                        "d28d9913534852440100000007000000000000000100000000000000"
+                                + "ffffffffffffffff03000000000000000100000006000000000000004c28c707b017e92a");
     }
 
     @Test
     void changesAndMessages() {
-        assertThat(HexFormat.of().formatHex(CHANGES.encode())).isEqualTo("140000000100d804d1ebaefcc3e20901c495b48db1a87405"
- + "8199811d0100fc6400000000000c0301130085ff7fc6a47e8dff");
-        assertThat(HexFormat.of().formatHex(MESSAGE.encode())).isEqualTo("1100000001d9040102030c01060104020d01882700"
- + "320000000000fc6400000000000c03011300853200000000000c01010202ff7fc6a47e8dff");
+        assertThat(HexFormat.of().formatHex(CHANGES.encode()))
+                .isEqualTo("140000000100d804d1ebaefcc3e20901c495b48db1a87405"
+                        + "8199811d0100fc6400000000000c0301130085ff7fc6a47e8dff");
+        assertThat(HexFormat.of().formatHex(MESSAGE.encode()))
+                .isEqualTo("1100000001d9040102030c01060104020d01882700"
+                        + "320000000000fc6400000000000c03011300853200000000000c01010202ff7fc6a47e8dff");
         assertThat(Changes.decode(CHANGES.encode()).encode()).isEqualTo(CHANGES.encode());
         assertThat(Message.decode(MESSAGE.encode()).encode()).isEqualTo(MESSAGE.encode());
     }

@@ -36,7 +36,8 @@ final class NaiveCounter {
                 }
             }
             counts.add("triangles of " + subscriber.getKey(), triangles);
-            counts.add("contacts of " + subscriber.getKey(), subscriber.getValue().size());
+            counts.add(
+                    "contacts of " + subscriber.getKey(), subscriber.getValue().size());
             corners += triangles;
             ends += subscriber.getValue().size();
         }

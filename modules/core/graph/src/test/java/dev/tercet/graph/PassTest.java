@@ -35,7 +35,8 @@ class PassTest {
         for (int site = 0; site < siteCount; site++) {
             Duty duty = new Duty(Samples.HOMES, plan, site);
             long extraClasses = random.nextBoolean() ? 0 : random.nextLong();
-            sites.add(new Replica(sharding, duty, duty.classes() | extraClasses, Samples.SMALL_CACHE << random.nextInt(5)));
+            sites.add(new Replica(
+                    sharding, duty, duty.classes() | extraClasses, Samples.SMALL_CACHE << random.nextInt(5)));
         }
         long[] people = people(random, 3 + random.nextInt(60));
         NaiveCounter truth = new NaiveCounter();
@@ -44,7 +45,8 @@ class PassTest {
             for (HalfEpoch half : List.of(HalfEpoch.departuresOf(epoch), HalfEpoch.arrivalsOf(epoch))) {
                 Edges records = records(random, people, random.nextInt(1 << random.nextInt(11)));
                 for (Replica site : sites) {
-                    site.run(grouping(random, sharding, random.nextInt(40)), half, records).forEach(counted::add);
+                    site.run(grouping(random, sharding, random.nextInt(40)), half, records)
+                            .forEach(counted::add);
                 }
                 truth.apply(records, half.departures());
                 assertThat(counted).isEqualTo(truth.count());
@@ -73,7 +75,8 @@ class PassTest {
                     Edges records = records(random, people, half.departures() ? 1_000 : 3_000);
                     List<Credits> byShard = calm.run(alone, half, records);
                     assertThat(counts(busy.run(alone, half, records))).isEqualTo(counts(byShard));
-                    assertThat(Arrays.deepEquals(busy.sent.toArray(), calm.sent.toArray())).isTrue();
+                    assertThat(Arrays.deepEquals(busy.sent.toArray(), calm.sent.toArray()))
+                            .isTrue();
                     assertThat(counts(regrouped.run(paired, half, records)))
                             .containsExactly(
                                     new Counts().add(byShard.get(0)).add(byShard.get(3)),
@@ -112,7 +115,8 @@ class PassTest {
             replica.disk.pagesRead = 0;
             List<Credits> credits = replica.run(grouping, HalfEpoch.arrivalsOf(2), records);
             assertThat(credits.stream().mapToLong(Credits::triangles).sum()).isEqualTo(2_000);
-            assertThat(replica.sent.stream().mapToInt(bytes -> bytes.length).sum()).isLessThan(5_000);
+            assertThat(replica.sent.stream().mapToInt(bytes -> bytes.length).sum())
+                    .isLessThan(5_000);
             assertThat(replica.disk.pagesRead).isLessThan(10);
         }
     }
@@ -131,7 +135,8 @@ class PassTest {
             replica.rewriteAll(1);
             replica.disk.pagesRead = 0;
             replica.disk.batches = 0;
-            assertThat(counts(replica.run(grouping, HalfEpoch.arrivalsOf(2), repeats))).containsExactly(new Counts());
+            assertThat(counts(replica.run(grouping, HalfEpoch.arrivalsOf(2), repeats)))
+                    .containsExactly(new Counts());
             assertThat(replica.disk.pagesRead).isBetween(100L, 400L);
             assertThat(replica.disk.batches).isLessThanOrEqualTo(4);
         }
@@ -148,15 +153,19 @@ class PassTest {
         truth.apply(first, false);
         truth.apply(second, false);
         try (Replica replica = replica(Samples.SMALL_CACHE)) {
-            Counts counted = new Counts().add(replica.run(grouping, HalfEpoch.arrivalsOf(1), first).getFirst());
+            Counts counted = new Counts()
+                    .add(replica.run(grouping, HalfEpoch.arrivalsOf(1), first).getFirst());
             replica.rewriteAll(1);
             List<Digest> before = replica.digests();
             byte[] page = replica.disk.pagesOf(replica.shards.getLast().file()).getFirst();
             page[20] ^= 1;
-            assertThatThrownBy(() -> replica.run(grouping, HalfEpoch.arrivalsOf(2), second)).isInstanceOf(DamagedPageException.class);
+            assertThatThrownBy(() -> replica.run(grouping, HalfEpoch.arrivalsOf(2), second))
+                    .isInstanceOf(DamagedPageException.class);
             assertThat(replica.digests()).isEqualTo(before);
             page[20] ^= 1;
-            assertThat(counted.add(replica.run(grouping, HalfEpoch.arrivalsOf(2), second).getFirst())).isEqualTo(truth.count());
+            assertThat(counted.add(replica.run(grouping, HalfEpoch.arrivalsOf(2), second)
+                            .getFirst()))
+                    .isEqualTo(truth.count());
         }
     }
 
@@ -188,13 +197,15 @@ class PassTest {
 
     /** Only the owners of triples matter here. */
     private static Plan plan(Random random, int sites) {
-        List<Integer> owners = random.ints(Regions.triples(REGIONS), 0, sites).boxed().toList();
+        List<Integer> owners =
+                random.ints(Regions.triples(REGIONS), 0, sites).boxed().toList();
         return new Plan(owners, List.of(), Collections.nCopies(REGIONS, 0), List.of());
     }
 
     private static Grouping grouping(Random random, Sharding sharding, int longRow) {
         int groups = 1 + random.nextInt(5);
-        return new Grouping(sharding, groups, random.ints(sharding.shards(), 0, groups).toArray(), longRow);
+        return new Grouping(
+                sharding, groups, random.ints(sharding.shards(), 0, groups).toArray(), longRow);
     }
 
     private static long[] people(Random random, int count) {
@@ -208,7 +219,8 @@ class PassTest {
     private static Edges records(Random random, long[] people, int count) {
         Edges records = new Edges(count);
         while (records.size() < count) {
-            int busy = random.nextInt(1 + random.nextInt(1 + random.nextInt(people.length)) / (random.nextBoolean() ? 1 : 50));
+            int busy = random.nextInt(
+                    1 + random.nextInt(1 + random.nextInt(people.length)) / (random.nextBoolean() ? 1 : 50));
             int other = random.nextInt(people.length);
             if (busy != other) {
                 add(records, people[busy], people[other]);

@@ -96,7 +96,8 @@ final class Replica implements AutoCloseable {
     }
 
     private List<Message> deliver(List<List<Message>> outboxes, int receiver) {
-        List<byte[]> encoded = outboxes.stream().map(outbox -> outbox.get(receiver).encode()).toList();
+        List<byte[]> encoded =
+                outboxes.stream().map(outbox -> outbox.get(receiver).encode()).toList();
         sent.addAll(encoded);
         return encoded.stream().map(Message::decode).toList();
     }

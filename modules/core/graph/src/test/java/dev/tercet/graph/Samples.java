@@ -45,9 +45,14 @@ final class Samples {
             for (int i = 0; i < degree; i++) {
                 int dice = random.nextInt(1000);
                 long prefix = prefixes[dice < 125 ? 1 + dice % 4 : 0];
-                row.add(dice < 25 ? random.nextLong(1, Numbers.MAX) : prefix * 1_000_000_000 + random.nextInt(1_000_000_000));
+                row.add(
+                        dice < 25
+                                ? random.nextLong(1, Numbers.MAX)
+                                : prefix * 1_000_000_000 + random.nextInt(1_000_000_000));
             }
-            all.put(47_000_000_000L + random.nextInt(1_000_000_000), row.build().sorted().distinct().toArray());
+            all.put(
+                    47_000_000_000L + random.nextInt(1_000_000_000),
+                    row.build().sorted().distinct().toArray());
         }
         return all;
     }

@@ -55,16 +55,21 @@ class ShardFileTest {
             for (long subscriber = 1; subscriber < 200; subscriber++) {
                 long[] row = rows.getOrDefault(subscriber, new long[0]);
                 assertThat(Arrays.equals(shard.neighbours(subscriber), row)).isTrue();
-                assertThat(shard.degree(Samples.ONE_SHARD.key(subscriber), new Probe())).isEqualTo(row.length);
+                assertThat(shard.degree(Samples.ONE_SHARD.key(subscriber), new Probe()))
+                        .isEqualTo(row.length);
                 int oneIn = 1 << random.nextInt(7);
                 long[] asked = LongStream.concat(
                                 LongStream.of(1, Numbers.MAX),
-                                Arrays.stream(row).filter(_ -> random.nextInt(oneIn) == 0).map(n -> n + random.nextInt(-1, 2)))
+                                Arrays.stream(row)
+                                        .filter(_ -> random.nextInt(oneIn) == 0)
+                                        .map(n -> n + random.nextInt(-1, 2)))
                         .sorted()
                         .distinct()
                         .toArray();
                 assertThat(Samples.present(shard, subscriber, asked))
-                        .isEqualTo(Arrays.stream(asked).filter(n -> Arrays.binarySearch(row, n) >= 0).toArray());
+                        .isEqualTo(Arrays.stream(asked)
+                                .filter(n -> Arrays.binarySearch(row, n) >= 0)
+                                .toArray());
             }
         }
     }
@@ -78,7 +83,8 @@ class ShardFileTest {
 
     @Test
     void aLookupReadsOnePageEvenInALongRow() {
-        long[] hub = new Random(1).longs(200_000, 1, 1L << 36).sorted().distinct().toArray();
+        long[] hub =
+                new Random(1).longs(200_000, 1, 1L << 36).sorted().distinct().toArray();
         ShardFile file = disk.write(Samples.IDENTITY, Map.of(5L, hub));
         try (PageCache cache = new PageCache(disk, Samples.LARGE_CACHE);
                 Shard shard = new Shard(file, cache)) {
@@ -100,9 +106,11 @@ class ShardFileTest {
             disk.pagesOf(file).get(page)[random.nextInt(Page.BYTES)] ^= (byte) (1 << random.nextInt(8));
             assertThat(file.scrub(disk, 0, file.pages())).containsExactly(page);
             assertThatThrownBy(() -> readAll(file.handle(), rows))
-                    .isInstanceOfSatisfying(DamagedPageException.class, e -> assertThat(List.of(e.file(), e.page()))
-                            .containsExactly(file.handle(), damaged));
-            assertThat(file.isIntact(page, MemorySegment.ofArray(replica.get(page)))).isTrue();
+                    .isInstanceOfSatisfying(
+                            DamagedPageException.class,
+                            e -> assertThat(List.of(e.file(), e.page())).containsExactly(file.handle(), damaged));
+            assertThat(file.isIntact(page, MemorySegment.ofArray(replica.get(page))))
+                    .isTrue();
             disk.pagesOf(file).set(page, replica.get(page).clone());
             readAll(file.handle(), rows);
         }
@@ -114,7 +122,8 @@ class ShardFileTest {
         MemorySegment page = MemorySegment.ofArray(disk.pagesOf(file).get(1));
         assertThat(file.isIntact(1, page)).isTrue();
         assertThat(file.isIntact(0, page)).isFalse();
-        assertThat(file.isIntact(1, MemorySegment.ofArray(new byte[Page.BYTES]))).isFalse();
+        assertThat(file.isIntact(1, MemorySegment.ofArray(new byte[Page.BYTES])))
+                .isFalse();
         Sharding two = new Sharding(7, 2);
         assertThat(Stream.of(
                                 Samples.IDENTITY,
@@ -130,7 +139,8 @@ class ShardFileTest {
     @Test
     void refusesAForeignFileACutOneAndALaterFormat() {
         ShardFile file = disk.write(Samples.IDENTITY, Samples.carrierRows(new Random(2), 20, 200));
-        assertThatThrownBy(() -> disk.open(file.handle(), new Sharding(8, 1), 0)).hasMessageContaining("another shard or cluster");
+        assertThatThrownBy(() -> disk.open(file.handle(), new Sharding(8, 1), 0))
+                .hasMessageContaining("another shard or cluster");
         for (int pages = 0; pages < file.pages(); pages++) {
             int cut = disk.add(disk.pagesOf(file).subList(0, pages));
             assertThatThrownBy(() -> disk.open(cut, Samples.ONE_SHARD, 0)).isInstanceOf(DamagedPageException.class);
@@ -181,7 +191,8 @@ class ShardFileTest {
     private void readAll(int handle, Map<Long, long[]> rows) {
         try (PageCache cache = new PageCache(disk, Samples.LARGE_CACHE);
                 Shard shard = new Shard(disk.open(handle, Samples.ONE_SHARD, 0), cache)) {
-            rows.forEach((subscriber, row) -> assertThat(shard.neighbours(subscriber)).isEqualTo(row));
+            rows.forEach((subscriber, row) ->
+                    assertThat(shard.neighbours(subscriber)).isEqualTo(row));
         }
     }
 

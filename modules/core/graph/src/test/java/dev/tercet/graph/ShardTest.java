@@ -76,8 +76,10 @@ class ShardTest {
         shard.apply(HalfEpoch.arrivalsOf(4), Samples.entries(Map.of(subscriber, new long[] {rows.get(subscriber)[0]})));
         shard.freeze(4);
         List<byte[]> pages = new ArrayList<>();
-        assertThatThrownBy(() -> MemoryDisk.complete(shard.rewrite(disk, pages::add))).hasMessageContaining("running checksum");
-        assertThatThrownBy(() -> disk.open(disk.add(pages), Samples.ONE_SHARD, 0)).isInstanceOf(DamagedPageException.class);
+        assertThatThrownBy(() -> MemoryDisk.complete(shard.rewrite(disk, pages::add)))
+                .hasMessageContaining("running checksum");
+        assertThatThrownBy(() -> disk.open(disk.add(pages), Samples.ONE_SHARD, 0))
+                .isInstanceOf(DamagedPageException.class);
     }
 
     @Test
@@ -118,7 +120,10 @@ class ShardTest {
 
     @Test
     void aLongRowInTheDeltaIsSearchedInPlace() {
-        shard.apply(HalfEpoch.arrivalsOf(4), Samples.entries(Map.of(9L, LongStream.rangeClosed(1, 5_000).map(n -> 2 * n).toArray())));
+        shard.apply(
+                HalfEpoch.arrivalsOf(4),
+                Samples.entries(Map.of(
+                        9L, LongStream.rangeClosed(1, 5_000).map(n -> 2 * n).toArray())));
         assertThat(Samples.present(shard, 9, 1, 2, 777, 778, 10_000, 10_001)).containsExactly(2, 778, 10_000);
     }
 
@@ -154,10 +159,13 @@ class ShardTest {
         try (PageCache tiny = new PageCache(disk, Samples.SMALL_CACHE);
                 Shard cramped = new Shard(shard.file(), tiny)) {
             disk.failing = true;
-            rows.keySet().stream().limit(10).forEach(subscriber -> assertThatThrownBy(() -> cramped.neighbours(subscriber))
-                    .isInstanceOf(UncheckedIOException.class));
+            rows.keySet().stream()
+                    .limit(10)
+                    .forEach(subscriber -> assertThatThrownBy(() -> cramped.neighbours(subscriber))
+                            .isInstanceOf(UncheckedIOException.class));
             disk.failing = false;
-            rows.forEach((subscriber, row) -> assertThat(cramped.neighbours(subscriber)).isEqualTo(row));
+            rows.forEach((subscriber, row) ->
+                    assertThat(cramped.neighbours(subscriber)).isEqualTo(row));
         }
     }
 
@@ -168,15 +176,23 @@ class ShardTest {
         for (long subscriber : List.copyOf(rows.keySet())) {
             long[] row = rows.get(subscriber);
             int oneIn = random.nextInt(40) == 0 ? 1 : 50;
-            long[] gone = Arrays.stream(row).filter(_ -> random.nextInt(oneIn) == 0).toArray();
+            long[] gone =
+                    Arrays.stream(row).filter(_ -> random.nextInt(oneIn) == 0).toArray();
             leaving.put(subscriber, gone);
-            long[] kept = Arrays.stream(row).filter(n -> Arrays.binarySearch(gone, n) < 0).toArray();
+            long[] kept = Arrays.stream(row)
+                    .filter(n -> Arrays.binarySearch(gone, n) < 0)
+                    .toArray();
             rows.put(subscriber, kept);
-            coming.put(subscriber, LongStream.concat(Arrays.stream(gone).limit(1), random.longs(2, 1, Numbers.MAX)).toArray());
+            coming.put(
+                    subscriber,
+                    LongStream.concat(Arrays.stream(gone).limit(1), random.longs(2, 1, Numbers.MAX))
+                            .toArray());
         }
         coming.forEach((subscriber, more) -> rows.put(
                 subscriber,
-                LongStream.concat(Arrays.stream(rows.getOrDefault(subscriber, new long[0])), Arrays.stream(more)).sorted().toArray()));
+                LongStream.concat(Arrays.stream(rows.getOrDefault(subscriber, new long[0])), Arrays.stream(more))
+                        .sorted()
+                        .toArray()));
         List<Changes> log = List.of(
                 new Changes(0, HalfEpoch.departuresOf(epoch), Samples.entries(leaving)),
                 new Changes(0, HalfEpoch.arrivalsOf(epoch), Samples.entries(coming)));

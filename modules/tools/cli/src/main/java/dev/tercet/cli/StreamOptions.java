@@ -19,7 +19,7 @@ final class StreamOptions {
             names = "--workload",
             paramLabel = "NAME",
             description = "carrier (the default); warm, a carrier with 200 contacts each and 95%% repeats; kronecker;"
- + " hubs; or lattice, whose counts are known in closed form.")
+                    + " hubs; or lattice, whose counts are known in closed form.")
     private Spec.Kind kind = Spec.Kind.CARRIER;
 
     @Option(

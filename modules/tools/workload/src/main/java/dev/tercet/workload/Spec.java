@@ -72,7 +72,16 @@ public record Spec(
 
     /** The reference form of a workload. */
     public static Spec of(Kind kind, Topology topology, long records, long seed) {
-        return new Spec(kind, seed, sitesOf(topology), records, 0, DEFAULT_PACE, kind.usualNewShare(), true, kind.usualDensity());
+        return new Spec(
+                kind,
+                seed,
+                sitesOf(topology),
+                records,
+                0,
+                DEFAULT_PACE,
+                kind.usualNewShare(),
+                true,
+                kind.usualDensity());
     }
 
     public static List<Site> sitesOf(Topology topology) {

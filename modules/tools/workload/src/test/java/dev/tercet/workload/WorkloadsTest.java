@@ -109,10 +109,13 @@ class WorkloadsTest {
         assertThat(shape.meanDegree()).isBetween(180.0, 220.0);
 
         // Of 100,000 edges, the first and the last tenth get ln(21) / ln(201) and ln(201 / 181) / ln(201) of repeats.
-        long[] edges = new Spec(Kind.WARM, 1, SITES, 700_000, 6_100, 1_000, 1, true, 10).workload().batch(0, 0, 100_000);
+        long[] edges = new Spec(Kind.WARM, 1, SITES, 700_000, 6_100, 1_000, 1, true, 10)
+                .workload()
+                .batch(0, 0, 100_000);
         long[] calls = spec.workload().batch(0, 2_000_000, 20_000);
         assertThat(shareAmong(calls, Arrays.copyOfRange(edges, 0, 20_000))).isBetween(0.5, 0.56);
-        assertThat(shareAmong(calls, Arrays.copyOfRange(edges, 180_000, 200_000))).isBetween(0.012, 0.06);
+        assertThat(shareAmong(calls, Arrays.copyOfRange(edges, 180_000, 200_000)))
+                .isBetween(0.012, 0.06);
     }
 
     @Test
