@@ -111,7 +111,8 @@ final class Tail {
         boolean isLost = gap == hint
                 && segment.nodes().stream()
                         .allMatch(node -> lost.contains(node) || missingAt(node).containsKey(hint));
-        if (isLost && found.higherKey(hint) instanceof Long next) {
+        Long next = found.higherKey(hint);
+        if (isLost && next != null) {
             hint = next;
             advance();
         }
