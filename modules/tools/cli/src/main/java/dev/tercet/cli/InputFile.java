@@ -1,0 +1,53 @@
+package dev.tercet.cli;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.zip.GZIPInputStream;
+
+/** A file that was named on the command line, gzipped or not. The name {@code -} means standard input. */
+record InputFile(String name) {
+    private static final int BUFFER_BYTES = 1 << 16;
+
+    /** The bytes as they are stored. */
+    InputStream openRaw() throws IOException {
+        return isStandardInput() ? System.in : Files.newInputStream(Path.of(name));
+    }
+
+    /** @param isText a binary file may begin with any bytes, so only its name can say that it is gzipped */
+    InputStream decompress(InputStream raw, boolean isText) throws IOException {
+        InputStream in = new BufferedInputStream(raw, BUFFER_BYTES);
+        boolean gzipped = name.endsWith(".gz") || isText && startsLikeGzip(in);
+        return gzipped ? new BufferedInputStream(new GZIPInputStream(in, BUFFER_BYTES), BUFFER_BYTES) : in;
+    }
+
+    /** Fails if writing the output would destroy this file. */
+    void checkIsNot(Path output) throws IOException {
+        if (!isStandardInput() && Files.exists(output) && Files.isSameFile(Path.of(name), output)) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, output + " is an input, and would be overwritten");
+        }
+    }
+
+    TercetException badRecord(String whereAndWhy) {
+        return new TercetException(ErrorCode.BAD_RECORD, label() + ", " + whereAndWhy);
+    }
+
+    String label() {
+        return isStandardInput() ? "standard input" : name;
+    }
+
+    private boolean isStandardInput() {
+        return name.equals("-");
+    }
+
+    private static boolean startsLikeGzip(InputStream in) throws IOException {
+        in.mark(2);
+        int magic = in.read() | in.read() << 8;
+        in.reset();
+        return magic == GZIPInputStream.GZIP_MAGIC;
+    }
+}
