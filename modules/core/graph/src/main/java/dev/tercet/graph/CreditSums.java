@@ -9,8 +9,17 @@ final class CreditSums {
     private static final int CLOSED = 1;
     private static final int CONTACTS = 2;
     private static final int STRIDE = 3;
+    private static final int BATCH = 256;
 
     private final long seed;
+    private final long[] deferredSubscribers = new long[BATCH];
+    private final int[] deferredColumns = new int[BATCH];
+    private final int[] deferredAmounts = new int[BATCH];
+    private int deferred;
+    /** Only written to, so that the compiler keeps the loads. */
+    @SuppressWarnings("unused")
+    private long touched;
+
     private long[] table;
     private int slots;
     private int size;
@@ -19,7 +28,7 @@ final class CreditSums {
 
     CreditSums(long seed, int expectedSubscribers) {
         this.seed = seed;
-        slots = 16 + 5 * expectedSubscribers / 2;
+        slots = 4 * BATCH + 5 * expectedSubscribers / 2;
         table = new long[slots * STRIDE];
     }
 
@@ -32,16 +41,15 @@ final class CreditSums {
     }
 
     void addContact(long subscriber) {
-        int row = rowOf(subscriber);
-        table[row + CONTACTS]++;
+        defer(subscriber, CONTACTS, 1);
     }
 
     void addClosed(long subscriber, int count) {
-        int row = rowOf(subscriber);
-        table[row + CLOSED] += count;
+        defer(subscriber, CLOSED, count);
     }
 
     Credits toCredits(int sign) {
+        addDeferred();
         long[] subscribers = new long[size];
         long[] closed = new long[size];
         int[] contacts = new int[size];
@@ -55,18 +63,38 @@ final class CreditSums {
         return new Credits(sign * triangles, sign * edges, size, subscribers, closed, contacts);
     }
 
-    private int rowOf(long subscriber) {
-        if (2 * size >= slots) {
+    private void defer(long subscriber, int column, int amount) {
+        deferredSubscribers[deferred] = subscriber;
+        deferredColumns[deferred] = column;
+        deferredAmounts[deferred] = amount;
+        if (++deferred == BATCH) {
+            addDeferred();
+        }
+    }
+
+    /** The first loop only loads, so that its cache misses overlap. */
+    private void addDeferred() {
+        while (2 * (size + deferred) >= slots) {
             grow();
         }
-        int row = find(subscriber);
-        size += (int) (table[row + SUBSCRIBER] - 1 >>> 63);
-        table[row + SUBSCRIBER] = subscriber;
-        return row;
+        for (int i = 0; i < deferred; i++) {
+            touched += table[firstRow(deferredSubscribers[i])];
+        }
+        for (int i = 0; i < deferred; i++) {
+            int row = find(deferredSubscribers[i]);
+            size += (int) (table[row + SUBSCRIBER] - 1 >>> 63);
+            table[row + SUBSCRIBER] = deferredSubscribers[i];
+            table[row + deferredColumns[i]] += deferredAmounts[i];
+        }
+        deferred = 0;
+    }
+
+    private int firstRow(long subscriber) {
+        return STRIDE * (int) Math.unsignedMultiplyHigh(Numbers.hash(subscriber, seed), slots);
     }
 
     private int find(long subscriber) {
-        int row = STRIDE * (int) Math.unsignedMultiplyHigh(Numbers.hash(subscriber, seed), slots);
+        int row = firstRow(subscriber);
         while (table[row + SUBSCRIBER] != subscriber && table[row + SUBSCRIBER] != 0) {
             row = row + STRIDE == table.length ? 0 : row + STRIDE;
         }

@@ -13,6 +13,7 @@ final class Deduplicator {
     private final HalfEpoch half;
     private final Entries changing;
     private final CreditSums sums;
+    private final Prefetcher prefetcher;
     private final Probe probe = new Probe();
 
     /** @param changing receives the smaller ends' entries, sorted */
@@ -21,6 +22,7 @@ final class Deduplicator {
         this.half = half;
         this.changing = changing;
         this.sums = sums;
+        prefetcher = new Prefetcher(group);
     }
 
     void run(Edges records, Outbox outbox) {
@@ -54,7 +56,7 @@ final class Deduplicator {
     }
 
     private void lookUp(Entries asked, int start, int end) {
-        group.prefetch(asked.keys.values, start, end);
+        prefetcher.rows(asked.keys.values, start, end);
         for (int from = start, to; from < end; from = to) {
             to = asked.rowEnd(from);
             group.shardOf(asked.key(from)).stored().want(asked.key(from), asked.neighbours.values, from, to);

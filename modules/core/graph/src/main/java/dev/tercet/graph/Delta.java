@@ -41,7 +41,12 @@ final class Delta implements AutoCloseable {
         return slots.memory().byteSize() + rows.memory().byteSize();
     }
 
-    /** Insertions less removals. It loads the row's slot and first word, so it also serves to prefetch them. */
+    /** Loads the slot at which a search for the key begins, for {@link Prefetcher}. */
+    long touch(long key) {
+        return slots.memory().get(LONG, firstSlot(key));
+    }
+
+    /** Insertions less removals. */
     int netChange(long key) {
         return rows.memory().get(INT, rowAt(find(key)) + NET_AT);
     }
@@ -136,14 +141,19 @@ final class Delta implements AutoCloseable {
         MemorySegment.copy(rows.memory(), LONG, cell(rowAt(slot), 0), list.values, 0, list.size);
     }
 
-    /** The key's slot, or the free one where it belongs. By its top bits, a sorted batch would pile up at one end. */
+    /** The key's slot, or the free one where it belongs. */
     private long find(long key) {
         MemorySegment memory = slots.memory();
-        long slot = (key & slotCount - 1) * SLOT_BYTES;
+        long slot = firstSlot(key);
         for (long found; (found = memory.get(LONG, slot)) != 0 && found != key + 1; ) {
             slot = slot + SLOT_BYTES == memory.byteSize() ? 0 : slot + SLOT_BYTES;
         }
         return slot;
+    }
+
+    /** By the key's low bits. By its top bits, a sorted batch would pile up at one end of a growing table. */
+    private long firstSlot(long key) {
+        return (key & slotCount - 1) * SLOT_BYTES;
     }
 
     private long findOrAdd(long key) {

@@ -56,22 +56,19 @@ final class Entries {
         neighbours.size = kept;
     }
 
-    /** Where the first row with this key or a greater one starts. */
-    int rowStart(long key) {
-        return LongList.lowerBound(keys.values, 0, size(), key);
-    }
-
     /** Where the row that has this entry ends. */
     int rowEnd(int index) {
         return rowEnd(index, key(index));
     }
 
-    /** Where the key's row ends, given its {@link #rowStart}. The row may be empty. */
+    /** Where the key's row ends, given where it starts. The row may be empty, and is usually short. */
     int rowEnd(int start, long key) {
-        if (start == size() || key(start) != key) {
-            return start;
+        int inRow = start;
+        int step = 1;
+        while (inRow + step <= size() && key(inRow + step - 1) == key) {
+            inRow += step;
+            step *= 2;
         }
-        boolean single = start + 1 == size() || key(start + 1) != key;
-        return single ? start + 1 : LongList.lowerBound(keys.values, start, size(), key + 1);
+        return LongList.lowerBound(keys.values, inRow, Math.min(size(), inRow + step - 1), key + 1);
     }
 }

@@ -1,7 +1,5 @@
 package dev.tercet.graph;
 
-import java.nio.ByteBuffer;
-
 /**
  * The first entry of each data page, kept in memory so that finding an entry costs one read. In the file they follow
  * the data pages, {@link #PER_PAGE} to a page.
@@ -11,15 +9,29 @@ import java.nio.ByteBuffer;
  * </pre>
  */
 final class Fences {
-    static final int BYTES_EACH = 16;
+    private static final int BYTES_EACH = 16;
     static final int PER_PAGE = (Page.BYTES - Page.CRC_BYTES) / BYTES_EACH;
 
     private final long[] keys;
     private final long[] tails;
+    private final KeyIndex index;
 
-    Fences(int pages) {
-        keys = new long[pages];
-        tails = new long[pages];
+    /** @param words as they are in the file */
+    Fences(LongList words) {
+        keys = new long[words.size / 2];
+        tails = new long[keys.length];
+        for (int page = 0; page < keys.length; page++) {
+            keys[page] = words.values[2 * page];
+            tails[page] = words.values[2 * page + 1];
+            Corrupt.unless(
+                    keys[page] >= (page == 0 ? 0 : keys[page - 1]) && keys[page] <= Sharding.KEY_MASK,
+                    "a file's fences are out of order");
+        }
+        index = new KeyIndex(keys, keys.length);
+    }
+
+    long bytes() {
+        return (long) keys.length * BYTES_EACH + index.bytes();
     }
 
     /** A run takes two bits a number or more, so a page's count fits in 14 bits. */
@@ -27,19 +39,9 @@ final class Fences {
         return neighbour | (long) leadingEntries << Sharding.KEY_BITS;
     }
 
-    void read(int fencePage, ByteBuffer body) {
-        for (int page = fencePage * PER_PAGE; page < Math.min(keys.length, (fencePage + 1) * PER_PAGE); page++) {
-            keys[page] = body.getLong();
-            tails[page] = body.getLong();
-            Corrupt.unless(
-                    keys[page] >= (page == 0 ? 0 : keys[page - 1]) && keys[page] <= Sharding.KEY_MASK,
-                    "a file's fences are out of order");
-        }
-    }
-
     /** The last page that starts with a smaller key, or -1. The key's row may begin there. */
     int pageBefore(long key) {
-        return LongList.lowerBound(keys, 0, keys.length, key) - 1;
+        return index.lowerBound(key) - 1;
     }
 
     boolean startsWith(int page, long key) {
@@ -52,7 +54,7 @@ final class Fences {
         if (!startsWith(low + 1, key)) {
             return low;
         }
-        int high = LongList.lowerBound(keys, low + 1, keys.length, key + 1) - 1;
+        int high = pageBefore(key + 1);
         while (low < high) {
             int middle = low + high + 1 >>> 1;
             if (neighbour(middle) <= neighbour) {

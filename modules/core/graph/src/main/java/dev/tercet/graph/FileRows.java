@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up rows in one shard file, through the cache. */
 final class FileRows {
@@ -23,11 +24,18 @@ final class FileRows {
 
     /** The fences, and the cache's table for this file. */
     long bytes() {
-        return (long) table.file.dataPages() * (Fences.BYTES_EACH + Integer.BYTES);
+        return fences.bytes() + (long) table.file.dataPages() * Integer.BYTES;
     }
 
     void forget() {
         cache.forget(table);
+    }
+
+    /** The page in which the key's row begins, if the cache has it. */
+    @Nullable
+    MemorySegment peek(long key) {
+        int page = fences.pageBefore(key);
+        return page < 0 ? null : cache.peek(table, page);
     }
 
     /** Asks the cache for the pages that could hold these ascending neighbours. */

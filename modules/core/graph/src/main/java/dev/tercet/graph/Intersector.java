@@ -14,17 +14,22 @@ import java.util.Objects;
 final class Intersector {
     private final ShardGroup group;
     private final Entries changing;
+    private final KeyIndex changingIndex;
+    private final Prefetcher prefetcher;
     private final CreditSums sums;
     private final Probe probe = new Probe();
     private final Offer[] offers = new Offer[Pass.BATCH];
     private final long[] ends = new long[Pass.BATCH];
     private final long[] keys = new long[Pass.BATCH];
+    private final int[] firstChanges = new int[Pass.BATCH];
     private int size;
 
     /** @param changing all of the group's changing entries, in both directions, sorted */
-    Intersector(ShardGroup group, Entries changing, CreditSums sums) {
+    Intersector(ShardGroup group, Entries changing, KeyIndex changingIndex, CreditSums sums) {
         this.group = group;
         this.changing = changing;
+        this.changingIndex = changingIndex;
+        prefetcher = new Prefetcher(group);
         this.sums = sums;
     }
 
@@ -52,23 +57,26 @@ final class Intersector {
     }
 
     private void flush() {
-        group.prefetch(keys, 0, size);
+        prefetcher.rows(keys, 0, size);
+        // A loop of its own, so that its cache misses overlap.
         for (int i = 0; i < size; i++) {
-            intersect(offers[i].subscriber(), Objects.requireNonNull(offers[i].row()), ends[i], keys[i]);
+            firstChanges[i] = changingIndex.lowerBound(keys[i]);
+        }
+        for (int i = 0; i < size; i++) {
+            intersect(offers[i].subscriber(), Objects.requireNonNull(offers[i].row()), ends[i], keys[i], firstChanges[i]);
         }
         size = 0;
     }
 
-    private void intersect(long farEnd, Offer.Row farRow, long nearEnd, long nearKey) {
+    private void intersect(long farEnd, Offer.Row farRow, long nearEnd, long nearKey, int firstChange) {
         long[] farChanges = farRow.changing();
         int above = LongList.lowerBound(farChanges, 0, farChanges.length, nearEnd + 1);
         probe.numbers.setToDifference(farRow.before(), farRow.before().length, farChanges, above, farChanges.length);
 
         group.shardOf(nearKey).mark(nearKey, probe);
         long[] nearChanges = changing.neighbours.values;
-        int from = changing.rowStart(nearKey);
-        int to = changing.rowEnd(from, nearKey);
-        probe.flipListed(nearChanges, LongList.lowerBound(nearChanges, from, to, farEnd + 1), to);
+        int to = changing.rowEnd(firstChange, nearKey);
+        probe.flipListed(nearChanges, LongList.lowerBound(nearChanges, firstChange, to, farEnd + 1), to);
 
         probe.keepMarked();
         group.duty.creditTriangles(farEnd, nearEnd, probe.numbers, sums);

@@ -85,16 +85,17 @@ final class Page {
     }
 
     static void loadRuns(MemorySegment page, int row, RunReader runs) {
-        int rows = rows(page);
-        int runsAt = DIRECTORY_AT + Long.BYTES * rows;
-        int start = runsStart(page, row);
-        int end = row + 1 < rows ? runsStart(page, row + 1) : page.get(CHAR, RUN_BYTES_AT);
-        Corrupt.unless(start < end && runsAt + end <= BYTES, "a row lies outside its page");
-        runs.load(page, runsAt + start, end - start);
+        int start = runsAt(page, row);
+        int end = runsAt(page, row + 1);
+        Corrupt.unless(start < end && end <= BYTES, "a row lies outside its page");
+        runs.load(page, start, end - start);
     }
 
-    private static int runsStart(MemorySegment page, int row) {
-        return (int) (directoryWord(page, row) >>> Sharding.KEY_BITS);
+    /** Where a row's runs start. Given the number of rows, it says where the last one's end. */
+    static int runsAt(MemorySegment page, int row) {
+        int rows = rows(page);
+        int start = row < rows ? (int) (directoryWord(page, row) >>> Sharding.KEY_BITS) : page.get(CHAR, RUN_BYTES_AT);
+        return DIRECTORY_AT + Long.BYTES * rows + start;
     }
 
     private static long directoryWord(MemorySegment page, int row) {

@@ -51,6 +51,7 @@ public final class PageCache implements AutoCloseable {
         }
         this.reader = reader;
         memory = new NativeBlock(frames, Page.BYTES);
+        memory.preferHugePages();
         owners = new Table[frames];
         pages = new int[frames];
         used = new boolean[frames];
@@ -100,6 +101,13 @@ public final class PageCache implements AutoCloseable {
         }
         used[frame] = true;
         return memory.page(frame);
+    }
+
+    /** Reads nothing, and does not count as a use. */
+    @Nullable
+    MemorySegment peek(Table table, int page) {
+        int frame = table.frames[page];
+        return frame == Table.ABSENT || loading[frame] ? null : memory.page(frame);
     }
 
     /** Frees the frames of a file that is no longer in use. */

@@ -37,6 +37,7 @@ public final class Pass {
     private final HalfEpoch half;
     private final Entries changing = new Entries();
     private final CreditSums sums;
+    private KeyIndex changingIndex = new KeyIndex(new long[0], 0);
     /** The round whose messages were sent last. While a step runs it is OVER, and so it stays if the step fails. */
     private int sent;
 
@@ -63,16 +64,17 @@ public final class Pass {
         if (round == 1) {
             addReverseEntries(offers);
         }
-        new Intersector(group, changing, sums).run(offers);
+        new Intersector(group, changing, changingIndex, sums).run(offers);
         Outbox outbox = new Outbox(group.grouping);
-        new Responder(group, changing, offers).run(round + 1 < ROUNDS, outbox);
+        new Responder(group, changing, changingIndex, offers).run(round + 1 < ROUNDS, outbox);
         return send(outbox, round + 1);
     }
 
     public Outcome finish(List<Message> inbox) {
         int round = startStep(sent == ROUNDS);
-        new Intersector(group, changing, sums).run(open(inbox, round));
+        new Intersector(group, changing, changingIndex, sums).run(open(inbox, round));
         group.requireBefore(half);
+        Prefetcher prefetcher = new Prefetcher(group);
         List<Changes> log = new ArrayList<>();
         for (int from = 0, to = 0; from < changing.size(); from = to) {
             Shard shard = group.shardOf(changing.key(from));
@@ -80,7 +82,7 @@ public final class Pass {
                 to++;
             }
             Entries entries = changing.copy(from, to);
-            group.prefetch(changing.keys.values, from, to);
+            prefetcher.deltas(changing.keys.values, from, to);
             shard.apply(half, entries);
             log.add(new Changes(shard.file().identity().shard(), half, entries));
         }
@@ -98,6 +100,7 @@ public final class Pass {
             }
         }
         changing.sort();
+        changingIndex = new KeyIndex(changing.keys.values, changing.size());
     }
 
     /** A missing, repeated or stale message would miscount, so each one must be exactly the one that is due. */

@@ -9,13 +9,15 @@ import java.util.Map;
 final class Responder {
     private final ShardGroup group;
     private final Entries changing;
+    private final KeyIndex changingIndex;
     private final Probe scratch = new Probe();
     private final Entries asked = new Entries();
     private final Map<Long, Long> askersWeights = new HashMap<>();
 
-    Responder(ShardGroup group, Entries changing, List<Offer> received) {
+    Responder(ShardGroup group, Entries changing, KeyIndex changingIndex, List<Offer> received) {
         this.group = group;
         this.changing = changing;
+        this.changingIndex = changingIndex;
         for (Offer offer : received) {
             if (offer.row() == null) {
                 askersWeights.put(offer.subscriber(), offer.weight());
@@ -43,7 +45,7 @@ final class Responder {
     private void respond(int from, int to, boolean mayAskBack, Outbox outbox) {
         long key = asked.key(from);
         Shard shard = group.shardOf(key);
-        int changesFrom = changing.rowStart(key);
+        int changesFrom = changingIndex.lowerBound(key);
         int changesTo = changing.rowEnd(changesFrom, key);
         long weight = shard.degree(key, scratch) + changesTo - changesFrom;
         LongList lighter = new LongList();

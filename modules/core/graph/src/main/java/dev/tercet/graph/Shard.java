@@ -44,7 +44,7 @@ public final class Shard implements AutoCloseable {
         return active.bytes() + (frozen == null ? 0 : frozen.delta.bytes());
     }
 
-    /** The heap memory that finds pages: 20 bytes for each. */
+    /** The heap memory that finds pages: 24 bytes for each. */
     public long indexBytes() {
         return stored.bytes();
     }
@@ -142,6 +142,10 @@ public final class Shard implements AutoCloseable {
         digest = new Digest(
                 digest.entries() + (long) half.sign() * entries.size(), digest.checksum() + half.sign() * sum);
         position = half.position();
+    }
+
+    long touchDelta(long key) {
+        return active.touch(key);
     }
 
     /** By how much the deltas change the row's length. */

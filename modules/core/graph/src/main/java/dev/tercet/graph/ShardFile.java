@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +30,10 @@ public final class ShardFile {
     private final Trailer trailer;
     private final Fences fences;
 
-    private ShardFile(int handle, Trailer trailer) {
+    private ShardFile(PageReader reader, int handle, Trailer trailer) {
         this.handle = handle;
         this.trailer = trailer;
-        fences = new Fences(trailer.dataPages());
+        fences = readFences(reader);
     }
 
     /**
@@ -51,12 +52,7 @@ public final class ShardFile {
                 trailer.identity().sharding().equals(sharding)
                         && trailer.identity().shard() == shard,
                 "the file given for shard " + shard + " belongs to another shard or cluster");
-        ShardFile file = new ShardFile(handle, trailer);
-        file.read(reader, trailer.dataPages(), last, (page, bytes) -> {
-            file.requireIntact(page, bytes);
-            file.fences.read(page - trailer.dataPages(), Page.body(bytes));
-        });
-        return file;
+        return new ShardFile(reader, handle, trailer);
     }
 
     public int handle() {
@@ -123,6 +119,18 @@ public final class ShardFile {
                 }
             }
         });
+    }
+
+    private Fences readFences(PageReader reader) {
+        LongList words = new LongList();
+        read(reader, dataPages(), pages() - 1, (page, bytes) -> {
+            requireIntact(page, bytes);
+            ByteBuffer body = Page.body(bytes);
+            for (int i = 0; i < 2 * Fences.PER_PAGE && words.size < 2L * dataPages(); i++) {
+                words.add(body.getLong());
+            }
+        });
+        return new Fences(words);
     }
 
     private void read(PageReader reader, int fromPage, int toPage, PageVisitor visitor) {

@@ -18,10 +18,6 @@ public final class ShardGroup {
     /** Sizes the next table of credits, which saves growing it step by step. */
     int lastCredited;
 
-    /** Only written to, so that the compiler keeps the loads that bring rows into the processor's cache. */
-    @SuppressWarnings("unused")
-    private long prefetched;
-
     public ShardGroup(Grouping grouping, int index, Duty duty, List<Shard> members) {
         this.grouping = grouping;
         this.index = index;
@@ -62,14 +58,5 @@ public final class ShardGroup {
             throw new IllegalArgumentException("a subscriber was sent to group " + index + ", which does not have it");
         }
         return shard;
-    }
-
-    /** Touches the deltas of several rows in one tight loop, so that their cache misses overlap. */
-    void prefetch(long[] keys, int from, int to) {
-        long sum = 0;
-        for (int i = from; i < to; i++) {
-            sum += shardOf(keys[i]).netChange(keys[i]);
-        }
-        prefetched = sum;
     }
 }
