@@ -10,15 +10,17 @@ final class Deduplicator {
     static final int SHORT_ROW_PAGES = 3;
 
     private final ShardGroup group;
+    private final Sharding sharding;
     private final HalfEpoch half;
     private final Entries changing;
     private final CreditSums sums;
     private final Prefetcher prefetcher;
     private final Probe probe = new Probe();
 
-    /** @param changing receives the smaller ends' entries, sorted */
+    /** @param changing receives one entry for each edge that changes, sorted */
     Deduplicator(ShardGroup group, HalfEpoch half, Entries changing, CreditSums sums) {
         this.group = group;
+        sharding = group.grouping.sharding();
         this.half = half;
         this.changing = changing;
         this.sums = sums;
@@ -47,9 +49,11 @@ final class Deduplicator {
             if (smaller < 1 || smaller >= larger || larger > Numbers.MAX) {
                 throw new IllegalArgumentException("a record must be two valid numbers, the smaller first");
             }
-            long key = group.grouping.sharding().key(smaller);
+            // An edge between a hub and another subscriber is looked up in the latter's row.
+            boolean turned = sharding.isHub(smaller) && !sharding.isHub(larger);
+            long key = turned ? sharding.key(larger) : sharding.keyOfEntry(smaller, larger);
             if (group.shardOf(key).file().identity().holds(group.duty.edgeClass(smaller, larger))) {
-                held.add(key, larger);
+                held.add(key, turned ? smaller : larger);
             }
         }
         return held;
@@ -85,15 +89,29 @@ final class Deduplicator {
         for (int from = start, to; from < changing.size(); from = to) {
             to = changing.rowEnd(from);
             long key = changing.key(from);
-            long subscriber = group.grouping.sharding().number(key);
+            long subscriber = sharding.number(key);
             long[] others = Arrays.copyOfRange(changing.neighbours.values, from, to);
             for (long other : others) {
                 group.duty.creditEdge(subscriber, other, sums);
             }
+            if (sharding.isHub(subscriber)) {
+                outbox.toAll(new Offer(subscriber, others, 0, null));
+            } else {
+                offerRow(subscriber, key, others, outbox);
+            }
+        }
+    }
+
+    /** Edges to hubs are left to {@link HubSlices}, in the next round. */
+    private void offerRow(long subscriber, long key, long[] changes, Outbox outbox) {
+        long[] others = sharding.hubs().length == 0
+                ? changes
+                : Arrays.stream(changes).filter(other -> !sharding.isHub(other)).toArray();
+        if (others.length > 0) {
             Shard shard = group.shardOf(key);
-            long weight = shard.degree(key, probe) + others.length;
+            long weight = shard.degree(key, probe) + changes.length;
             boolean isLong = weight > group.grouping.longRow();
-            outbox.offer(subscriber, others, weight, isLong ? null : new Offer.Row(shard.row(key, probe), others));
+            outbox.offer(subscriber, others, weight, isLong ? null : new Offer.Row(shard.row(key, probe), changes));
         }
     }
 }

@@ -24,13 +24,14 @@ public record Grouping(Sharding sharding, int groups, int[] groupOfShard, int lo
         }
     }
 
-    /** Splits records among the groups that deduplicate them: those of their first, smaller numbers. */
+    /** Splits records among the groups that deduplicate them: those of their smaller numbers, unless these are hubs. */
     public List<Edges> deal(Edges records) {
         List<Edges> dealt = Stream.generate(() -> new Edges(records.size() / groups))
                 .limit(groups)
                 .toList();
         for (int i = 0; i < records.size(); i++) {
-            dealt.get(groupOf(records.first(i))).add(records.first(i), records.second(i));
+            long end = sharding.isHub(records.first(i)) ? records.second(i) : records.first(i);
+            dealt.get(groupOf(end)).add(records.first(i), records.second(i));
         }
         return dealt;
     }

@@ -1,7 +1,6 @@
 package dev.tercet.graph;
 
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Credits the triangles of the edges that came with a row.
@@ -18,8 +17,9 @@ final class Intersector {
     private final Prefetcher prefetcher;
     private final CreditSums sums;
     private final Probe probe = new Probe();
-    private final Offer[] offers = new Offer[Pass.BATCH];
-    private final long[] ends = new long[Pass.BATCH];
+    private final long[] farEnds = new long[Pass.BATCH];
+    private final Offer.Row[] farRows = new Offer.Row[Pass.BATCH];
+    private final long[] nearEnds = new long[Pass.BATCH];
     private final long[] keys = new long[Pass.BATCH];
     private final int[] firstChanges = new int[Pass.BATCH];
     private int size;
@@ -33,37 +33,38 @@ final class Intersector {
         this.sums = sums;
     }
 
-    void run(List<Offer> received) {
+    /** Takes the offers that have a row. */
+    void addAll(List<Offer> received) {
         for (Offer offer : received) {
             Offer.Row row = offer.row();
             if (row != null) {
                 for (long end : offer.others()) {
-                    enqueue(offer, row, end);
+                    add(offer.subscriber(), row, end, group.grouping.sharding().key(end));
                 }
             }
         }
-        flush();
     }
 
-    private void enqueue(Offer offer, Offer.Row row, long end) {
-        long key = group.grouping.sharding().key(end);
-        group.shardOf(key).stored().want(key, row.before(), 0, row.before().length);
-        offers[size] = offer;
-        ends[size] = end;
-        keys[size++] = key;
+    /** Queues one edge, given the far end's row and the key of the near end's row or slice. */
+    void add(long farEnd, Offer.Row farRow, long nearEnd, long nearKey) {
+        group.shardOf(nearKey).stored().want(nearKey, farRow.before(), 0, farRow.before().length);
+        farEnds[size] = farEnd;
+        farRows[size] = farRow;
+        nearEnds[size] = nearEnd;
+        keys[size++] = nearKey;
         if (size == Pass.BATCH) {
             flush();
         }
     }
 
-    private void flush() {
+    void flush() {
         prefetcher.rows(keys, 0, size);
         // A loop of its own, so that its cache misses overlap.
         for (int i = 0; i < size; i++) {
             firstChanges[i] = changingIndex.lowerBound(keys[i]);
         }
         for (int i = 0; i < size; i++) {
-            intersect(offers[i].subscriber(), Objects.requireNonNull(offers[i].row()), ends[i], keys[i], firstChanges[i]);
+            intersect(farEnds[i], farRows[i], nearEnds[i], keys[i], firstChanges[i]);
         }
         size = 0;
     }

@@ -54,6 +54,7 @@ public final class Message {
             long subscriber = in.field(Numbers.MAX);
             Corrupt.unless(subscriber > 0, "an offer has no subscriber");
             long[] others = in.list();
+            Corrupt.unless(others.length > 0, "an offer has no edges");
             long weight = in.field(Long.MAX_VALUE);
             Offer.Row row = in.field(1) == 0 ? null : new Offer.Row(in.list(), in.list());
             offers.add(new Offer(subscriber, others, weight, row));

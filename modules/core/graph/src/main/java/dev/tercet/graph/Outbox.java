@@ -42,6 +42,14 @@ final class Outbox {
         }
     }
 
+    void to(int group, Offer offer) {
+        offers.get(group).add(offer);
+    }
+
+    void toAll(Offer offer) {
+        offers.forEach(ofGroup -> ofGroup.add(offer));
+    }
+
     List<Message> toMessages(HalfEpoch half, int round, int sender) {
         return IntStream.range(0, offers.size())
                 .mapToObj(receiver -> new Message(half, round, sender, receiver, offers.get(receiver)))

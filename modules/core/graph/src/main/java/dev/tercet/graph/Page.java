@@ -44,7 +44,9 @@ final class Page {
     }
 
     static byte[] seal(ByteBuffer page, int salt) {
-        return page.putInt(0, crc(page.position(CRC_BYTES)) ^ salt).array();
+        byte[] sealed = new byte[BYTES];
+        page.putInt(0, crc(page.position(CRC_BYTES)) ^ salt).get(0, sealed);
+        return sealed;
     }
 
     static boolean isIntact(MemorySegment page, int salt) {

@@ -4,6 +4,8 @@ import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * One group's way through one half-epoch. In each of three rounds, every group sends one message to every group,
@@ -17,7 +19,9 @@ import java.util.List;
  * {@link #finish}       v's shard intersects what came last. Only now do the shards change.
  * </pre>
  *
- * If a step throws, as it does for a damaged page, drop the pass. After the repair, begin the same half-epoch again,
+ * Edges of hubs take the same rounds, as {@link HubSlices} describes.
+ *
+ * <p>If a step throws, as it does for a damaged page, drop the pass. After the repair, begin the same half-epoch again,
  * with the same records and messages. The other groups need repeat nothing.
  */
 public final class Pass {
@@ -37,6 +41,7 @@ public final class Pass {
     private final HalfEpoch half;
     private final Entries changing = new Entries();
     private final CreditSums sums;
+    private final HubSlices hubs;
     private KeyIndex changingIndex = new KeyIndex(new long[0], 0);
     /** The round whose messages were sent last. While a step runs it is OVER, and so it stays if the step fails. */
     private int sent;
@@ -44,6 +49,7 @@ public final class Pass {
     Pass(ShardGroup group, HalfEpoch half) {
         this.group = group;
         this.half = half;
+        hubs = new HubSlices(group, changing);
         sums = new CreditSums(group.grouping.sharding().seed(), half.departures() ? 0 : group.lastCredited);
     }
 
@@ -60,19 +66,29 @@ public final class Pass {
 
     public List<Message> exchange(List<Message> inbox) {
         int round = startStep(sent >= 1 && sent < ROUNDS);
-        List<Offer> offers = open(inbox, round);
-        if (round == 1) {
-            addReverseEntries(offers);
-        }
-        new Intersector(group, changing, changingIndex, sums).run(offers);
+        Map<Boolean, List<Offer>> byHubs =
+                open(inbox, round).stream().collect(Collectors.partitioningBy(hubs::concerns));
+        List<Offer> offers = byHubs.getOrDefault(false, List.of());
+        List<Offer> ofHubs = byHubs.getOrDefault(true, List.of());
         Outbox outbox = new Outbox(group.grouping);
+        if (round == 1) {
+            hubs.addReverseEntries(ofHubs);
+            addReverseEntries(offers);
+            hubs.scatterRows(changingIndex, outbox);
+        }
+        Intersector intersector = new Intersector(group, changing, changingIndex, sums);
+        intersector.addAll(offers);
+        hubs.intersect(ofHubs, changingIndex, intersector);
+        intersector.flush();
         new Responder(group, changing, changingIndex, offers).run(round + 1 < ROUNDS, outbox);
         return send(outbox, round + 1);
     }
 
     public Outcome finish(List<Message> inbox) {
         int round = startStep(sent == ROUNDS);
-        new Intersector(group, changing, changingIndex, sums).run(open(inbox, round));
+        Intersector intersector = new Intersector(group, changing, changingIndex, sums);
+        intersector.addAll(open(inbox, round));
+        intersector.flush();
         group.requireBefore(half);
         Prefetcher prefetcher = new Prefetcher(group);
         List<Changes> log = new ArrayList<>();

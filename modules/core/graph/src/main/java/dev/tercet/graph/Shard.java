@@ -49,9 +49,13 @@ public final class Shard implements AutoCloseable {
         return stored.bytes();
     }
 
-    /** All neighbours of one of this shard's subscribers, ascending. */
+    /** All neighbours of one of this shard's subscribers, ascending. For any hub, it gives this shard's slice. */
     public long[] neighbours(long subscriber) {
-        return row(file().identity().sharding().key(subscriber), new Probe());
+        FileIdentity identity = file().identity();
+        Sharding sharding = identity.sharding();
+        long key =
+                sharding.isHub(subscriber) ? sharding.sliceKey(subscriber, identity.shard()) : sharding.key(subscriber);
+        return row(key, new Probe());
     }
 
     /**

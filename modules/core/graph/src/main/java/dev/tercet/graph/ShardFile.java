@@ -51,7 +51,7 @@ public final class ShardFile {
         Corrupt.unless(
                 trailer.identity().sharding().equals(sharding)
                         && trailer.identity().shard() == shard,
-                "the file given for shard " + shard + " belongs to another shard or cluster");
+                "the file given for shard " + shard + " belongs to another shard, cluster or list of hubs");
         return new ShardFile(reader, handle, trailer);
     }
 

@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ public final class ShardGroup {
     /** By shard number. */
     private final @Nullable Shard[] shards;
 
+    /** By shard number, and then by hub. Kept because finding a spare key takes several hashes. */
+    private final long[][] sliceKeys;
+
     /** Sizes the next table of credits, which saves growing it step by step. */
     int lastCredited;
 
@@ -23,12 +27,16 @@ public final class ShardGroup {
         this.index = index;
         this.duty = duty;
         shards = new Shard[grouping.sharding().shards()];
+        sliceKeys = new long[shards.length][0];
         for (Shard shard : members) {
             FileIdentity identity = shard.file().identity();
             if (!identity.sharding().equals(grouping.sharding()) || (duty.classes() & ~identity.classes()) != 0) {
                 throw new IllegalArgumentException("shard " + identity.shard() + " does not hold what the duty needs");
             }
             shards[identity.shard()] = shard;
+            sliceKeys[identity.shard()] = Arrays.stream(identity.sharding().hubs())
+                    .map(hub -> identity.sharding().sliceKey(hub, identity.shard()))
+                    .toArray();
         }
         for (int shard = 0; shard < shards.length; shard++) {
             if ((shards[shard] != null) != (grouping.groupOfShard()[shard] == index)) {
@@ -50,6 +58,14 @@ public final class ShardGroup {
                         "shard " + shard.file().identity().shard() + " is past " + half);
             }
         }
+    }
+
+    boolean has(int shard) {
+        return shards[shard] != null;
+    }
+
+    long sliceKey(long hub, int shard) {
+        return sliceKeys[shard][grouping.sharding().hubIndex(hub)];
     }
 
     Shard shardOf(long key) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -49,6 +50,17 @@ class FormatsTest {
                         "b5ce81a5d1b58b3f142700008199811d010004",
                         "d28d9913534852440100000007000000000000000100000000000000"
                                 + "ffffffffffffffff03000000000000000100000006000000000000004c28c707b017e92a");
+    }
+
+    @Test
+    void aTrailerAndASliceKeyWithHubs() {
+        Sharding sharding = new Sharding(7, 4, new long[] {9, 5});
+        List<byte[]> pages = new ArrayList<>();
+        new ShardWriter(new FileIdentity(sharding, 3, 1, 2), pages::add).finish();
+        assertThat(HexFormat.of().formatHex(pages.getFirst(), 0, 84))
+                .isEqualTo("299f195353485244010000000700000000000000040000000300000001000000000000000200000000000000"
+                        + "00".repeat(20) + "0200000005000000000000000900000000000000");
+        assertThat(sharding.sliceKey(9, 3)).isEqualTo(844_424_930_133_032L);
     }
 
     @Test

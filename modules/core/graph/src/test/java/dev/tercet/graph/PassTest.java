@@ -25,10 +25,12 @@ class PassTest {
     private static final Duty EVERYTHING = new Duty(Samples.HOMES, plan(new Random(0), 1), 0);
     private static final Sharding FOUR = new Sharding(7, 4);
 
-    @Property(tries = 80, seed = "1")
+    @Property(tries = 120, seed = "1")
     void sitesAddUpToARecountUnderAnyPlanGroupingRewritesAndRestarts(@ForAll long seed) {
         Random random = new Random(seed);
-        Sharding sharding = new Sharding(seed, 1 << random.nextInt(5));
+        long[] people = people(random, 3 + random.nextInt(60));
+        long[] hubs = Arrays.copyOf(people, random.nextBoolean() ? 0 : random.nextInt(people.length));
+        Sharding sharding = new Sharding(seed, 1 << random.nextInt(5), hubs);
         int siteCount = 1 + random.nextInt(3);
         Plan plan = plan(random, siteCount);
         List<Replica> sites = new ArrayList<>();
@@ -38,7 +40,6 @@ class PassTest {
             sites.add(new Replica(
                     sharding, duty, duty.classes() | extraClasses, Samples.SMALL_CACHE << random.nextInt(5)));
         }
-        long[] people = people(random, 3 + random.nextInt(60));
         NaiveCounter truth = new NaiveCounter();
         Counts counted = new Counts();
         for (int epoch = 1; epoch <= 10; epoch++) {
@@ -62,14 +63,15 @@ class PassTest {
     @Property(tries = 4, seed = "1")
     void whichShardCreditsFollowsFromTheRecordsAlone(@ForAll long seed) {
         Random random = new Random(seed);
-        Grouping alone = new Grouping(FOUR, 4, new int[] {0, 1, 2, 3}, 100);
-        Grouping paired = new Grouping(FOUR, 2, new int[] {0, 1, 1, 0}, 100);
         long[] people = people(random, 1_500);
+        Sharding sharding = new Sharding(seed, 4, new long[] {people[1], people[3], people[4]});
+        Grouping alone = new Grouping(sharding, 4, new int[] {0, 1, 2, 3}, 100);
+        Grouping paired = new Grouping(sharding, 2, new int[] {0, 1, 1, 0}, 100);
         NaiveCounter truth = new NaiveCounter();
         Counts counted = new Counts();
-        try (Replica calm = replica(Samples.LARGE_CACHE);
-                Replica busy = replica(Samples.SMALL_CACHE);
-                Replica regrouped = replica(Samples.LARGE_CACHE)) {
+        try (Replica calm = replica(sharding, Samples.LARGE_CACHE);
+                Replica busy = replica(sharding, Samples.SMALL_CACHE);
+                Replica regrouped = replica(sharding, Samples.LARGE_CACHE)) {
             for (int epoch = 1; epoch <= 6; epoch++) {
                 for (HalfEpoch half : List.of(HalfEpoch.departuresOf(epoch), HalfEpoch.arrivalsOf(epoch))) {
                     Edges records = records(random, people, half.departures() ? 1_000 : 3_000);
@@ -94,7 +96,7 @@ class PassTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, Numbers.MAX})
-    void aHubsRowStaysAtHomeWhicheverEndItIs(long hub) {
+    void theLongerRowStaysAtHomeWhicheverEndItIs(long hub) {
         Grouping grouping = new Grouping(FOUR, 4, new int[] {0, 1, 2, 3}, Grouping.USUAL_LONG_ROW);
         long plain = 47_000_000_001L;
         long longish = 47_000_000_002L;
@@ -106,7 +108,7 @@ class PassTest {
                 add(history, i < 10 ? plain : longish, contact);
             }
         }
-        try (Replica replica = replica(Samples.LARGE_CACHE)) {
+        try (Replica replica = replica(FOUR, Samples.LARGE_CACHE)) {
             replica.run(grouping, HalfEpoch.arrivalsOf(1), history);
             replica.rewriteAll(1);
             Edges records = new Edges(0);
@@ -122,6 +124,31 @@ class PassTest {
     }
 
     @Test
+    void anEdgeBetweenHubsIsSharedByAllShardsAndShipsNoRow() {
+        Sharding sharding = new Sharding(7, 4, new long[] {1, Numbers.MAX});
+        Grouping grouping = new Grouping(sharding, 4, new int[] {0, 1, 2, 3}, Grouping.USUAL_LONG_ROW);
+        Edges history = new Edges(0);
+        for (int i = 0; i < 20_000; i++) {
+            add(history, 1, 34_000_000_000L + 1_000L * i);
+            add(history, Numbers.MAX, 34_000_000_000L + 1_000L * i);
+        }
+        assertThat(grouping.deal(history)).allMatch(share -> share.size() < 11_000);
+        try (Replica replica = replica(sharding, Samples.LARGE_CACHE)) {
+            replica.run(grouping, HalfEpoch.arrivalsOf(1), history);
+            replica.rewriteAll(1);
+            List<Credits> credits = replica.run(grouping, HalfEpoch.arrivalsOf(2), Edges.wrap(1, Numbers.MAX));
+            assertThat(credits.stream().mapToLong(Credits::triangles).sum()).isEqualTo(20_000);
+            assertThat(credits).allMatch(share -> share.triangles() < 5_500);
+            assertThat(replica.sent.stream().mapToInt(bytes -> bytes.length).sum())
+                    .isLessThan(1_000);
+            assertThat(replica.shards.stream()
+                            .mapToInt(shard -> shard.neighbours(1).length)
+                            .sum())
+                    .isEqualTo(20_001);
+        }
+    }
+
+    @Test
     void repeatsCostOneReadEachInFewBatches() {
         Grouping grouping = new Grouping(FOUR, 1, new int[4], Grouping.USUAL_LONG_ROW);
         Edges history = new Edges(0);
@@ -130,7 +157,7 @@ class PassTest {
             Arrays.stream(row).forEach(other -> add(history, subscriber, other));
             add(repeats, subscriber, row[0]);
         });
-        try (Replica replica = replica(Samples.LARGE_CACHE)) {
+        try (Replica replica = replica(FOUR, Samples.LARGE_CACHE)) {
             replica.run(grouping, HalfEpoch.arrivalsOf(1), history);
             replica.rewriteAll(1);
             replica.disk.pagesRead = 0;
@@ -152,7 +179,7 @@ class PassTest {
         NaiveCounter truth = new NaiveCounter();
         truth.apply(first, false);
         truth.apply(second, false);
-        try (Replica replica = replica(Samples.SMALL_CACHE)) {
+        try (Replica replica = replica(FOUR, Samples.SMALL_CACHE)) {
             Counts counted = new Counts()
                     .add(replica.run(grouping, HalfEpoch.arrivalsOf(1), first).getFirst());
             replica.rewriteAll(1);
@@ -172,7 +199,7 @@ class PassTest {
     @Test
     void refusesStepsAndMessagesThatAreNotDue() {
         Grouping grouping = new Grouping(FOUR, 1, new int[4], 8);
-        try (Replica replica = replica(Samples.SMALL_CACHE)) {
+        try (Replica replica = replica(FOUR, Samples.SMALL_CACHE)) {
             ShardGroup group = replica.group(grouping, 0);
             Pass pass = group.begin(HalfEpoch.arrivalsOf(1));
             List<Message> first = pass.deduplicate(Edges.wrap(1, 2));
@@ -187,8 +214,8 @@ class PassTest {
         }
     }
 
-    private static Replica replica(long cacheBytes) {
-        return new Replica(FOUR, EVERYTHING, Samples.ALL_CLASSES, cacheBytes);
+    private static Replica replica(Sharding sharding, long cacheBytes) {
+        return new Replica(sharding, EVERYTHING, Samples.ALL_CLASSES, cacheBytes);
     }
 
     private static List<Counts> counts(List<Credits> credits) {

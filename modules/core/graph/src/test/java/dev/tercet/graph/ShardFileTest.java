@@ -128,6 +128,7 @@ class ShardFileTest {
         assertThat(Stream.of(
                                 Samples.IDENTITY,
                                 new FileIdentity(new Sharding(8, 1), 0, -1, 3),
+                                new FileIdentity(new Sharding(7, 1, new long[] {5}), 0, -1, 3),
                                 new FileIdentity(two, 0, -1, 3),
                                 new FileIdentity(two, 1, -1, 3),
                                 new FileIdentity(Samples.ONE_SHARD, 0, 5, 3),
@@ -140,7 +141,7 @@ class ShardFileTest {
     void refusesAForeignFileACutOneAndALaterFormat() {
         ShardFile file = disk.write(Samples.IDENTITY, Samples.carrierRows(new Random(2), 20, 200));
         assertThatThrownBy(() -> disk.open(file.handle(), new Sharding(8, 1), 0))
-                .hasMessageContaining("another shard or cluster");
+                .hasMessageContaining("another shard, cluster");
         for (int pages = 0; pages < file.pages(); pages++) {
             int cut = disk.add(disk.pagesOf(file).subList(0, pages));
             assertThatThrownBy(() -> disk.open(cut, Samples.ONE_SHARD, 0)).isInstanceOf(DamagedPageException.class);

@@ -115,7 +115,8 @@ class ShardTest {
         assertThat(shard.deltaBytes()).isEqualTo(full + empty);
         shard.install(disk.rewrite(shard));
         assertThat(shard.deltaBytes()).isEqualTo(empty);
-        assertThat(shard.indexBytes()).isBetween(20L * shard.file().dataPages(), 25L * shard.file().dataPages());
+        assertThat(shard.indexBytes())
+                .isBetween(20L * shard.file().dataPages(), 25L * shard.file().dataPages());
     }
 
     @Test

@@ -49,13 +49,15 @@ final class FileSite implements AutoCloseable {
         Sharding sharding = new Sharding(seed, SHARDS);
         List<Edges> entries = Stream.generate(() -> new Edges(0)).limit(SHARDS).toList();
         for (int i = 0; i < history.size(); i++) {
-            entries.get(sharding.shardOfNumber(history.first(i))).add(history.first(i), history.second(i));
-            entries.get(sharding.shardOfNumber(history.second(i))).add(history.second(i), history.first(i));
+            long firstKey = sharding.keyOfEntry(history.first(i), history.second(i));
+            long secondKey = sharding.keyOfEntry(history.second(i), history.first(i));
+            entries.get(sharding.shardOfKey(firstKey)).add(firstKey, history.second(i));
+            entries.get(sharding.shardOfKey(secondKey)).add(secondKey, history.first(i));
         }
         List<ShardFile> written = new ArrayList<>();
         for (Edges ofShard : entries) {
             FileIdentity identity = new FileIdentity(sharding, written.size(), duty.classes(), 0);
-            written.add(files.write(identity, sink -> writeSorted(ofShard, sharding, new ShardWriter(identity, sink))));
+            written.add(files.write(identity, sink -> writeSorted(ofShard, new ShardWriter(identity, sink))));
         }
         long pages = written.stream().mapToLong(ShardFile::pages).sum();
         cache = new PageCache(files, (long) (cacheShare * pages * PageReader.PAGE_BYTES));
@@ -124,12 +126,12 @@ final class FileSite implements AutoCloseable {
     }
 
     /** Two stable sorts: by neighbour, and then by key. */
-    private static void writeSorted(Edges entries, Sharding sharding, ShardWriter writer) {
+    private static void writeSorted(Edges entries, ShardWriter writer) {
         long[] neighbours = new long[entries.size()];
         Arrays.setAll(neighbours, entries::second);
         int[] byNeighbour = KeyOrder.sort(neighbours, neighbours.length);
         long[] keys = new long[entries.size()];
-        Arrays.setAll(keys, i -> sharding.key(entries.first(byNeighbour[i])));
+        Arrays.setAll(keys, i -> entries.first(byNeighbour[i]));
         int[] byKey = KeyOrder.sort(keys, keys.length);
         for (int i = 0; i < keys.length; i++) {
             writer.add(keys[i], neighbours[byKey[i]]);
