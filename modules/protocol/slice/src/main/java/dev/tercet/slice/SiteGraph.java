@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 
 /** Answers questions about one site's graph, exactly at an epoch, by putting its slices' answers together. */
 public final class SiteGraph {
-    private static final int NEIGHBOURS_PER_PAGE = 4_096;
 
     /** Stands for the triangle of these two and the subscriber asked about, or for a place in the list of them. */
     public record Corners(long low, long high) implements Comparable<Corners> {
@@ -56,10 +55,12 @@ public final class SiteGraph {
     public static final Rpc<ListEdges, EdgeList> EDGES = new Rpc<>("site.edges", ListEdges.class, EdgeList.class);
 
     private final Platform platform;
+    private final int neighboursPerPage;
     private final Membership membership;
 
     SiteGraph(Platform platform, Membership membership) {
         this.platform = platform;
+        this.neighboursPerPage = platform.tuning().slice().neighboursPerPage;
         this.membership = membership;
         membership.network().serve(TRIANGLES, this::triangles);
         membership.network().serve(EDGES, this::edges);
@@ -72,11 +73,11 @@ public final class SiteGraph {
                 q.generation,
                 SliceQuestions.NEIGHBOURS,
                 platform.tuning().slice().lookupMillis,
-                part -> new SliceQuestions.Neighbours(part, q.epoch, q.number, afterNeighbour, NEIGHBOURS_PER_PAGE));
+                part -> new SliceQuestions.Neighbours(part, q.epoch, q.number, afterNeighbour, neighboursPerPage));
         long[] others = neighbours.stream()
                 .flatMapToLong(found -> Arrays.stream(found.values()))
                 .sorted()
-                .limit(NEIGHBOURS_PER_PAGE)
+                .limit(neighboursPerPage)
                 .toArray();
         if (others.length == 0) {
             return new Triangles(List.of(), Corners.END);
@@ -94,7 +95,7 @@ public final class SiteGraph {
                 .toList();
         Corners through = found.size() == q.limit
                 ? found.getLast()
-                : others.length < NEIGHBOURS_PER_PAGE
+                : others.length < neighboursPerPage
                         ? Corners.END
                         : new Corners(others[others.length - 1], Long.MAX_VALUE);
         List<Corners> sides = found.stream()

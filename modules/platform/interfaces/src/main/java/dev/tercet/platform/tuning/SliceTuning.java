@@ -83,6 +83,9 @@ public final class SliceTuning extends DerivedSection {
     /** How long a replica has to find when some edges were first seen, which reads up to 15 minutes of its log. */
     public final long scanMillis = deadlines.freshMillis;
 
+    /** One step of a listing looks at this many neighbours, which bounds its work however few triangles they give. */
+    public final int neighboursPerPage = shrink(4_096, 3);
+
     SliceTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder("a shortcut is not left as soon as it is taken", stillAheadMillis, farAheadMillis);
