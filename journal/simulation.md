@@ -107,7 +107,9 @@ platform, so production code has no switch for them, and checks that the same se
 | Files are never synced | No recovery after `LOSS_AT_A_DELETION` |
 
 At first the right checker caught the first two in none of 20 seeds. A run that did not recover was reported as only that,
-and its history was thrown away. Such a history is now judged too, up to the first batch in doubt.
+and its history was thrown away. Such a history is now judged too: exactly up to the first batch in doubt, and after that against
+the lower bound that the acknowledged batches give. The two miscounts also switch off the tallies' comparison of fingerprints. With it on,
+`EXACT_AT_T` caught the double count in none of 20 seeds. In those that were traced, the cluster had raised its alarm and stopped answering.
 
 The combined acts were first run against the protocol as it was at `80fd9a5`, whose bugs were known:
 

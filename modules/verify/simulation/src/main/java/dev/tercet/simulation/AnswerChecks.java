@@ -1,9 +1,11 @@
 package dev.tercet.simulation;
 
+import dev.tercet.api.Answers;
 import dev.tercet.simulation.History.Answer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -22,14 +24,24 @@ final class AnswerChecks {
                                 .min(Long::compare)
                                 .orElse(Long.MAX_VALUE)
                         - BatchChecks.STAMP_ERROR_MILLIS;
-        return history.answers.stream()
-                .filter(answer -> answer.watermark() <= knownThrough)
-                .flatMap(answer ->
-                        answer
-                                .question()
-                                .fault(answer.result(), truth)
-                                .map(fault -> answer + ", but " + fault)
-                                .stream());
+        return history.answers.stream().flatMap(answer -> {
+            Optional<String> fault = answer.watermark() <= knownThrough
+                    ? answer.question().fault(answer.result(), truth)
+                    : shortfall(answer, truth);
+            return fault.map(what -> answer + ", but " + what).stream();
+        });
+    }
+
+    /** Batches in doubt can only add to a count, so the acknowledged ones give a lower bound. */
+    private static Optional<String> shortfall(Answer answer, Recount truth) {
+        if (!(answer.result().value() instanceof Answers.Count count)) {
+            return Optional.empty();
+        }
+        long edges = truth.edges(Recount.EVERYONE, count.watermark());
+        long triangles = truth.triangles(Recount.EVERYONE, count.watermark());
+        return count.edges() < edges || count.triangles() < triangles
+                ? Optional.of("acknowledged batches alone give " + edges + " edges and " + triangles + " triangles")
+                : Optional.empty();
     }
 
     /** Default answers are ordered across the cluster, and local ones at each node. */

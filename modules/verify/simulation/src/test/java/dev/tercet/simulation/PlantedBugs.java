@@ -10,12 +10,15 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Network.Inbound;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Wire;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +32,35 @@ final class PlantedBugs {
 
     /** A reader that reconnects to a feed of credits is handed the last ones again, along with the next. */
     static Platform doubleCountOnReplay(Platform platform) {
-        return tamperWithFeeds(platform, "credits", new Replayer());
+        return tamperWithFeeds(withoutFingerprints(platform), "credits", new Replayer());
+    }
+
+    /**
+     * Tallies compare fingerprints through gossip, and stop answering if they differ. That would hide a miscount from
+     * the clients, and so from the checker that is being tested.
+     */
+    private static Platform withoutFingerprints(Platform platform) {
+        return platform.withNetwork(proxy(Network.class, (method, arguments) -> {
+            if (method.getName().equals("call")
+                    && ((Rpc<?, ?>) arguments[1]).name().equals("gossip")) {
+                Object tree = Wire.decode(Wire.encode(arguments[2]), Object.class);
+                arguments[2] = Wire.decode(Wire.encode(withoutBytes(tree)), arguments[2].getClass());
+            }
+            return method.invoke(platform.network(), arguments);
+        }));
+    }
+
+    private static Object withoutBytes(Object tree) {
+        return switch (tree) {
+            case byte[] _ -> new byte[0];
+            case List<?> list -> list.stream().map(PlantedBugs::withoutBytes).toList();
+            case Map<?, ?> map -> {
+                Map<Object, Object> copy = new LinkedHashMap<>();
+                map.forEach((key, value) -> copy.put(key, withoutBytes(value)));
+                yield copy;
+            }
+            case null, default -> tree;
+        };
     }
 
     private static final class Replayer implements BiFunction<String, Inbound<Chunk>, LongFunction<Chunk>> {
@@ -60,7 +91,7 @@ final class PlantedBugs {
 
     /** A reader that hears nothing from a feed takes it that there was nothing to hear. */
     static Platform advanceByTimeout(Platform platform, Settings settings) {
-        return tamperWithFeeds(platform, "", (_, stream) -> new LongFunction<>() {
+        return tamperWithFeeds(withoutFingerprints(platform), "", (_, stream) -> new LongFunction<>() {
             /** Summed, since a reader may sit out one silence in many short waits. */
             private long silentMillis;
 
@@ -165,11 +196,21 @@ final class PlantedBugs {
 
     /** The real thing, but with the result of one method replaced. */
     private static <T> T intercept(Class<T> type, T real, String name, BiFunction<Object[], Object, Object> replace) {
+        return proxy(type, (method, arguments) -> {
+            Object result = method.invoke(real, arguments);
+            return method.getName().equals(name) ? replace.apply(arguments, result) : result;
+        });
+    }
+
+    private interface Call {
+        Object run(Method method, Object[] arguments) throws ReflectiveOperationException;
+    }
+
+    private static <T> T proxy(Class<T> type, Call call) {
         return type.cast(Proxy.newProxyInstance(
                 type.getClassLoader(), new Class<?>[] {type}, (_, method, arguments) -> {
                     try {
-                        Object result = method.invoke(real, arguments);
-                        return method.getName().equals(name) ? replace.apply(arguments, result) : result;
+                        return call.run(method, arguments);
                     } catch (InvocationTargetException e) {
                         throw e.getCause();
                     }
