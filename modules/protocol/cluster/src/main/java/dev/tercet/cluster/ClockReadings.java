@@ -92,9 +92,10 @@ final class ClockReadings {
     /** Takes readings from the front of the list until they form a quorum. */
     private static Optional<Long> lastOfFirstQuorum(List<Reading> readings, ClusterRecord record) {
         int allSites = record.sites() - record.retired().size();
-        int allMachines = IntStream.range(0, record.sites())
+        // A site may report more machines than this node's copy of the record lists yet.
+        long allMachines = IntStream.range(0, record.sites())
                 .filter(site -> !record.isRetired(site))
-                .map(site -> record.topology().nodeNames(site).size())
+                .mapToLong(site -> Math.max(record.topology().nodeNames(site).size(), readings.stream().filter(reading -> reading.site == site).count()))
                 .sum();
         BitSet sites = new BitSet();
         int machines = 0;

@@ -3,6 +3,7 @@ package dev.tercet.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.fakes.Machine;
+import dev.tercet.platform.Platform;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +29,20 @@ class AgreedClockTest {
                 cluster.world.machines(1).forEach(machine -> machine.setClockOffset(offsetMillis));
                 assertTrueTime(cluster, 4_000);
             }
+        }
+    }
+
+    /** A node hears the clocks of new machines before it has read the record that lists them. */
+    @Test
+    void twoWrongClocksAmongNewMachinesAreNoQuorum() {
+        try (Gossipers cluster = new Gossipers(3, 1, Map.of())) {
+            Platform platform = cluster.world.machine("a-1").platform();
+            ClockReadings readings = new ClockReadings(platform.scheduler(), platform.tuning().cluster(), 0);
+            long now = platform.scheduler().wallMillis();
+            for (int site = 1; site <= 2; site++) {
+                readings.heardSite(site, List.of(now, now, now + HOUR_MILLIS), 0, 0);
+            }
+            assertThat(readings.bounds(cluster.at("a-1").state().record())).contains(new ClockReadings.Bounds(now, now));
         }
     }
 
