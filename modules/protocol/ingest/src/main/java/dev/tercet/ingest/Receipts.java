@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * record = version (1 byte) | (id (16) | content hash (8) | epoch (8))*
+ *        | nothing, which says that receipts through the record's mark are lost
  * </pre>
  */
 final class Receipts {
@@ -60,7 +61,11 @@ final class Receipts {
         this.table = new ReceiptTable(tuning.maxReceipts);
         this.log = log;
         readAll(log.read(ReplicatedLog.NO_MARK), record -> {
-            decode(record.bytes()).forEach(this::add);
+            if (record.bytes().length == 0) {
+                noteLoss(record.mark());
+            } else {
+                decode(record.bytes()).forEach(this::add);
+            }
             savedThrough = record.mark();
         });
         firstUnsaved = table.end();
@@ -71,8 +76,9 @@ final class Receipts {
     void catchUpWith(ReplicatedLog lane) {
         if (lane.trimmedMark() >= savedThrough && lane.trimmedMark() != ReplicatedLog.NO_MARK) {
             // Most likely another leader came and went between this node's takeovers of the two logs. If so, this
-            // append is fenced, and the lane starts again. If it succeeds, the receipts really are lost.
-            scheduler.await(log.append(log.mark(), encode(List.of())));
+            // append is fenced, and the lane starts again. If it succeeds, the receipts really are lost, and the
+            // record tells later leaders so.
+            scheduler.await(log.append(Math.max(log.mark(), lane.trimmedMark()), new byte[0]));
             noteLoss(lane.trimmedMark());
         }
         readAll(lane.read(savedThrough), record -> {

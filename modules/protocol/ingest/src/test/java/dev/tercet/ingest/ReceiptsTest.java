@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.cluster.Membership;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
+import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.Tuning;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class ReceiptsTest {
@@ -56,6 +61,38 @@ class ReceiptsTest {
             assertThat(Cluster.failureOf(() -> cluster.stampOf("c-1", "a", old)))
                     .as("a look-up does not deny a batch whose receipt is lost")
                     .isEqualTo(ErrorCode.SITE_UNREACHABLE);
+        }
+    }
+
+    /** The lane's log has been trimmed past all that the receipts' log holds, so that log has lost its end. */
+    @Test
+    void theNextLeaderAlsoKnowsThatReceiptsAreLost() {
+        try (Cluster cluster = new Cluster(2, Topologies.of(3, 1))) {
+            Machine machine = cluster.world.machine("a-1");
+            Platform platform = machine.platform();
+            Membership membership = cluster.nodes.get("a-1").membership();
+            Function<String, ReplicatedLog> takeOver = key -> ReplicatedLog.takeOver(
+                    platform, membership, platform.scope(), key, new ReplicatedLog.Rolling(1_000, 1 << 20), _ -> {}, _ -> {});
+            List<Boolean> complete = machine.call(() -> {
+                ReplicatedLog lane = takeOver.apply("a lane");
+                for (long mark = 1; mark <= 20; mark++) {
+                    platform.scheduler().await(lane.append(mark, StoredBatch.SEAL));
+                    platform.scheduler().sleep(500);
+                }
+                lane.trimBelow(15);
+                platform.scheduler().sleep(30_000);
+                assertThat(lane.trimmedMark()).isPositive();
+                List<Boolean> ofEachLeader = new ArrayList<>();
+                for (int leader = 0; leader < 2; leader++) {
+                    Receipts receipts = new Receipts(platform, takeOver.apply("its receipts"), _ -> {});
+                    receipts.catchUpWith(lane);
+                    ofEachLeader.add(receipts.isComplete());
+                    platform.scheduler().sleep(platform.tuning().ingest().idleReceiptsMillis);
+                    receipts.saveIfDue(20);
+                }
+                return ofEachLeader;
+            });
+            assertThat(complete).containsExactly(false, false);
         }
     }
 
