@@ -16,6 +16,10 @@ record BookieFolders(Path root) {
         return Files.createDirectories(folder(highest()));
     }
 
+    Path entryLogs() throws IOException {
+        return folder(highest()).resolve("ledgers/current");
+    }
+
     void startAfresh(Label label) throws IOException {
         label.write(folder(highest() + 1));
     }

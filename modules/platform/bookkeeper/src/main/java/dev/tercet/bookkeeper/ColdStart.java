@@ -14,8 +14,9 @@ import java.util.stream.Stream;
  * leader. This holds even when the voters have heard from different peers.
  *
  * <p>That covers a disk that is old without anybody knowing. A voter that is known to lack the cluster's state, because
- * its disk is empty, damaged or another cluster's, does not start at all. The others start only if a quorum of them
- * holds the state of one cluster, so any number of such disks can cost time but no write.
+ * its disk is empty, damaged or another cluster's, does not start at all. It may have held the last write, so the
+ * others count it as silent. But if all have been heard and exactly a quorum is intact, that quorum starts, because it
+ * includes the most advanced voter that is left.
  */
 public final class ColdStart {
     public enum State {
@@ -34,11 +35,6 @@ public final class ColdStart {
     public record Report(long voter, State state, long epoch, long zxid, long acceptedEpoch, long cluster) {
         boolean holdsStateOf(long id) {
             return cluster == id && zxid > 0;
-        }
-
-        /** As the voters of the given cluster must see it. */
-        Report seenFrom(long id) {
-            return holdsStateOf(id) ? this : new Report(voter, state, 0, 0, 0, cluster);
         }
 
         Report in(State other) {
@@ -70,12 +66,13 @@ public final class ColdStart {
                     && mayStartWithOneOldDisk(voters, self, others);
         }
         long id = self.cluster();
-        return self.holdsStateOf(id)
-                && all.stream().filter(report -> report.holdsStateOf(id)).count() > voters / 2
-                && mayStartWithOneOldDisk(
-                        voters,
-                        self,
-                        others.stream().map(other -> other.seenFrom(id)).toList());
+        List<Report> intact =
+                others.stream().filter(other -> other.holdsStateOf(id)).toList();
+        if (!self.holdsStateOf(id) || others.stream().anyMatch(other -> other.state() == State.LED)) {
+            return false;
+        }
+        boolean isOnlyQuorum = all.size() == voters && intact.size() + 1 == voters / 2 + 1;
+        return isOnlyQuorum || mayStartWithOneOldDisk(voters, self, intact);
     }
 
     /** The highest epoch that a voter of this one's cluster has promised to follow. An old disk may have forgotten it. */

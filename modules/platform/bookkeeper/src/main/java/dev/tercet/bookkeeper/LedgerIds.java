@@ -63,6 +63,14 @@ final class LedgerIds {
         return PREFIX + String.format(Locale.ROOT, "%010d", ledger);
     }
 
+    /** A number above those of all ledgers that were created before the call. */
+    CompletableFuture<Long> next() {
+        Session.Request stat = (zk, done) -> zk.checkExists().inBackground(done).forPath(Session.LEDGERS);
+        // The version counts creations plus deletions, and the children are creations minus deletions.
+        return quorum.repeatable(session -> session.readLatest(stat)
+                .thenApply(event -> Integer.toUnsignedLong(event.getStat().getCversion() + event.getStat().getNumChildren()) / 2));
+    }
+
     /** Includes every ledger that was created before the call and has not been deleted. */
     CompletableFuture<Set<Long>> live() {
         Session.Request list = (zk, done) -> zk.getChildren().inBackground(done).forPath(Session.LEDGERS);

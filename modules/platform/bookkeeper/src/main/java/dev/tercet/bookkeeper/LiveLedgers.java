@@ -1,8 +1,10 @@
 package dev.tercet.bookkeeper;
 
+import java.io.IOException;
 import java.util.Iterator;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.meta.LedgerManager;
@@ -14,18 +16,28 @@ import org.apache.zookeeper.AsyncCallback;
 
 /**
  * Tells a bookie's garbage collector which ledgers to keep. The collector lists its own ledgers first, and this list is
- * never stale, so a ledger that is missing from it has been deleted. Without a quorum nothing is collected. The
+ * never stale, so a ledger that is missing from it has been deleted. Nothing is collected without a quorum, or after a rollback. The
  * collector needs no other part of the interface.
  */
 final class LiveLedgers implements LedgerManager {
     private final LedgerIds ids;
+    private final RollbackCheck rollback;
 
-    LiveLedgers(LedgerIds ids) {
+    LiveLedgers(LedgerIds ids, RollbackCheck rollback) {
         this.ids = ids;
+        this.rollback = rollback;
     }
 
     @Override
     public LedgerRangeIterator getLedgerRanges(long timeoutMillis) {
+        try {
+            rollback.run();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new IllegalStateException(e);
+        } catch (IOException | ExecutionException | Supervisor.Fatal e) {
+            throw new IllegalStateException("nothing is collected now", e);
+        }
         Set<Long> live = ids.live().join();
         Iterator<Set<Long>> ranges =
                 Stream.of(live).filter(range -> !range.isEmpty()).iterator();

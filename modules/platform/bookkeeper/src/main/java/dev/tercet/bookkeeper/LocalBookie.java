@@ -91,13 +91,15 @@ final class LocalBookie implements AutoCloseable {
         JournalLengths.check(folder.resolve(JOURNAL), folder.resolve(LAST_MARK));
         Doubt doubt = new Doubt();
         FailStopStorage storage = new FailStopStorage(folder);
-        BookieServer server = start(folder, storage, doubt);
+        RollbackCheck rollback = new RollbackCheck(ids, storage);
+        BookieServer server = start(folder, storage, doubt, rollback);
         try {
-            long firstLedger = freshLedger();
+            long firstLedger = freshLedger(rollback);
             doubt.beganAt(firstLedger);
             writable.complete(null);
             for (long poll = 1; server.isRunning(); poll++) {
                 Thread.sleep(POLL_MILLIS);
+                rollback.requireNothingFound();
                 boolean room = Folders.freeBytes(folder) >= Folders.ROOM_BYTES;
                 if (storage.hasFailed() && room) {
                     return;
@@ -145,7 +147,7 @@ final class LocalBookie implements AutoCloseable {
         }
     }
 
-    private BookieServer start(Path folder, FailStopStorage storage, Doubt doubt) throws Exception {
+    private BookieServer start(Path folder, FailStopStorage storage, Doubt doubt, RollbackCheck rollback) throws Exception {
         ServerConfiguration settings = BookieSettings.server(self, folder, credentials);
         ByteBufAllocator allocator = BookieResources.createAllocator(settings);
         DiskChecker disk = new DiskChecker(settings.getDiskUsageThreshold(), settings.getDiskUsageWarnThreshold()) {
@@ -163,7 +165,7 @@ final class LocalBookie implements AutoCloseable {
         try {
             storage.initialize(
                     settings,
-                    new LiveLedgers(ids),
+                    new LiveLedgers(ids, rollback),
                     dirs,
                     dirs,
                     NullStatsLogger.INSTANCE,
@@ -235,9 +237,11 @@ final class LocalBookie implements AutoCloseable {
         identity.setBookieAside();
     }
 
-    private long freshLedger() throws InterruptedException {
+    private long freshLedger(RollbackCheck rollback) throws IOException, InterruptedException, Supervisor.Fatal {
         for (boolean first = true; ; first = false) {
             try {
+                // This comes first, or each new start would move a rolled-back registry on by one number.
+                rollback.run();
                 long ledger = ids.create(new Ledgers.Author("start of " + self.name(), 0))
                         .get();
                 ids.delete(ledger);

@@ -16,10 +16,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +32,8 @@ public final class Storage implements AutoCloseable {
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<String> failure = new CompletableFuture<>();
+    private final Path voterFolder;
+    private final BookieFolders bookieFolders;
     private Optional<Voter> voter = Optional.empty();
 
     // These are set by open(), before anybody else sees the object.
@@ -42,7 +46,10 @@ public final class Storage implements AutoCloseable {
     @SuppressWarnings("NullAway.Init")
     private Identity identity;
 
-    private Storage() {}
+    private Storage(Path data) {
+        voterFolder = data.resolve("voter");
+        bookieFolders = new BookieFolders(data.resolve("bookie"));
+    }
 
     /**
      * Waits until the registry has a quorum and this node's bookie takes appends, so it must not be called from a task.
@@ -63,7 +70,7 @@ public final class Storage implements AutoCloseable {
             Network network,
             Addresses addresses,
             Counters counters) {
-        Storage storage = new Storage();
+        Storage storage = new Storage(data);
         try {
             storage.open(topology, topology.node(nodeName).orElseThrow(), data, secrets, network, addresses, counters);
             return storage;
@@ -101,17 +108,16 @@ public final class Storage implements AutoCloseable {
 
         String external = System.getProperty("tercet.zookeeper");
         Voters voters = new Voters(topology);
-        Optional<Path> voterFolder =
-                external == null && voters.includes(self) ? Optional.of(data.resolve("voter")) : Optional.empty();
-        BookieFolders bookieFolders = new BookieFolders(data.resolve("bookie"));
-        identity = new Identity(self.name(), voterFolder, bookieFolders);
+        Optional<Path> ownVoter =
+                external == null && voters.includes(self) ? Optional.of(voterFolder) : Optional.empty();
+        identity = new Identity(self.name(), ownVoter, bookieFolders);
 
         Quorum quorum = own(
                 external == null
                         ? new Quorum(voters.nearestFirst(self.name()), credentials.password())
                         : new Quorum(Quorum.addresses(external), Optional.empty()));
         registry = new ZooRegistry(quorum);
-        voter = voterFolder.map(folder -> own(new Voter(
+        voter = ownVoter.map(folder -> own(new Voter(
                 voters, self, folder, credentials, identity, network, registry, counters, failure::complete)));
         LedgerIds ids = new LedgerIds(quorum);
         ledgers = own(new BookieLedgers(topology, ids, credentials, addresses));
@@ -148,9 +154,15 @@ public final class Storage implements AutoCloseable {
     /**
      * Checks the labels and the voter's files, and returns the number of bytes read. It blocks. If it finds damage, it
      * begins the repair and fails with CORRUPT. The bookie's entries are checked by the logs that they belong to.
+     *
+     * @param dropCache is given the files that those checks read, so that they next come from the device
      */
-    public long scrub() {
+    public long scrub(Consumer<Path> dropCache) {
         try {
+            // Closing a file drops the process's locks on it, so the folders with lock files are left alone.
+            for (Path folder : List.of(VoterFiles.stateIn(voterFolder), bookieFolders.entryLogs())) {
+                Folders.names(folder).stream().map(folder::resolve).forEach(dropCache);
+            }
             identity.checkLabels();
             return voter.isPresent() ? voter.get().scrub() : 0;
         } catch (TercetException e) {

@@ -21,6 +21,10 @@ final class Supervisor implements AutoCloseable {
     static final class Fatal extends Exception {
         private static final long serialVersionUID = 1;
 
+        Fatal(String message) {
+            super(message);
+        }
+
         Fatal(String message, Throwable cause) {
             super(message, cause);
         }

@@ -153,6 +153,61 @@ class ColdStartFaultsTest {
         assertThat(cluster.data(2).resolve("voter.damaged")).doesNotExist();
     }
 
+    @Test
+    void aBookieRefusesARegistryThatHasForgottenItsLedgers() throws Exception {
+        cluster.start(0, 1, 2);
+        assertNothingIsLost("the start");
+        cluster.stop(0, 1, 2);
+        for (int node = 0; node < 3; node++) {
+            cluster.backUp(node);
+        }
+        cluster.start(0, 1, 2);
+        for (int round = 0; round < 20; round++) {
+            save();
+        }
+        assertNothingIsLost("a restart");
+        cluster.stop(0, 1, 2);
+        for (int node = 0; node < 3; node++) {
+            Files.move(cluster.data(node), root.resolve("newest" + node));
+            cluster.rollBack(node);
+        }
+
+        // A cluster that is rolled back as a whole cannot know. The first bookie that is not, does.
+        cluster.start(0, 1, 2);
+        for (int node = 0; node < 3; node++) {
+            Storage storage = cluster.node(node);
+            Outcomes.await("the voter has caught up", () -> scrub(storage) == null);
+        }
+        cluster.stop(2);
+        Disks.replace(cluster.data(2).resolve("bookie"), root.resolve("newest2/bookie"));
+        cluster.launch(2);
+        assertThat(cluster.refusal(2)).hasMessageContaining("the registry has been rolled back");
+
+        cluster.stop(0, 1);
+        Disks.replace(cluster.data(0), root.resolve("newest0"));
+        Disks.replace(cluster.data(1), root.resolve("newest1"));
+        Disks.replace(cluster.data(2).resolve("voter"), root.resolve("newest2/voter"));
+        cluster.launch(0, 1, 2);
+        assertNothingIsLost("the newest disks were put back");
+    }
+
+    @Test
+    void aScrubDropsWhatIsToBeReadFromThePageCache() throws Exception {
+        cluster.start(0, 1, 2);
+        save();
+        assertNothingIsLost("the start");
+        // A bookie that stops writes its entries to an entry log.
+        cluster.stop(2);
+        cluster.start(2);
+        assertNothingIsLost("a restart");
+        List<Path> dropped = new ArrayList<>();
+        cluster.node(2).scrub(dropped::add);
+        assertThat(dropped)
+                .anyMatch(file -> file.getFileName().toString().startsWith("snapshot."))
+                .anyMatch(file -> file.toString().endsWith(".log") && Disks.text(file).contains("entry 0"))
+                .noneMatch(file -> file.getFileName().toString().equalsIgnoreCase("lock"));
+    }
+
     /** Without the repair, one intact voter of three would be left, and the cluster would wait for an operator. */
     @Test
     void aScrubRepairsARunningVoter() throws Exception {
@@ -161,7 +216,7 @@ class ColdStartFaultsTest {
         assertNothingIsLost("the start");
         Path voter = cluster.data(2).resolve("voter");
         Storage storage = cluster.node(2);
-        assertThat(storage.scrub()).isPositive();
+        assertThat(storage.scrub(_ -> {})).isPositive();
         Disks.flipBit(Disks.newest(voter, "snapshot"), 100);
         Disks.flipBit(Disks.newest(voter, "log"), 40);
         Files.delete(voter.resolve("label"));
@@ -177,7 +232,7 @@ class ColdStartFaultsTest {
     /** Null if the scrub finds nothing wrong. */
     private static ErrorCode scrub(Storage storage) {
         try {
-            storage.scrub();
+            storage.scrub(_ -> {});
             return null;
         } catch (TercetException finding) {
             return finding.code();

@@ -94,6 +94,25 @@ class ColdStartTest {
         }
     }
 
+    /** The empty voter may have held the write, so that only one voter still does. */
+    @Test
+    void ofFiveVotersAnEmptyOneAndAnOldOneTogetherLoseNothing() {
+        Report empty = new Report(4, State.WAITING, 0, 0, 0, ClusterId.NONE);
+        forEachCluster(4, reports -> {
+            long committed = reports.stream().mapToLong(Report::zxid).max().orElseThrow();
+            if (reports.stream().noneMatch(voter -> voter.zxid() < committed && voter.state() == State.WAITING)) {
+                return; // The voter with the old disk lacks the write, and has not started.
+            }
+            reports.add(empty);
+            startAll(
+                    reports,
+                    self -> IntStream.range(0, 1 << 5)
+                            .anyMatch(heard -> ColdStart.mayStart(5, self, others(reports, self, heard))));
+            assertThat(reports.stream().filter(voter -> voter.zxid() < committed && voter.state() != State.WAITING))
+                    .hasSizeLessThan(3);
+        });
+    }
+
     @Test
     void ofTwoVotersAnEmptyOneStartsButAForeignOneStopsBoth() {
         Report intact = report(1, false, 5);

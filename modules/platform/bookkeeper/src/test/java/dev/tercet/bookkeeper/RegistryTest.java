@@ -5,6 +5,7 @@ import static dev.tercet.bookkeeper.Outcomes.failure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Registry;
 import java.nio.file.Path;
@@ -43,10 +44,33 @@ class RegistryTest {
         assertThat(registry.write(KEY, new byte[] {9}, Registry.ABSENT).join()).isFalse();
         assertThat(registry.write(KEY, new byte[] {9}, 48).join()).isFalse();
 
+        awaitCopies(0, 1, 2, 3);
         cluster.stop(0, 1, 2, 3, 4);
-        Folders.delete(cluster.data(3));
         cluster.start(0, 1, 2, 3);
         assertThat(read(3).bytes()).containsExactly(49);
+    }
+
+    @Test
+    void anOldDiskAndAnEmptyOneWaitForTheOnlyVoterWithTheWrite() throws Exception {
+        write(0, 0);
+        awaitCopies(0, 1, 2, 3, 4);
+        cluster.backUp(2);
+        cluster.stop(0, 1);
+        read(2);
+        write(2, 1);
+        cluster.stop(2, 3, 4);
+
+        cluster.rollBack(2);
+        Folders.delete(cluster.data(3));
+        cluster.launch(0, 1, 2, 3);
+        for (int node = 0; node < 4; node++) {
+            cluster.awaitVoter(node);
+        }
+        Thread.sleep(5000);
+        assertThat(IntStream.of(0, 1, 2, 3).filter(cluster::hasStarted)).isEmpty();
+
+        cluster.start(4);
+        assertThat(read(3).bytes()).containsExactly(1);
     }
 
     @Test
@@ -81,6 +105,20 @@ class RegistryTest {
 
         cluster.start(3);
         assertThat(read(2).version()).isEqualTo(1);
+    }
+
+    /** A node can serve before its own voter has joined, and until then that voter is empty. */
+    private void awaitCopies(int... nodes) throws Exception {
+        for (int node : nodes) {
+            Storage storage = cluster.node(node);
+            Outcomes.await("the voter has caught up", () -> {
+                try {
+                    return storage.scrub(_ -> {}) > 0;
+                } catch (TercetException notYet) {
+                    return false;
+                }
+            });
+        }
     }
 
     private void write(int node, int version) throws Exception {

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  * After a failed fsync, Linux keeps the unwritten pages in its cache and marks them clean. A restarted process would
  * read them back and take them for durable, so they must be dropped first. Java has no call for that.
  */
-final class PageCache {
+public final class PageCache {
     private static final Logger LOG = LoggerFactory.getLogger(PageCache.class);
     private static final int O_RDONLY = 0;
     private static final int POSIX_FADV_DONTNEED = 4;
@@ -33,7 +33,7 @@ final class PageCache {
     }
 
     /** For a scrub, which is still worth something without it. */
-    static void dropIfPossible(Path file) {
+    public static void dropIfPossible(Path file) {
         try {
             advise(file);
         } catch (Throwable failure) {

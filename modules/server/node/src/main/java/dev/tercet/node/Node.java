@@ -9,6 +9,7 @@ import dev.tercet.http.Limits;
 import dev.tercet.jvm.FileDisk;
 import dev.tercet.jvm.GrpcNetwork;
 import dev.tercet.jvm.HostScheduler;
+import dev.tercet.jvm.PageCache;
 import dev.tercet.jvm.tunnel.Tunnels;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -134,7 +135,7 @@ public final class Node {
                                 .register(
                                         platform.scope(),
                                         "storage",
-                                        throttle -> throttle.accept(scheduler.offload(storage::scrub)));
+                                        throttle -> throttle.accept(scheduler.offload(() -> storage.scrub(PageCache::dropIfPossible))));
                         bridge.open(
                                 platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
                         network.dialAll();
