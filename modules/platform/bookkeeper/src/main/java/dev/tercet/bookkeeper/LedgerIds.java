@@ -68,7 +68,9 @@ final class LedgerIds {
         Session.Request stat = (zk, done) -> zk.checkExists().inBackground(done).forPath(Session.LEDGERS);
         // The version counts creations plus deletions, and the children are creations minus deletions.
         return quorum.repeatable(session -> session.readLatest(stat)
-                .thenApply(event -> Integer.toUnsignedLong(event.getStat().getCversion() + event.getStat().getNumChildren()) / 2));
+                .thenApply(event -> Integer.toUnsignedLong(
+                                event.getStat().getCversion() + event.getStat().getNumChildren())
+                        / 2));
     }
 
     /** Includes every ledger that was created before the call and has not been deleted. */

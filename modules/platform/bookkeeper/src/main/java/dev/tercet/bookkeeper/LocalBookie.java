@@ -147,7 +147,8 @@ final class LocalBookie implements AutoCloseable {
         }
     }
 
-    private BookieServer start(Path folder, FailStopStorage storage, Doubt doubt, RollbackCheck rollback) throws Exception {
+    private BookieServer start(Path folder, FailStopStorage storage, Doubt doubt, RollbackCheck rollback)
+            throws Exception {
         ServerConfiguration settings = BookieSettings.server(self, folder, credentials);
         ByteBufAllocator allocator = BookieResources.createAllocator(settings);
         DiskChecker disk = new DiskChecker(settings.getDiskUsageThreshold(), settings.getDiskUsageWarnThreshold()) {

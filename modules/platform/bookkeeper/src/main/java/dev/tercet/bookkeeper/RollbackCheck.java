@@ -59,6 +59,8 @@ final class RollbackCheck {
         }
         byte[] bytes = ByteBufUtil.getBytes(stored);
         stored.release();
-        return StoredEntry.decode(bytes).filter(entry -> entry.ledger() == ledger).isPresent();
+        return StoredEntry.decode(bytes)
+                .filter(entry -> entry.ledger() == ledger)
+                .isPresent();
     }
 }

@@ -204,7 +204,8 @@ class ColdStartFaultsTest {
         cluster.node(2).scrub(dropped::add);
         assertThat(dropped)
                 .anyMatch(file -> file.getFileName().toString().startsWith("snapshot."))
-                .anyMatch(file -> file.toString().endsWith(".log") && Disks.text(file).contains("entry 0"))
+                .anyMatch(file ->
+                        file.toString().endsWith(".log") && Disks.text(file).contains("entry 0"))
                 .noneMatch(file -> file.getFileName().toString().equalsIgnoreCase("lock"));
     }
 

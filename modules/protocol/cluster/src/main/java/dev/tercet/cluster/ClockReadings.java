@@ -95,14 +95,18 @@ final class ClockReadings {
         // A site may report more machines than this node's copy of the record lists yet.
         long allMachines = IntStream.range(0, record.sites())
                 .filter(site -> !record.isRetired(site))
-                .mapToLong(site -> Math.max(record.topology().nodeNames(site).size(), readings.stream().filter(reading -> reading.site == site).count()))
+                .mapToLong(site -> Math.max(
+                        record.topology().nodeNames(site).size(),
+                        readings.stream()
+                                .filter(reading -> reading.site == site)
+                                .count()))
                 .sum();
         BitSet sites = new BitSet();
         int machines = 0;
         for (Reading reading : readings) {
             sites.set(reading.site);
             machines++;
-            if (2 * machines > allMachines && 2 * sites.cardinality() > allSites) {
+            if (2L * machines > allMachines && 2 * sites.cardinality() > allSites) {
                 return Optional.of(reading.millis);
             }
         }

@@ -37,12 +37,14 @@ class AgreedClockTest {
     void twoWrongClocksAmongNewMachinesAreNoQuorum() {
         try (Gossipers cluster = new Gossipers(3, 1, Map.of())) {
             Platform platform = cluster.world.machine("a-1").platform();
-            ClockReadings readings = new ClockReadings(platform.scheduler(), platform.tuning().cluster(), 0);
+            ClockReadings readings =
+                    new ClockReadings(platform.scheduler(), platform.tuning().cluster(), 0);
             long now = platform.scheduler().wallMillis();
             for (int site = 1; site <= 2; site++) {
                 readings.heardSite(site, List.of(now, now, now + HOUR_MILLIS), 0, 0);
             }
-            assertThat(readings.bounds(cluster.at("a-1").state().record())).contains(new ClockReadings.Bounds(now, now));
+            assertThat(readings.bounds(cluster.at("a-1").state().record()))
+                    .contains(new ClockReadings.Bounds(now, now));
         }
     }
 

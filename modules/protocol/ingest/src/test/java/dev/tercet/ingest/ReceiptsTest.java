@@ -72,7 +72,13 @@ class ReceiptsTest {
             Platform platform = machine.platform();
             Membership membership = cluster.nodes.get("a-1").membership();
             Function<String, ReplicatedLog> takeOver = key -> ReplicatedLog.takeOver(
-                    platform, membership, platform.scope(), key, new ReplicatedLog.Rolling(1_000, 1 << 20), _ -> {}, _ -> {});
+                    platform,
+                    membership,
+                    platform.scope(),
+                    key,
+                    new ReplicatedLog.Rolling(1_000, 1 << 20),
+                    _ -> {},
+                    _ -> {});
             List<Boolean> complete = machine.call(() -> {
                 ReplicatedLog lane = takeOver.apply("a lane");
                 for (long mark = 1; mark <= 20; mark++) {

@@ -135,7 +135,8 @@ public final class Node {
                                 .register(
                                         platform.scope(),
                                         "storage",
-                                        throttle -> throttle.accept(scheduler.offload(() -> storage.scrub(PageCache::dropIfPossible))));
+                                        throttle -> throttle.accept(
+                                                scheduler.offload(() -> storage.scrub(PageCache::dropIfPossible))));
                         bridge.open(
                                 platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
                         network.dialAll();
