@@ -19,6 +19,7 @@ A subscriber's row lies in one of a fixed number of shards. A shard is one immut
 | The row in a message | Merged, and packed afresh | The file's bytes and the delta's | It costs CPU, but replicas send the same bytes whenever they rewrote, so a reader can change replica at any message |
 | Resident files | A cache as large as the files | Memory mapping | One path, each page verified once, and a simulated disk can serve it |
 | Long rows | The lighter end ships, in up to three rounds | The larger number always ships back | With two rounds, a hub would ship its whole row for each edge to another long row |
+| A hub's slice | An ordinary row under a spare key, in every shard | A table of its own in memory | 11% of 50-bit keys belong to no valid number. Files, deltas, checksums, rewrites and the change log then need no case for hubs |
 
 ## Why each triangle is credited once
 
@@ -32,6 +33,7 @@ Take one half-epoch at one site. G is the graph before it, and C the edges that 
    Every other row is used only after the first round's messages from all groups, which bring all reverse entries.
 4. *One shard.* An edge is offered once, by its smaller end. An offer with a row is intersected and ends there; one without is answered by exactly one offer; the third round's always have a row.
    The choices compare weights: a degree in G, plus the changes known in that round. Neither depends on pages, cache, rewrites or grouping.
-5. *One site.* The plan gives the triangle's triple to one site, which holds its three classes. Other classes that the site holds change weights, but no triangle of that triple.
+5. *Hubs.* Slicing changes only where the two rows meet. An edge to a hub is intersected piece by piece, each possible third corner in its own shard, and only after the first round. The list of hubs is part of each file's identity.
+6. *One site.* The plan gives the triangle's triple to one site, which holds its three classes. Other classes that the site holds change weights, but no triangle of that triple.
 
 **A wrong guess.** Departures looked like arrivals run backwards, with the least edge debiting. But that edge must not see u's other departing edges *below* it, and u's shard has not heard of those when it ships. Turning only the sign, and keeping the order, needs no further round.

@@ -22,7 +22,7 @@ import java.util.stream.Collectors;
  * Edges of hubs take the same rounds, as {@link HubSlices} describes.
  *
  * <p>If a step throws, as it does for a damaged page, drop the pass. After the repair, begin the same half-epoch again,
- * with the same records and messages. The other groups need repeat nothing.
+ * with the same records and messages. The other groups need repeat nothing. Only running out of memory in the last step leaves the shards half changed; they must then be restored from their files and logs.
  */
 public final class Pass {
     static final int ROUNDS = 3;
@@ -99,8 +99,7 @@ public final class Pass {
             }
             Entries entries = changing.copy(from, to);
             prefetcher.deltas(changing.keys.values, from, to);
-            shard.apply(half, entries);
-            log.add(new Changes(shard.file().identity().shard(), half, entries));
+            log.add(shard.apply(half, entries));
         }
         Credits credits = sums.toCredits(half.sign());
         if (!half.departures()) {

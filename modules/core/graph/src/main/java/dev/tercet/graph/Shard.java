@@ -59,11 +59,16 @@ public final class Shard implements AutoCloseable {
     }
 
     /**
-     * Applies a record of the change log, after a restart or a move. Records must come in order and without gaps. It
-     * skips those that the shard already has, and entries in classes that it does not hold. It reads no pages.
+     * Applies a record of the change log, after a restart or a move. It skips records that the shard already has, and
+     * entries in classes that it does not hold. It reads no pages. A gap in the log fails with CORRUPT, unless the
+     * record comes from a shard with more classes.
      */
     public void replay(Changes changes, Homes homes) {
+        if (!isBefore(changes.half())) {
+            return;
+        }
         FileIdentity identity = file().identity();
+        Corrupt.unless(changes.canFollow(identity, digest), "the change log does not continue shard " + identity.shard());
         Entries all = changes.entries();
         Entries held = new Entries();
         for (int i = 0; i < all.size(); i++) {
@@ -73,9 +78,7 @@ public final class Shard implements AutoCloseable {
                 held.add(all.key(i), all.neighbour(i));
             }
         }
-        if (isBefore(changes.half())) {
-            apply(changes.half(), held);
-        }
+        apply(changes.half(), held);
     }
 
     /**
@@ -134,7 +137,9 @@ public final class Shard implements AutoCloseable {
     }
 
     /** @param entries sorted; all absent if they arrive, and all present if they depart */
-    void apply(HalfEpoch half, Entries entries) {
+    Changes apply(HalfEpoch half, Entries entries) {
+        FileIdentity identity = file().identity();
+        Changes changes = new Changes(identity.shard(), half, identity.classes(), digest.checksum(), entries);
         long sum = 0;
         for (int i = 0; i < entries.size(); i++) {
             sum += Digest.hash(entries.key(i), entries.neighbour(i));
@@ -146,6 +151,7 @@ public final class Shard implements AutoCloseable {
         digest = new Digest(
                 digest.entries() + (long) half.sign() * entries.size(), digest.checksum() + half.sign() * sum);
         position = half.position();
+        return changes;
     }
 
     long touchDelta(long key) {

@@ -17,6 +17,7 @@ import java.nio.ByteOrder;
  */
 final class Wire {
     private static final int VERSION = 1;
+    private static final long HALF_WORD = 0xffff_ffffL;
 
     private Wire() {}
 
@@ -27,6 +28,11 @@ final class Wire {
         Writer field(long value) {
             fields.varint(value);
             return this;
+        }
+
+        /** Any 64 bits, as two fields. */
+        Writer word(long value) {
+            return field(value >>> Integer.SIZE).field(value & HALF_WORD);
         }
 
         Writer list(long[] numbers, int from, int to) {
@@ -74,6 +80,10 @@ final class Wire {
             long value = fields.varint();
             Corrupt.unless(value <= max, "a field is out of range");
             return value;
+        }
+
+        long word() {
+            return field(HALF_WORD) << Integer.SIZE | field(HALF_WORD);
         }
 
         long[] list() {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class FormatsTest {
     private static final Map<Long, long[]> ROWS =
             Map.of(4_790_000_001L, new long[] {100, 103, 110, 140, Numbers.MAX}, 12L, new long[] {4_790_000_001L});
-    private static final Changes CHANGES = new Changes(0, HalfEpoch.departuresOf(300), Samples.entries(ROWS));
+    private static final Changes CHANGES = new Changes(0, HalfEpoch.departuresOf(300), 3, 5L << 32 | 6, Samples.entries(ROWS));
     private static final Message MESSAGE = new Message(
             HalfEpoch.arrivalsOf(300),
             1,
@@ -66,7 +66,7 @@ class FormatsTest {
     @Test
     void changesAndMessages() {
         assertThat(HexFormat.of().formatHex(CHANGES.encode()))
-                .isEqualTo("140000000100d804d1ebaefcc3e20901c495b48db1a87405"
+                .isEqualTo("180000000100d80400030506d1ebaefcc3e20901c495b48db1a87405"
                         + "8199811d0100fc6400000000000c0301130085ff7fc6a47e8dff");
         assertThat(HexFormat.of().formatHex(MESSAGE.encode()))
                 .isEqualTo("1100000001d9040102030c01060104020d01882700"

@@ -148,6 +148,16 @@ class ShardTest {
     }
 
     @Test
+    void aGapInTheChangeLogIsRefused() {
+        List<Changes> log = churn(new Random(7), 4);
+        try (Shard restarted = new Shard(shard.file(), cache)) {
+            assertThatThrownBy(() -> restarted.replay(log.getLast(), Samples.HOMES)).hasMessageContaining("does not continue");
+            log.forEach(changes -> restarted.replay(changes, Samples.HOMES));
+            assertThat(restarted.digest()).isEqualTo(shard.digest());
+        }
+    }
+
+    @Test
     void aCacheThatFitsTheFileReadsEachPageOnce() {
         requireRows();
         requireRows();
@@ -194,11 +204,9 @@ class ShardTest {
                 LongStream.concat(Arrays.stream(rows.getOrDefault(subscriber, new long[0])), Arrays.stream(more))
                         .sorted()
                         .toArray()));
-        List<Changes> log = List.of(
-                new Changes(0, HalfEpoch.departuresOf(epoch), Samples.entries(leaving)),
-                new Changes(0, HalfEpoch.arrivalsOf(epoch), Samples.entries(coming)));
-        log.forEach(changes -> shard.replay(changes, Samples.HOMES));
-        return log;
+        return List.of(
+                shard.apply(HalfEpoch.departuresOf(epoch), Samples.entries(leaving)),
+                shard.apply(HalfEpoch.arrivalsOf(epoch), Samples.entries(coming)));
     }
 
     private void requireRows() {
