@@ -33,7 +33,11 @@ public final class Changes {
     }
 
     public byte[] encode() {
-        Wire.Writer out = new Wire.Writer().field(shard).field(half.position()).word(classes).word(checksumBefore);
+        Wire.Writer out = new Wire.Writer()
+                .field(shard)
+                .field(half.position())
+                .word(classes)
+                .word(checksumBefore);
         long nextKey = 0;
         for (int from = 0, to; from < entries.size(); from = to) {
             to = entries.rowEnd(from);
@@ -63,7 +67,9 @@ public final class Changes {
     /** Whether a shard in this state can take these changes next. With fewer classes, its checksum cannot be compared. */
     boolean canFollow(FileIdentity identity, Digest digest) {
         return identity.shard() == shard
-                && (identity.classes() == classes ? digest.checksum() == checksumBefore : (identity.classes() & ~classes) == 0);
+                && (identity.classes() == classes
+                        ? digest.checksum() == checksumBefore
+                        : (identity.classes() & ~classes) == 0);
     }
 
     Entries entries() {

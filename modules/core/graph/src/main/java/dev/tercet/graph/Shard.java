@@ -68,7 +68,8 @@ public final class Shard implements AutoCloseable {
             return;
         }
         FileIdentity identity = file().identity();
-        Corrupt.unless(changes.canFollow(identity, digest), "the change log does not continue shard " + identity.shard());
+        Corrupt.unless(
+                changes.canFollow(identity, digest), "the change log does not continue shard " + identity.shard());
         Entries all = changes.entries();
         Entries held = new Entries();
         for (int i = 0; i < all.size(); i++) {

@@ -19,7 +19,8 @@ import org.junit.jupiter.api.Test;
 class FormatsTest {
     private static final Map<Long, long[]> ROWS =
             Map.of(4_790_000_001L, new long[] {100, 103, 110, 140, Numbers.MAX}, 12L, new long[] {4_790_000_001L});
-    private static final Changes CHANGES = new Changes(0, HalfEpoch.departuresOf(300), 3, 5L << 32 | 6, Samples.entries(ROWS));
+    private static final Changes CHANGES =
+            new Changes(0, HalfEpoch.departuresOf(300), 3, 5L << 32 | 6, Samples.entries(ROWS));
     private static final Message MESSAGE = new Message(
             HalfEpoch.arrivalsOf(300),
             1,

@@ -151,7 +151,8 @@ class ShardTest {
     void aGapInTheChangeLogIsRefused() {
         List<Changes> log = churn(new Random(7), 4);
         try (Shard restarted = new Shard(shard.file(), cache)) {
-            assertThatThrownBy(() -> restarted.replay(log.getLast(), Samples.HOMES)).hasMessageContaining("does not continue");
+            assertThatThrownBy(() -> restarted.replay(log.getLast(), Samples.HOMES))
+                    .hasMessageContaining("does not continue");
             log.forEach(changes -> restarted.replay(changes, Samples.HOMES));
             assertThat(restarted.digest()).isEqualTo(shard.digest());
         }

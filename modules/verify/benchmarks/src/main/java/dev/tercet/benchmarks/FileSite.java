@@ -49,10 +49,8 @@ final class FileSite implements AutoCloseable {
         Sharding sharding = new Sharding(seed, SHARDS);
         List<Edges> entries = Stream.generate(() -> new Edges(0)).limit(SHARDS).toList();
         for (int i = 0; i < history.size(); i++) {
-            long firstKey = sharding.keyOfEntry(history.first(i), history.second(i));
-            long secondKey = sharding.keyOfEntry(history.second(i), history.first(i));
-            entries.get(sharding.shardOfKey(firstKey)).add(firstKey, history.second(i));
-            entries.get(sharding.shardOfKey(secondKey)).add(secondKey, history.first(i));
+            addEntry(entries, sharding, history.first(i), history.second(i));
+            addEntry(entries, sharding, history.second(i), history.first(i));
         }
         List<ShardFile> written = new ArrayList<>();
         for (Edges ofShard : entries) {
@@ -123,6 +121,11 @@ final class FileSite implements AutoCloseable {
 
     private <T> List<T> eachGroup(IntFunction<T> step) {
         return IntStream.range(0, grouping.groups()).mapToObj(step).toList();
+    }
+
+    private static void addEntry(List<Edges> byShard, Sharding sharding, long subscriber, long neighbour) {
+        long key = sharding.keyOfEntry(subscriber, neighbour);
+        byShard.get(sharding.shardOfKey(key)).add(key, neighbour);
     }
 
     /** Two stable sorts: by neighbour, and then by key. */

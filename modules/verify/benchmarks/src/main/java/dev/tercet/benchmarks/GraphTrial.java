@@ -38,6 +38,8 @@ import java.util.stream.IntStream;
 public final class GraphTrial {
     private static final long SEED = 1;
     private static final int LOAD_RECORDS = 1 << 20;
+    private static final int EDGES_PER_PERSON = 11;
+    private static final int PEOPLE_PER_BLOCK = 120;
 
     /** The credits of an epoch, with the subscribers' shares reduced to a checksum. */
     private record Summary(long triangles, long edges, long checksum) {
@@ -93,8 +95,11 @@ public final class GraphTrial {
     private static Spec specOf(Spec.Kind kind, long edges) {
         boolean kronecker = kind == Spec.Kind.KRONECKER;
         long records = kronecker ? edges : (long) (edges / kind.usualNewShare());
-        long people = kronecker ? 0 : edges / 11 / kind.usualDensity();
         List<Spec.Site> sites = Spec.sitesOf(Topology.halvard());
+        // Rounded up to the generator's blocks. With too few people, the timed epochs would start new circles, whose
+        // edges close almost nothing.
+        long block = (long) PEOPLE_PER_BLOCK * kind.usualDensity() * sites.size();
+        long people = kronecker ? 0 : Math.ceilDiv(edges / EDGES_PER_PERSON / kind.usualDensity(), block) * block;
         return new Spec(
                 kind, SEED, sites, records, people, Spec.DEFAULT_PACE, kind.usualNewShare(), true, kind.usualDensity());
     }
