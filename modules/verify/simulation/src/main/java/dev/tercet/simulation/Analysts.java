@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 final class Analysts {
     private static final int MAX_GAP_MILLIS = 400;
     private static final int PULSE_MILLIS = 1_000;
+    private static final long CRAMPED_LISTING_MILLIS = 240_000;
     private static final int RECENT_BATCHES = 20;
 
     private final Cluster cluster;
@@ -59,12 +60,20 @@ final class Analysts {
     /** Returns the reply, having recorded it if it was an answer. */
     Cluster.Reply<Question.Result> ask(Machine machine, Question question, Moment moment) {
         long askedMillis = cluster.now();
-        Cluster.Reply<Question.Result> reply = cluster.ask(machine, engine -> question.ask(engine.answers(), moment));
+        Cluster.Reply<Question.Result> reply =
+                cluster.ask(machine, timeoutMillis(question), engine -> question.ask(engine.answers(), moment));
         if (reply.isOk()) {
             history.answers.add(new History.Answer(
                     machine.name(), machine.site(), question, moment, askedMillis, cluster.now(), reply.get()));
         }
         return reply;
+    }
+
+    /** A cramped listing looks at three neighbours in each round trip, so all the pages of a hub take hundreds. */
+    private long timeoutMillis(Question question) {
+        return cluster.scenario.cramped() && question instanceof Question.Triangles
+                ? CRAMPED_LISTING_MILLIS
+                : Cluster.CLIENT_TIMEOUT_MILLIS;
     }
 
     List<Question> oneOfEachKind() {

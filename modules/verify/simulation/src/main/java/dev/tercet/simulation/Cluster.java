@@ -41,10 +41,10 @@ final class Cluster {
         }
     }
 
+    static final long CLIENT_TIMEOUT_MILLIS = 20_000;
     static final long OPERATOR_TIMEOUT_MILLIS = 60_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
-    private static final long CLIENT_TIMEOUT_MILLIS = 20_000;
     private static final int MAX_CLIENT_DELAY_MILLIS = 10;
 
     final World world;
@@ -149,6 +149,10 @@ final class Cluster {
 
     /** One request from a client beside the node, which it can reach whatever the state of the cluster's network. */
     <T> Reply<T> ask(Machine machine, Function<Engine, T> request) {
+        return ask(machine, CLIENT_TIMEOUT_MILLIS, request);
+    }
+
+    <T> Reply<T> ask(Machine machine, long timeoutMillis, Function<Engine, T> request) {
         sleep(random.nextLong(MAX_CLIENT_DELAY_MILLIS));
         if (!machine.isUp()) {
             return new Reply<>(null, ErrorCode.NOT_READY, "connection refused");
@@ -162,7 +166,7 @@ final class Cluster {
             }
         });
         try {
-            return world.scheduler().await(reply, CLIENT_TIMEOUT_MILLIS);
+            return world.scheduler().await(reply, timeoutMillis);
         } catch (TercetException silence) {
             return new Reply<>(null, null, "no reply");
         }
