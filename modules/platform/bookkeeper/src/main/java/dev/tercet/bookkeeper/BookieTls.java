@@ -1,14 +1,18 @@
 package dev.tercet.bookkeeper;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.File;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.SSLException;
 import org.apache.bookkeeper.conf.AbstractConfiguration;
-import org.apache.bookkeeper.tls.SecurityException;
 import org.apache.bookkeeper.tls.SecurityHandlerFactory;
 
 /**
@@ -16,9 +20,15 @@ import org.apache.bookkeeper.tls.SecurityHandlerFactory;
  * only because BookKeeper makes it by name.
  */
 public final class BookieTls implements SecurityHandlerFactory {
-    private static final String AUTHORITY = "tercet.authority";
+    private record Contexts(SslContext server, SslContext client) {}
+
     private static final String CERTIFICATE = "tercet.certificate";
-    private static final String KEY = "tercet.key";
+
+    /**
+     * By the certificate's path. BookKeeper makes a factory for every new connection, and treats a failure there as a
+     * bug. So the files are read only once, at the start, and a later I/O error cannot stop the node.
+     */
+    private static final Map<String, Contexts> LOADED = new ConcurrentHashMap<>();
 
     @SuppressWarnings("NullAway.Init")
     private SslContext context;
@@ -27,30 +37,39 @@ public final class BookieTls implements SecurityHandlerFactory {
     private ByteBufAllocator allocator;
 
     static void configure(AbstractConfiguration<?> settings, Certificates certificates) {
+        String name = certificates.certificate().toString();
+        LOADED.computeIfAbsent(name, _ -> load(certificates));
         settings.setTLSProviderFactoryClass(BookieTls.class.getName());
-        settings.setProperty(AUTHORITY, certificates.authority().toString());
-        settings.setProperty(CERTIFICATE, certificates.certificate().toString());
-        settings.setProperty(KEY, certificates.key().toString());
+        settings.setProperty(CERTIFICATE, name);
+    }
+
+    private static Contexts load(Certificates certificates) {
+        File authority = certificates.authority().toFile();
+        File certificate = certificates.certificate().toFile();
+        File key = certificates.key().toFile();
+        try {
+            return new Contexts(
+                    SslContextBuilder.forServer(certificate, key)
+                            .clientAuth(ClientAuth.REQUIRE)
+                            .startTls(true)
+                            .trustManager(authority)
+                            .build(),
+                    SslContextBuilder.forClient()
+                            .keyManager(certificate, key)
+                            .endpointIdentificationAlgorithm(null)
+                            .trustManager(authority)
+                            .build());
+        } catch (SSLException e) {
+            throw new UncheckedIOException("cannot set up TLS with " + certificate, e);
+        }
     }
 
     @Override
     @SuppressWarnings("rawtypes")
-    public void init(NodeType type, AbstractConfiguration settings, ByteBufAllocator allocator)
-            throws SecurityException {
+    public void init(NodeType type, AbstractConfiguration settings, ByteBufAllocator allocator) {
         this.allocator = allocator;
-        File certificate = new File(settings.getString(CERTIFICATE));
-        File key = new File(settings.getString(KEY));
-        SslContextBuilder builder = type == NodeType.Server
-                ? SslContextBuilder.forServer(certificate, key)
-                        .clientAuth(ClientAuth.REQUIRE)
-                        .startTls(true)
-                : SslContextBuilder.forClient().keyManager(certificate, key).endpointIdentificationAlgorithm(null);
-        try {
-            context = builder.trustManager(new File(settings.getString(AUTHORITY)))
-                    .build();
-        } catch (SSLException e) {
-            throw new SecurityException("cannot set up TLS with " + certificate, e);
-        }
+        Contexts contexts = requireNonNull(LOADED.get(settings.getString(CERTIFICATE)));
+        context = type == NodeType.Server ? contexts.server : contexts.client;
     }
 
     @Override

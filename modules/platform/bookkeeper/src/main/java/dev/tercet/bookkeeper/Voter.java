@@ -104,15 +104,22 @@ final class Voter implements AutoCloseable {
         return report.get();
     }
 
-    private void run() throws IOException, InterruptedException {
-        try (VoterServer server = loadWhenSafe()) {
-            server.start();
-            running = server;
-            setReport(() -> server.report(identity.cluster()));
-            server.maintainUntilBroken();
+    private void run() throws IOException, InterruptedException, Supervisor.Fatal {
+        VoterServer server = null;
+        try {
+            VoterServer loaded = loadWhenSafe();
+            server = loaded;
+            loaded.start();
+            running = loaded;
+            setReport(() -> loaded.report(identity.cluster()));
+            loaded.maintainUntilBroken();
         } finally {
+            // First, because a server that is stopping would describe itself to the others as empty.
             running = null;
             setReport(null);
+            if (server != null) {
+                server.stop();
+            }
         }
     }
 

@@ -8,7 +8,9 @@ import dev.tercet.model.Topology;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
@@ -22,7 +24,7 @@ import org.apache.zookeeper.util.ServiceUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One run of an embedded ZooKeeper server: loaded, then started, then closed. */
+/** One run of an embedded ZooKeeper server: loaded, then started, then stopped. */
 final class VoterServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(VoterServer.class);
     private static final int TICK_MILLIS = 250;
@@ -36,6 +38,9 @@ final class VoterServer implements AutoCloseable {
     private static final int PURGE_TICKS = 240;
     /** The fewest that ZooKeeper allows. */
     private static final int SNAPSHOTS_KEPT = 3;
+
+    /** As long as a node waits for a failing disk. */
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
     private static final AtomicLong FATAL_ERRORS = new AtomicLong();
 
@@ -192,13 +197,22 @@ final class VoterServer implements AutoCloseable {
         }
     }
 
+    /** Stops a server that may have been started, and closes its files. */
+    void stop() throws IOException, Supervisor.Fatal {
+        if (!started) {
+            close();
+            return;
+        }
+        List<InetSocketAddress> ports = List.of(
+                new InetSocketAddress(self.host(), self.electionPort()),
+                new InetSocketAddress(self.host(), self.quorumPort()));
+        BoundedStop.run(peer::shutdown, ports, STOP_TIMEOUT);
+        Supervisor.join(peer);
+    }
+
+    /** Only for a server that was never started. */
     @Override
     public void close() throws IOException {
-        if (started) {
-            peer.shutdown();
-            Supervisor.join(peer);
-        } else {
-            database.close();
-        }
+        database.close();
     }
 }

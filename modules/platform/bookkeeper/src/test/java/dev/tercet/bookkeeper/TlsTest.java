@@ -36,6 +36,8 @@ class TlsTest {
                             .join())
                     .isTrue();
             assertThat(cluster.node(1).registry().read("key").join().bytes()).containsExactly(1);
+            // A new connection must need no file, since there may be no descriptor to open one with.
+            Files.delete(root.resolve("secrets/host-0.pem"));
             Ledgers.Writer writer =
                     answer(() -> first.ledgers().create(new Ledgers.Author("log", 1), "host-0", "host-1"));
             writer.append(new byte[] {2}).join();
