@@ -37,3 +37,43 @@ Take one half-epoch at one site. G is the graph before it, and C the edges that 
 6. *One site.* The plan gives the triangle's triple to one site, which holds its three classes. Other classes that the site holds change weights, but no triangle of that triple.
 
 **A wrong guess.** Departures looked like arrivals run backwards, with the least edge debiting. But that edge must not see u's other departing edges *below* it, and u's shard has not heard of those when it ships. Turning only the sign, and keeping the order, needs no further round.
+
+## Measured
+
+`bin/jmh dev.tercet.benchmarks.GraphTrial`, one run each, with 256 shards, one site that counts everything, and no sliced hubs. The history is written straight to real files. Every epoch's credits equalled the kernel's.
+**Times are one thread's CPU time, because the machine was overloaded** (a load of 50 to 200 on 32 cores). They leave out garbage collection and waiting, and the kernel's own time on `warm` ranged from 0.43 to 0.63 µs between similar runs.
+The kernel has as many slices as there are groups. Messages between different groups are encoded and decoded.
+
+| | `warm` | `carrier` | `kronecker` |
+|---|--:|--:|--:|
+| Edges; share of records that are new | 19.7M; 5% | 19.8M; 50% | 7.4M; 88% |
+| Disk, bytes an edge | 6.94 | 9.33 | 7.90 |
+| Memory, bytes an edge: index / deltas (the share of edges in them) | 0.04 / 0.76 (1.5%) | 0.05 / 4.7 (7.7%) | 0.04 / 2.3 (5.4%) |
+| The kernel's memory, bytes an edge, 4 slices | 17.1 | 16.8 | 18.3 |
+| All pages cached, µs a record, files / kernel: 1 group | 1.21 / 0.63 | 2.81 / 0.89 | 18.9 / 5.8 |
+| 4 groups | 1.28 / 0.65 | 3.45 / 1.77 | 22.9 / 9.0 |
+| 16 groups | 1.44 / 0.95 | 3.44 / 4.82 | 26.0 / 17.3 |
+| Message bytes a new edge, 16 groups | 661 | 103 | 1,078 |
+| 2% of pages cached, epochs of 1,000 records, 4 groups: reads a record | 1.07 | 1.50 | 3.60 |
+| Its µs a record, with blocking direct reads | 43 | 66 | 180 |
+| Rewriting, ns an entry, reads and writes included | 61 to 83 | 80 to 119 | 81 to 114 |
+
+- **In memory it is two to three times slower than the kernel on one thread.** What it buys is a cost that hardly grows with the number of groups, and a graph larger than memory. It does not make the core faster.
+- **From disk, blocking reads are nearly all of the cost**, about 40 µs of CPU each here. No io_uring reader exists yet.
+- **A delta takes 40 to 60 bytes for each edge in it**, about 25 an entry, mostly for the table and for room to grow. Rewrites must keep it near 2% of the graph to stay at one byte an edge.
+- The first version searched all fences by bisection, and took one row's cache misses at a time. An index on the keys, loading a batch one link at a time, and huge pages took `carrier` from 4.7 to 3.3 times the kernel's time.
+  They did nothing for `warm`, at 2.3 times before and after. What is left is spread thinly: no method has more than a sixth of the time.
+- **A wrong measurement.** The first `warm` runs had too few people, so the timed epochs began new circles and closed 1 to 11 triangles an edge. The table's close 36.
+
+## Checked
+
+Random plans, groupings, cache sizes, hubs and limits for long rows, with departures, rewrites and restarts at random epochs, are compared with a naive recount after every half-epoch. Replicas with different caches and rewrite times must send the same bytes.
+Four planted bugs were each caught: seeing changes below the other end, weighing a row by its file alone, losing the reverse entry between two hubs, and shipping the heavier row.
+
+## Not done
+
+- Retention's ages and bits; only the room for them exists. Departures work, but nothing decides which edges depart.
+- Finding hubs, or converting files to another list of them. A hub's slice is cached like any page, not pinned, and the cost and balance of slicing are unmeasured.
+- Joining files of different classes from several sites. Only filtering exists.
+- Repair between replicas that rewrote at different epochs, other than by taking the whole file.
+- A bound on a half-epoch's memory: its records, messages and credits are on the heap, and so is a long row while it is shipped.
