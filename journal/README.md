@@ -17,6 +17,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [placement](placement.md): which site counts which triangles.
 - [routing](routing.md): what the plan buys on the links, and its hedge against traffic without locality.
 - [mesh](mesh.md): going round a broken path between two nodes, and round a starved link sooner.
+- [link-health](link-health.md): one view of which links work, with one backoff.
+- [striping](striping.md): carrying the full rate over links that lose packets.
 - [order](order.md): the order of edges that lets each triangle count once.
 - [layout](layout.md): how a site's graph is split and stored.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
@@ -45,10 +47,13 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [An analyst could erase the audit log in seconds](bugs/audit-log-pushed-out.md)
 - [Batches hung at a stuck lane and at a paused node](bugs/batches-that-hung.md)
 - [A bookie took passing I/O errors for damage](bugs/bookie-took-io-errors-for-damage.md)
+- [New machines made the quorum of clocks too small](bugs/clock-quorum-after-growth.md)
 - [Idle connections could lock a node's clients out for ten minutes](bugs/crowd-that-never-left.md)
 - [One bad bit cost a whole tally, with all its history](bugs/damage-cost-a-whole-tally.md)
 - [A node that started under load could hang for good](bugs/deadlock-while-starting.md)
+- [Ten seconds without file descriptors stopped a TLS cluster for good](bugs/descriptors-stopped-a-tls-cluster.md)
 - [ZooKeeper's election did not settle behind a proxy](bugs/election-behind-a-proxy.md)
+- [An empty voter was taken as a witness at a cold start](bugs/empty-voter-as-a-witness.md)
 - [One wrong data folder destroyed the registry](bugs/foreign-voter-won-the-election.md)
 - [A full disk made a bookie drop acknowledged entries](bugs/full-disk-flush.md)
 - [While catching up, gateways fetched the same feeds again and again](bugs/gateway-fetched-again.md)
@@ -58,6 +63,9 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [T leapt on busy machines, and was stale again after it had been fresh](bugs/leaps-of-t.md)
 - [A listing could show a triangle that closed after its watermark](bugs/listing-across-twins.md)
 - [A look-up waited at a lane that had just moved](bugs/look-up-at-a-fenced-lane.md)
+- [A lane that had lost both copies of its end went on as if nothing had happened](bugs/lost-end-of-a-lane.md)
+- [Three ways in which a first-seen log was misjudged](bugs/lost-end-of-a-log.md)
+- [The next leader forgot that receipts had been lost](bugs/lost-receipts-were-forgotten.md)
 - [No test noticed when the fsync was removed](bugs/missing-fsync-unnoticed.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
 - [A node deleted every folder that the registry did not name](bugs/old-generation-deleted-on-sight.md)
@@ -70,13 +78,17 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A log kept going back to the partner that had just failed](bugs/partner-that-just-failed.md)
 - [Readers went on waiting for a node that everybody knew was gone](bugs/patience-with-the-dead.md)
 - [A killed node could not start again: its port was taken](bugs/port-taken-while-down.md)
+- [A link that stayed starved made T late again and again](bugs/probing-with-real-traffic.md)
 - [Receipts could block all of a lane's producers](bugs/receipts-that-blocked-a-lane.md)
 - [A recount or a backlog ran past the memory budget](bugs/recount-past-the-budget.md)
 - [A recount starved the generation that answers](bugs/recount-starves-the-answers.md)
+- [A repair made a reader believe that receipts were lost](bugs/repair-under-a-reader.md)
 - [A replan froze T on idle machines](bugs/replan-waits-for-a-dead-generation.md)
+- [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
 - [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md)
 - [Readers stayed with a stalled replica that was less than a second behind](bugs/stalled-twin-just-behind.md)
 - [T fell 35 s behind when no link was wide enough](bugs/starved-links.md)
+- [The scrubs of voters and bookies read the page cache](bugs/storage-scrub-read-the-cache.md)
 - [T stood still when one replica was down and the other had lost its totals](bugs/stuck-beside-a-dead-twin.md)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](bugs/swapped-disk.md)
 - [Two limits that a tally would have reached with age](bugs/tally-limits.md)

@@ -98,7 +98,8 @@ final class Blockers {
                         "site",
                         topology.siteName(site),
                         "out of reach",
-                        "mend the network or start its nodes (" + String.join(", ", topology.nodeNames(site)) + ")"
+                        "mend the network or start its nodes (" + String.join(", ", topology.nodeNames(site))
+                                + "); if they are running, their logs say which voters they wait for"
                                 + (mayRetire
                                         ? "; if it is lost for good, run `tercet site retire " + topology.siteName(site)
                                                 + "`"

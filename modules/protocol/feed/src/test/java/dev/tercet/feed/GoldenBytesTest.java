@@ -23,6 +23,14 @@ class GoldenBytesTest {
         assertGolden(new Chunk(9, List.of(new Chunk.Item(8, new byte[] {1, 2}))), Chunk.class, "9f09819f08420102ffff");
     }
 
+    @Test
+    void theRecordsOfALogFile() {
+        Chunk chunk = new Chunk(9, List.of(new Chunk.Item(6, new byte[] {1, 2})));
+        assertThat(HexFormat.of().formatHex(new LogRecords(7).encode(4, chunk)))
+                .isEqualTo("000000000000000400000000000000060000000203f89f52a94e41370102"
+                        + "0000000000000006000000000000000900000000000000000d007705");
+    }
+
     private static <T> void assertGolden(T message, Class<T> type, String hex) {
         assertThat(HexFormat.of().formatHex(Wire.encode(message))).isEqualTo(hex);
         assertThat(Wire.decode(HexFormat.of().parseHex(hex), type))
