@@ -10,6 +10,7 @@ public final class BadRecord extends RuntimeException {
 
     private final long record;
     private final @Nullable Long line;
+    private final String reason;
 
     /**
      * @param record counted from 1
@@ -19,11 +20,16 @@ public final class BadRecord extends RuntimeException {
         super("record " + record + (line == null ? "" : " (line " + line + ")") + ": " + reason, null, false, false);
         this.record = record;
         this.line = line;
+        this.reason = reason;
     }
 
     @Override
     public String getMessage() {
         return Objects.requireNonNull(super.getMessage());
+    }
+
+    public String reason() {
+        return reason;
     }
 
     public long record() {

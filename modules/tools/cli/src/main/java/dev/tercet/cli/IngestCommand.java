@@ -7,30 +7,21 @@ import dev.tercet.client.TercetClient;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(name = "ingest", description = "Send records from files or standard input. Sending them twice does no harm.")
 final class IngestCommand implements Callable<Void> {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
-    private static final long PROGRESS_EVERY_S = 2;
 
     /** @param count with {@code --wait}: the first answer that includes the records */
-    private record Result(long records, long batches, long stamp, long retries, Answers.@Nullable Count count) {}
+    private record Result(long records, long rejected, long batches, long stamp, long retries, Answers.@Nullable Count count) {}
 
-    @Parameters(paramLabel = "FILE", description = "Lines of a,b, or *.bin; gzipped or not. Default: standard input.")
-    private List<String> files = List.of("-");
-
-    @Option(names = "--format", paramLabel = "csv|binary", description = "Default: by the file's name.")
-    private RecordFile.@Nullable Format format;
+    @Mixin
+    private RecordFiles files;
 
     @Option(names = "--batch", paramLabel = "N", description = "Records in a batch. Default: ${DEFAULT-VALUE}.")
     private int batchRecords = Producer.Options.DEFAULT.batchRecords();
@@ -55,25 +46,27 @@ final class IngestCommand implements Callable<Void> {
     @Mixin
     private Output output;
 
-    private long shownRecords;
-    private long shownRetries;
-
     @Override
     public Void call() throws IOException {
         TercetClient client = target.client(TIMEOUT);
         Producer producer =
                 new Producer(client, new Producer.Options(batchRecords, inFlight, Producer.Options.DEFAULT.linger()));
+        Rejects rejects = files.openRejects();
         try {
-            send(producer);
+            send(producer, rejects);
         } catch (IOException | TercetException e) {
             output.note("Stopped with " + Words.number(producer.progress().records()) + " records acknowledged.");
             throw e;
+        } finally {
+            if (rejects.count() > 0) {
+                output.note(Words.number(rejects.count()) + " lines rejected, and written to " + files.rejectsPath() + ":\n" + rejects.summary());
+            }
         }
         Producer.Progress sent = producer.progress();
         Answers.Count count = wait ? client.count(Moment.atLeast(sent.stamp())) : null;
         target.seen().raiseTo(client.watermark());
         output.print(
-                new Result(sent.records(), sent.batches(), sent.stamp(), sent.retries(), count),
+                new Result(sent.records(), rejects.count(), sent.batches(), sent.stamp(), sent.retries(), count),
                 () -> Words.number(sent.records()) + " records acknowledged"
                         + (count != null
                                 ? "\n" + Words.count(count)
@@ -83,26 +76,14 @@ final class IngestCommand implements Callable<Void> {
         return null;
     }
 
-    private void send(Producer producer) throws IOException {
-        try (ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor();
+    private void send(Producer producer, Rejects rejects) throws IOException {
+        try (rejects;
+                IngestProgress progress = new IngestProgress(producer, files, rejects, output);
                 producer) {
             if (!quiet) {
-                ticker.scheduleAtFixedRate(
-                        () -> show(producer.progress()), PROGRESS_EVERY_S, PROGRESS_EVERY_S, TimeUnit.SECONDS);
+                progress.start();
             }
-            for (String file : files) {
-                RecordFile.read(file, format, producer::add);
-            }
+            files.read(producer::add, rejects);
         }
-    }
-
-    private void show(Producer.Progress progress) {
-        if (progress.records() > shownRecords || progress.retries() > shownRetries) {
-            output.note(Words.number(progress.records()) + " acknowledged, "
-                    + Words.number((progress.records() - shownRecords) / PROGRESS_EVERY_S) + " a second"
-                    + (progress.retries() > shownRetries ? "; trying again: " + progress.lastSetback() : ""));
-        }
-        shownRecords = progress.records();
-        shownRetries = progress.retries();
     }
 }

@@ -40,6 +40,10 @@ record InputFile(String name) {
         return isStandardInput() ? "standard input" : name;
     }
 
+    boolean isRegular() {
+        return !isStandardInput() && Files.isRegularFile(Path.of(name));
+    }
+
     private boolean isStandardInput() {
         return name.equals("-");
     }

@@ -29,6 +29,11 @@ final class Output {
         }
     }
 
+    /** Writes to a terminal without ending the line. */
+    void draw(String text) {
+        spec.commandLine().getErr().append(text).flush();
+    }
+
     void note(String text) {
         spec.commandLine().getErr().println(text);
     }

@@ -20,10 +20,19 @@ final class RecordFile {
 
     /** @param format null to go by the name */
     static void read(String name, @Nullable Format format, RecordSink sink) throws IOException {
-        boolean binary = format == null ? name.matches(".*\\.bin(\\.gz)?") : format == Format.BINARY;
         InputFile file = new InputFile(name);
-        try (InputStream raw = file.openRaw();
-                InputStream in = file.decompress(raw, !binary)) {
+        try (InputStream raw = file.openRaw()) {
+            read(file, raw, format, sink);
+        }
+    }
+
+    static boolean isBinary(InputFile file, @Nullable Format format) {
+        return format == null ? file.name().matches(".*\\.bin(\\.gz)?") : format == Format.BINARY;
+    }
+
+    static void read(InputFile file, InputStream raw, @Nullable Format format, RecordSink sink) throws IOException {
+        boolean binary = isBinary(file, format);
+        try (InputStream in = file.decompress(raw, !binary)) {
             if (binary) {
                 BinaryRecords.read(in, sink);
             } else {

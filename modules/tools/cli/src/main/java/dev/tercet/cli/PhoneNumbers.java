@@ -1,0 +1,68 @@
+package dev.tercet.cli;
+
+import com.google.i18n.phonenumbers.NumberParseException;
+import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
+import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Rewrites numbers as they are written in one region into international form, and refuses to guess. */
+final class PhoneNumbers {
+    /**
+     * libphonenumber would also read letters as keypad digits, drop extensions, and take the point in 47912345.0 for
+     * punctuation. Each of those can give somebody else's number.
+     */
+    private static final Pattern PLAINLY_WRITTEN = Pattern.compile("\\(?\\+?[0-9][0-9 ()-]*");
+
+    private final PhoneNumberUtil library = PhoneNumberUtil.getInstance();
+    private final String region;
+    private final boolean onlyNational;
+
+    /** @param onlyNational the user vouches that every foreign number has a plus sign or an international prefix */
+    PhoneNumbers(String region, boolean onlyNational) {
+        this.region = region.toUpperCase(Locale.ROOT);
+        this.onlyNational = onlyNational;
+        if (!library.getSupportedRegions().contains(this.region)) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, region + " is not a region: give a country's two letters, such as NO or GB");
+        }
+    }
+
+    /** Returns the country code and the national number, as digits alone. */
+    String normalise(String text) throws Rejected {
+        if (!PLAINLY_WRITTEN.matcher(text).matches()) {
+            throw new Rejected("a number has only digits, a leading +, spaces, hyphens and brackets");
+        }
+        Optional<PhoneNumber> asDialled = parse(text);
+        // Call records often give international numbers without the plus sign.
+        Optional<PhoneNumber> withPlus = onlyNational || text.contains("+") || text.startsWith("(")
+                ? Optional.empty()
+                : parse("+" + text).filter(library::isValidNumber);
+        if (withPlus.isEmpty()) {
+            return digits(asDialled
+                    .filter(library::isValidNumber)
+                    .orElseThrow(() -> new Rejected("not a valid number when dialled in " + region)));
+        }
+        // The right length is enough to raise a doubt, because the library may not know the newest number ranges.
+        if (asDialled.filter(library::isPossibleNumber).isPresent() && !asDialled.equals(withPlus)) {
+            throw new Rejected("may be a number in " + region + ", or an international one without its + (see --national)");
+        }
+        return digits(withPlus.get());
+    }
+
+    private Optional<PhoneNumber> parse(String text) {
+        try {
+            return Optional.of(library.parse(text, region));
+        } catch (NumberParseException e) {
+            return Optional.empty();
+        }
+    }
+
+    private String digits(PhoneNumber number) {
+        return library.format(number, PhoneNumberFormat.E164).substring(1);
+    }
+}

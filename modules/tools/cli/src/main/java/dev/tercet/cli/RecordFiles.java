@@ -1,0 +1,139 @@
+package dev.tercet.cli;
+
+import dev.tercet.api.RecordSink;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.io.input.ProxyInputStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Which files to ingest, and how to find the records in them. */
+final class RecordFiles {
+    @Parameters(
+            paramLabel = "FILE",
+            description = "Lines of a,b, CSV with --columns, or *.bin; gzipped or not. Default: standard input.")
+    private List<String> names = List.of("-");
+
+    @Option(names = "--format", paramLabel = "csv|binary", description = "Default: by the file's name.")
+    private RecordFile.@Nullable Format format;
+
+    @Option(
+            names = "--columns",
+            paramLabel = "CALLER,CALLEE",
+            description = "The files have a header, and these two columns hold the numbers.")
+    private @Nullable String columns;
+
+    @Option(names = "--delimiter", paramLabel = "CHAR", description = "Between the columns. Default: a comma.")
+    private @Nullable Character delimiter;
+
+    @Option(
+            names = "--region",
+            paramLabel = "CC",
+            description = "Read numbers as they are dialled in this country, such as NO, and reject invalid ones.")
+    private @Nullable String region;
+
+    @Option(names = "--national", description = "With --region: every foreign number has a + or a prefix such as 00.")
+    private boolean national;
+
+    @Option(
+            names = "--rejects",
+            paramLabel = "OUT",
+            description = "Write bad lines to this file, with their reasons, and go on. Default: stop at the first.")
+    private @Nullable Path rejectsPath;
+
+    private final AtomicLong bytesRead = new AtomicLong();
+    private @Nullable PhoneNumbers numbers;
+
+    /** Checks the options and the files' names first, so that a mistake in them changes nothing. */
+    Rejects openRejects() throws IOException {
+        refuseIf(
+                columns != null && (columnNames().size() != 2 || columnNames().getFirst().equals(columnNames().getLast())),
+                "--columns takes two different names, as in caller,callee");
+        refuseIf(delimiter != null && columns == null, "--delimiter needs --columns");
+        refuseIf(delimiter != null && "\"\r\n".indexOf(delimiter) >= 0, "a quote or a line end cannot be the delimiter");
+        refuseIf(national && region == null, "--national needs --region");
+        numbers = region == null ? null : new PhoneNumbers(region, national);
+        for (InputFile file : files()) {
+            refuseIf(
+                    isRowByRow() && RecordFile.isBinary(file, format),
+                    "--columns, --region and --rejects are not for binary files");
+            if (rejectsPath != null) {
+                file.checkIsNot(rejectsPath);
+            }
+        }
+        return new Rejects(rejectsPath);
+    }
+
+    void read(RecordSink sink, Rejects rejects) throws IOException {
+        RowParser parser = new RowParser(numbers, sink);
+        for (InputFile file : files()) {
+            try (InputStream raw = counted(file.openRaw())) {
+                if (!isRowByRow()) {
+                    RecordFile.read(file, raw, format, sink);
+                    continue;
+                }
+                try (InputStream text = file.decompress(raw, true)) {
+                    readRows(new TextRows(file, text, parser, rejects));
+                }
+            }
+        }
+    }
+
+    @Nullable
+    Path rejectsPath() {
+        return rejectsPath;
+    }
+
+    /** How much of the files has been read, before decompression. Any thread may ask. */
+    long bytesRead() {
+        return bytesRead.get();
+    }
+
+    /** 0 if that is unknown, as it is for a pipe. */
+    long totalBytes() {
+        return files().stream().allMatch(InputFile::isRegular)
+                ? names.stream().mapToLong(name -> Path.of(name).toFile().length()).sum()
+                : 0;
+    }
+
+    private void readRows(TextRows rows) throws IOException {
+        if (columns == null) {
+            rows.readPairs();
+        } else {
+            rows.readColumns(columnNames(), delimiter == null ? ',' : delimiter);
+        }
+    }
+
+    private List<InputFile> files() {
+        return names.stream().map(InputFile::new).toList();
+    }
+
+    private List<String> columnNames() {
+        return columns == null ? List.of() : List.of(columns.strip().split("\\s*,\\s*"));
+    }
+
+    private boolean isRowByRow() {
+        return columns != null || region != null || rejectsPath != null;
+    }
+
+    private InputStream counted(InputStream in) {
+        return new ProxyInputStream(in) {
+            @Override
+            protected void afterRead(int bytes) {
+                bytesRead.addAndGet(Math.max(0, bytes));
+            }
+        };
+    }
+
+    private static void refuseIf(boolean wrong, String why) {
+        if (wrong) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, why);
+        }
+    }
+}

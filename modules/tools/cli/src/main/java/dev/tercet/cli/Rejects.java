@@ -1,0 +1,59 @@
+package dev.tercet.cli;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import org.jspecify.annotations.Nullable;
+
+/** Where rejected lines go. Without a file for them, the first one stops the ingest, so that none is lost unseen. */
+final class Rejects implements Closeable {
+    private static final CSVFormat FORMAT = CSVFormat.RFC4180
+            .builder()
+            .setRecordSeparator('\n')
+            .setHeader("file", "line", "reason", "text")
+            .get();
+
+    private final @Nullable CSVPrinter printer;
+    private final Map<String, Long> byReason = new HashMap<>();
+    private final AtomicLong count = new AtomicLong();
+
+    Rejects(@Nullable Path path) throws IOException {
+        printer = path == null ? null : new CSVPrinter(Files.newBufferedWriter(path), FORMAT);
+    }
+
+    void add(InputFile file, long line, String reason, String text) throws IOException {
+        if (printer == null) {
+            throw file.badRecord("line " + line + ": " + reason + "; --rejects FILE sets such lines aside");
+        }
+        printer.printRecord(file.label(), line, reason, text);
+        byReason.merge(reason, 1L, Long::sum);
+        count.incrementAndGet();
+    }
+
+    /** Any thread may ask. */
+    long count() {
+        return count.get();
+    }
+
+    /** The most common reason first. */
+    Table summary() {
+        Table table = new Table(">LINES", "REASON");
+        byReason.entrySet().stream()
+                .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                .forEach(entry -> table.row(Words.number(entry.getValue()), entry.getKey()));
+        return table;
+    }
+
+    @Override
+    public void close() throws IOException {
+        if (printer != null) {
+            printer.close(true);
+        }
+    }
+}

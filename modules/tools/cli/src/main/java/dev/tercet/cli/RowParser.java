@@ -1,0 +1,56 @@
+package dev.tercet.cli;
+
+import dev.tercet.api.BadRecord;
+import dev.tercet.api.CsvRecords;
+import dev.tercet.api.RecordSink;
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a row's two fields into a record. {@link CsvRecords} has the last word, as it does for HTTP and Kafka. */
+final class RowParser {
+    /** Anything else in a field, such as a comma or a line end, would be syntax to {@link CsvRecords}. */
+    private static final Pattern DIGITS = Pattern.compile("\\+?[0-9]+");
+
+    private final @Nullable PhoneNumbers region;
+    private final RecordSink sink;
+
+    /** @param region null if the numbers are already international */
+    RowParser(@Nullable PhoneNumbers region, RecordSink sink) {
+        this.region = region;
+        this.sink = sink;
+    }
+
+    void addFields(String caller, String callee) throws Rejected {
+        addStrictly(digits(caller.strip()) + "," + digits(callee.strip()));
+    }
+
+    /** A line of a file without a header. It may also be empty, or a comment. */
+    void addLine(String line) throws Rejected {
+        String[] fields = line.split("[,\t]", -1);
+        if (region != null && fields.length == 2 && !line.stripLeading().startsWith("#")) {
+            addFields(fields[0], fields[1]);
+        } else {
+            addStrictly(line);
+        }
+    }
+
+    private String digits(String field) throws Rejected {
+        if (field.isEmpty()) {
+            throw new Rejected("a number is missing");
+        } else if (region != null) {
+            return region.normalise(field);
+        } else if (!DIGITS.matcher(field).matches()) {
+            throw new Rejected("without --region, a number has only digits and a leading +");
+        }
+        return field.startsWith("+") ? field.substring(1) : field;
+    }
+
+    private void addStrictly(String line) throws Rejected {
+        try {
+            CsvRecords.read(line.getBytes(StandardCharsets.UTF_8), sink);
+        } catch (BadRecord e) {
+            throw new Rejected(e.reason());
+        }
+    }
+}

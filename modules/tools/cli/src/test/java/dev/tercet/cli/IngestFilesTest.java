@@ -1,0 +1,152 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.i18n.phonenumbers.PhoneNumberUtil;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
+import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
+import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class IngestFilesTest {
+    private final List<String> records = new ArrayList<>();
+    private Path file;
+    private Path rejects;
+
+    @BeforeEach
+    void name(@TempDir Path folder) {
+        file = folder.resolve("calls.csv");
+        rejects = folder.resolve("rejects.csv");
+    }
+
+    @Test
+    void findsTheColumnsAndSetsBadRowsAsideWithTheirLines() throws IOException {
+        read(
+                "\uFEFFto,note,\"from\"\r\n2,\"two\r\n7,lines,8\",\"+1\"\r\n\r\n4,x,VIPPS\r\n6,a,5,9\r\n,x,5\r\n8,x,07\r\n4,, 3",
+                "--columns=from,to",
+                "--rejects=" + rejects);
+        assertThat(records).containsExactly("1,2", "3,4");
+        assertThat(Files.readAllLines(rejects))
+                .map(line -> line.replace(file + ",", ""))
+                .containsExactly(
+                        "file,line,reason,text",
+                        "5,\"without --region, a number has only digits and a leading +\",\"4,x,VIPPS\"",
+                        "6,the row does not have the header's 3 fields,\"6,a,5,9\"",
+                        "7,a number is missing,\"\"\"\"\",x,5\"",
+                        "8,\"a number begins with its country code, never with 0\",\"8,x,07\"");
+    }
+
+    @Test
+    void readsASpreadsheetsUtf16WithSemicolons() throws IOException {
+        Files.writeString(file, "\uFEFFa;b\n1;2\n", StandardCharsets.UTF_16LE);
+        readFile("--columns=a,b", "--delimiter=;");
+        assertThat(records).containsExactly("1,2");
+    }
+
+    @Test
+    void withoutRejectsTheFirstBadLineStopsIt() {
+        assertThatThrownBy(() -> read("a,b\n1,2\nx,3\n4,5", "--columns=a,b")).hasMessageContaining("line 3");
+        assertThat(records).containsExactly("1,2");
+    }
+
+    @Test
+    void brokenQuotingStopsItEvenWithRejects() {
+        for (String rest : List.of("3,\"4\n5,6\n", "3,\"4\"5\n", "3,\"" + "5,6\n".repeat(300_000) + "\"")) {
+            assertThatThrownBy(() -> read("a,b\n1,2\n" + rest, "--columns=a,b", "--rejects=" + rejects))
+                    .hasMessageContaining("line 3");
+        }
+        assertThat(records).containsOnly("1,2");
+    }
+
+    @Test
+    void aFieldCannotSmuggleInOtherRecords() throws IOException {
+        read("a,b\n\"1,2\n3\",4\n# 1,2\n47 91234567,2\n4791234567.0,2\n1000000000000000,2\n", "--columns=a,b", "--rejects=" + rejects);
+        assertThat(records).isEmpty();
+    }
+
+    @Test
+    void plainLinesCanBeSetAsideOrNormalisedToo() throws IOException {
+        read("# comment\n1,2\r\n47 91234567\n5\r6,7\n3\t4", "--rejects=" + rejects);
+        read("# a, b\n912 34 567,0034 612-345-678\r\n", "--region=no");
+        assertThat(records).containsExactly("1,2", "3,4", "4791234567,34612345678");
+        assertThat(Files.readString(rejects)).contains(file + ",3,", file + ",4,");
+    }
+
+    @Test
+    void mistakenOptionsAreRefused() {
+        assertThatThrownBy(() -> read("a,b,b\n", "--columns=a,c")).hasMessageContaining("[a, b, b]");
+        assertThatThrownBy(() -> read("a,b,b\n", "--columns=a,b")).hasMessageContaining("exactly one column named b");
+        assertThatThrownBy(() -> read("a,b\n", "--columns=a,a")).hasMessageContaining("two different names");
+        assertThatThrownBy(() -> read("1,2\n", "--region=UK")).hasMessageContaining("not a region");
+        assertThatThrownBy(() -> read("1,2\n", "--rejects=" + file)).hasMessageContaining("overwritten");
+        assertThat(file).hasContent("1,2");
+    }
+
+    @Test
+    void aNumberIsNormalisedHoweverItIsWritten() throws Rejected {
+        for (String text : List.of("07911 123456", "+44 (0)7911-123456", "00447911123456", "447911123456")) {
+            assertThat(new PhoneNumbers("GB", false).normalise(text)).isEqualTo("447911123456");
+        }
+        assertThat(new PhoneNumbers("IT", false).normalise("02 1234 5678")).isEqualTo("390212345678");
+    }
+
+    @Test
+    void aNumberWithASecondReadingIsRejected() throws Rejected {
+        // The first is valid both in Arkansas and in Norway.
+        for (String text : List.of("4792345678", "1-800-FLOWERS", "201555012.0", "2015550123 x4", "-2015550123", "911")) {
+            assertThatThrownBy(() -> new PhoneNumbers("US", false).normalise(text)).isInstanceOf(Rejected.class);
+        }
+        assertThat(new PhoneNumbers("US", true).normalise("4792345678")).isEqualTo("14792345678");
+    }
+
+    @Test
+    void noCountrysNumberIsTakenForAnother() {
+        PhoneNumberUtil library = PhoneNumberUtil.getInstance();
+        int accepted = 0;
+        for (String region : library.getSupportedRegions()) {
+            PhoneNumbers numbers = new PhoneNumbers(region, false);
+            for (String home : library.getSupportedRegions()) {
+                PhoneNumber number = library.getExampleNumberForType(home, PhoneNumberType.MOBILE);
+                if (number == null) {
+                    continue;
+                }
+                String digits = library.format(number, PhoneNumberFormat.E164).substring(1);
+                String national = library.format(number, PhoneNumberFormat.NATIONAL);
+                for (String text : home.equals(region) ? List.of(digits, national) : List.of(digits)) {
+                    try {
+                        assertThat(numbers.normalise(text)).as("%s in %s", text, region).isEqualTo(digits);
+                        accepted++;
+                    } catch (Rejected e) {
+                        // Rejecting is always safe.
+                    }
+                }
+            }
+        }
+        assertThat(accepted).isGreaterThan(40_000);
+    }
+
+    private void read(String text, String... options) throws IOException {
+        Files.writeString(file, text);
+        readFile(options);
+    }
+
+    private void readFile(String... options) throws IOException {
+        RecordFiles files = CommandLine.populateCommand(
+                new RecordFiles(),
+                Stream.concat(Stream.of(file.toString()), Stream.of(options)).toArray(String[]::new));
+        try (Rejects opened = files.openRejects()) {
+            files.read((first, second) -> records.add(first + "," + second), opened);
+        }
+    }
+}
