@@ -4,12 +4,16 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ParseResult;
@@ -24,6 +28,13 @@ enum Exit {
     DENIED("the token is missing, wrong, or not allowed to do this"),
     ABSENT("what was named does not exist, or no longer"),
     IN_DOUBT("the outcome of some records is unknown; sending them again is safe");
+
+    /** The first two fields are named as in the errors of the HTTP API. */
+    private record Failure(String code, String detail, int exitCode) {
+        Failure(ErrorCode code, @Nullable String detail) {
+            this(code.id(), String.valueOf(detail), of(code).code());
+        }
+    }
 
     private final String meaning;
 
@@ -52,26 +63,31 @@ enum Exit {
     }
 
     /** Expected failures get one line; only a bug gets a stack trace. */
-    static int report(Exception failure, CommandLine line, ParseResult parsed) {
-        PrintWriter err = line.getErr();
-        switch (failure instanceof UncheckedIOException && failure.getCause() != null ? failure.getCause() : failure) {
-            case TercetException e -> {
-                err.println("tercet: " + e.getMessage() + " [" + e.code().id() + "]");
-                return of(e.code()).code();
-            }
-            case NoSuchFileException e -> {
-                err.println("tercet: there is no file " + e.getFile());
-                return ABSENT.code();
-            }
-            case AccessDeniedException e -> err.println("tercet: no permission to use " + e.getFile());
-            case IOException e -> err.println("tercet: " + e.getMessage());
-            default -> failure.printStackTrace(err);
-        }
-        return FAILED.code();
+    static int report(Exception thrown, CommandLine line, ParseResult parsed) {
+        Throwable cause = thrown instanceof UncheckedIOException && thrown.getCause() != null ? thrown.getCause() : thrown;
+        Failure failure = switch (cause) {
+            case TercetException e -> new Failure(e.code(), e.getMessage());
+            case NoSuchFileException e -> new Failure(ErrorCode.NOT_FOUND, "there is no file " + e.getFile());
+            case AccessDeniedException e -> new Failure("io_error", "no permission to use " + e.getFile(), FAILED.code());
+            case IOException e -> new Failure("io_error", Objects.toString(e.getMessage(), e.toString()), FAILED.code());
+            default -> new Failure(ErrorCode.INTERNAL, stackTrace(thrown));
+        };
+        line.getErr().println(parsed.expandedArgs().contains("--json") ? Output.toJson(failure) : "tercet: " + failure.detail + " [" + failure.code + "]");
+        return failure.exitCode;
+    }
+
+    private static String stackTrace(Exception bug) {
+        StringWriter trace = new StringWriter();
+        bug.printStackTrace(new PrintWriter(trace));
+        return trace.toString();
     }
 
     static int reportUsage(ParameterException failure, String[] arguments) {
         CommandLine line = failure.getCommandLine();
+        if (List.of(arguments).contains("--json")) {
+            line.getErr().println(Output.toJson(new Failure(ErrorCode.BAD_REQUEST, failure.getMessage())));
+            return BAD_INPUT.code();
+        }
         line.getErr().println("tercet: " + failure.getMessage());
         UnmatchedArgumentException.printSuggestions(failure, line.getErr());
         if (line.getSubcommands().isEmpty() || failure instanceof UnmatchedArgumentException) {

@@ -28,6 +28,7 @@ import picocli.CommandLine.HelpCommand;
             BenchmarkCommand.class,
             CertsCommand.class,
             TokenCommand.class,
+            CompletionCommand.class,
             HelpCommand.class
         })
 public final class Main extends Root {
@@ -54,6 +55,7 @@ public final class Main extends Root {
                 .setParameterExceptionHandler(Exit::reportUsage);
         line.getCommandSpec()
                 .usageMessage()
+                .footer("%nA SPAN is like 90s, 5m, 1h30m or 7d. A bare number is seconds, unless the option says otherwise.")
                 .exitCodeListHeading("%nExit codes:%n")
                 .exitCodeList(Exit.meanings());
         return line;

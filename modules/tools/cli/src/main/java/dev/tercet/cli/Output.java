@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -22,7 +23,7 @@ final class Output {
         PrintWriter out = spec.commandLine().getOut();
         out.println(
                 json
-                        ? new String(Json.write(result), StandardCharsets.UTF_8)
+                        ? toJson(result)
                         : forPeople.get().stripTrailing());
         if (out.checkError() || System.out.checkError()) {
             throw new UncheckedIOException(new IOException("standard output is closed"));
@@ -35,6 +36,10 @@ final class Output {
     }
 
     void note(String text) {
-        spec.commandLine().getErr().println(text);
+        spec.commandLine().getErr().println(json ? toJson(Map.of("note", text)) : text);
+    }
+
+    static String toJson(Object value) {
+        return new String(Json.write(value), StandardCharsets.UTF_8);
     }
 }

@@ -51,7 +51,7 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Option(
             names = "--clock-error-ms",
-            paramLabel = "MS",
+            paramLabel = "MS", converter = Span.Millis.class,
             description = "How far apart the drivers' clocks may be. Default: 0.")
     private long clockErrorMs;
 

@@ -13,12 +13,15 @@ final class When {
     static final class Stamp implements ITypeConverter<Long> {
         @Override
         public Long convert(String text) {
+            if (Span.hasUnits(text)) {
+                return System.currentTimeMillis() - Math.abs(new Span.Millis().convert(text));
+            }
             try {
                 return text.matches("\\d{1,18}")
                         ? Long.parseLong(text)
                         : Instant.parse(text).toEpochMilli();
             } catch (DateTimeParseException e) {
-                throw new TypeConversionException("give milliseconds since 1970, or a time like 2027-01-04T12:00:00Z");
+                throw new TypeConversionException("give milliseconds since 1970, a time like 2027-01-04T12:00:00Z, or an age like 5m");
             }
         }
     }
@@ -27,7 +30,7 @@ final class When {
             names = "--at",
             paramLabel = "STAMP",
             converter = Stamp.class,
-            description = "Answer as of a past stamp or time.")
+            description = "Answer as of a past stamp or time, or of a span ago, such as 5m.")
     private @Nullable Long at;
 
     @Option(

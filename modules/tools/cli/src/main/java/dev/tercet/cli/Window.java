@@ -6,8 +6,8 @@ import picocli.CommandLine.Option;
 final class Window {
     @Option(
             names = {"-w", "--window", "--window-s"},
-            paramLabel = "SECONDS",
-            description = "How far back from T, up to 900. Default: ${DEFAULT-VALUE}.")
+            paramLabel = "SPAN", converter = Span.Seconds.class,
+            description = "How far back from T, up to 15m. Default: ${DEFAULT-VALUE}.")
     int seconds = 60;
 
     @Option(names = "--limit", paramLabel = "N", description = "How many at most. Default: ${DEFAULT-VALUE}.")
