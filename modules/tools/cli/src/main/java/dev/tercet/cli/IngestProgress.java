@@ -35,6 +35,7 @@ final class IngestProgress implements AutoCloseable {
         this.shown = producer.progress();
     }
 
+    @SuppressWarnings("SystemConsoleNull") // In JDK 25 the console is null again when there is no terminal.
     void start() {
         Console console = System.console();
         if (console == null || !console.isTerminal() || files.totalBytes() == 0) {

@@ -7,11 +7,11 @@ import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import org.apache.commons.csv.CSVException;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
@@ -123,6 +123,6 @@ final class TextRows {
                 .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
                 .get();
         return new InputStreamReader(
-                unmarked, Objects.requireNonNullElse(unmarked.getBOMCharsetName(), StandardCharsets.UTF_8.name()));
+                unmarked, unmarked.hasBOM() ? Charset.forName(unmarked.getBOMCharsetName()) : StandardCharsets.UTF_8);
     }
 }

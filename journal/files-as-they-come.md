@@ -1,0 +1,33 @@
+# Taking files as they come
+
+**Problem.** `ingest` took only lines of `a,b`, and no real file of call records looks like that. Counting a graph of one's own needed a cluster and invented sites.
+But being forgiving once [counted the wrong person](bugs/two-parsers.md), and an edge cannot be undone.
+
+## Call records
+
+Commons CSV finds the two fields, libphonenumber rewrites them, and `CsvRecords` still has the last word. libphonenumber alone would guess: it reads letters as keypad digits,
+and the point in `201555012.0` as punctuation. So only digits, `+`, spaces, hyphens and brackets reach it.
+
+Bare digits can be national, or international without the `+`, and real files mix the two. Of 10,000 random valid national numbers in each country, this many were
+also a valid international number: Spain 1.4%, Norway 1.9%, Singapore 2.5%, the US 8.9%. Preferring either reading would silently miscount, so those are rejected,
+unless the user says `--national`.
+
+A quoted field may hold a line end, so reading line by line could take the inside of a note for a record. Rows are therefore parsed as true CSV. The price is that broken
+quoting stops the ingest, even with `--rejects`.
+
+## Counting a file
+
+`tercet count FILE` has a small counter of its own, on one thread. The cluster's counter is built for updates, and the recount that checks clusters has to stay independent.
+Ids there may be 0 and never reach a cluster, so its parser is a separate and forgiving one.
+
+Each figure is a whole process, reading included, in seconds. The machine was badly overloaded (a load of 88 to 133 on 32 cores), so trust only large ratios.
+The ranges are of three runs. NetworkX 3.6.1 ran once on the last graph, where both also wrote every vertex's count.
+
+| Graph | Triangles | Tercet, wall | Tercet, CPU | NetworkX, wall | NetworkX, CPU |
+|---|--:|--:|--:|--:|--:|
+| CollegeMsg | 14,319 | 0.9 to 1.4 | 1.4 to 1.5 | 0.5 to 0.8 | 0.4 to 0.6 |
+| ca-GrQc | 48,260 | 0.8 to 1.2 | 1.1 to 1.2 | 0.4 to 0.9 | 0.4 to 0.7 |
+| ego-Facebook | 1,612,010 | 0.8 to 1.3 | 1.1 to 1.3 | 1.0 to 1.2 | 0.9 to 1.1 |
+| R-MAT, 5M lines | 565,791 | 6.4 to 9.6 | 6.8 to 8.5 | 146 | 126 |
+
+The first three counts are the published ones. On the last graph, the two agree on all 464,677 vertices. NetworkX wins on the two smallest graphs.
