@@ -15,6 +15,10 @@ unless the user says `--national`.
 A quoted field may hold a line end, so reading line by line could take the inside of a note for a record. Rows are therefore parsed as true CSV. The price is that broken
 quoting stops the ingest, even with `--rejects`.
 
+Parquet is read by Hardwood, which is 0.7 MB, needs no Hadoop, and uses codecs that Kafka's client already brings. So the command and the node still share one class path.
+
+Normalising is slow: 600,000 rows with `--region` took 31 s of CPU, in one run on an overloaded machine. A large backfill should run several files at once.
+
 ## Counting a file
 
 `tercet count FILE` has a small counter of its own, on one thread. The cluster's counter is built for updates, and the recount that checks clusters has to stay independent.

@@ -61,13 +61,19 @@
       <groupId>me.tongfei</groupId>
       <artifactId>progressbar</artifactId>
       <version>0.10.2</version>
-      <!-- JLine would only measure the terminal, with native code. Our bar has a fixed width. -->
+      <!-- Native code would only measure the terminal. Our bar has a fixed width. -->
       <exclusions>
         <exclusion>
           <groupId>org.jline</groupId>
-          <artifactId>*</artifactId>
+          <artifactId>jline-native</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <!-- Parquet without Hadoop. Its codecs for Snappy, Zstandard and LZ4 come with Kafka's client. -->
+    <dependency>
+      <groupId>dev.hardwood</groupId>
+      <artifactId>hardwood-core</artifactId>
+      <version>1.0.1.Final</version>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

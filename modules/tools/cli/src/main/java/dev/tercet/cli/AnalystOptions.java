@@ -27,7 +27,11 @@ final class AnalystOptions {
     @Option(names = "--rings", description = "The analysts also ask for rings, which verify scores.")
     private boolean rings;
 
-    @Option(names = "--warm-up", paramLabel = "SPAN", converter = Span.Seconds.class, description = "Leave the start of the run out of the delays.")
+    @Option(
+            names = "--warm-up",
+            paramLabel = "SPAN",
+            converter = Span.Seconds.class,
+            description = "Leave the start of the run out of the delays.")
     private int warmUpS;
 
     Load load(

@@ -133,7 +133,11 @@ final class ClusterCommand {
     void skew(
             @Mixin Place place,
             @Parameters(index = "1", paramLabel = "SITE") String site,
-            @Parameters(index = "2", paramLabel = "MS", converter = Span.Millis.class, description = "Ahead of true time, as 1500 or 5m; 0 sets them right.")
+            @Parameters(
+                            index = "2",
+                            paramLabel = "MS",
+                            converter = Span.Millis.class,
+                            description = "Ahead of true time, as 1500 or 5m; 0 sets them right.")
                     long offsetMs) {
         place.run(
                 cluster -> cluster.skew(site, offsetMs), "The clocks at " + site + " are off by " + offsetMs + " ms.");

@@ -64,15 +64,22 @@ enum Exit {
 
     /** Expected failures get one line; only a bug gets a stack trace. */
     static int report(Exception thrown, CommandLine line, ParseResult parsed) {
-        Throwable cause = thrown instanceof UncheckedIOException && thrown.getCause() != null ? thrown.getCause() : thrown;
+        Throwable cause =
+                thrown instanceof UncheckedIOException && thrown.getCause() != null ? thrown.getCause() : thrown;
         Failure failure = switch (cause) {
             case TercetException e -> new Failure(e.code(), e.getMessage());
             case NoSuchFileException e -> new Failure(ErrorCode.NOT_FOUND, "there is no file " + e.getFile());
-            case AccessDeniedException e -> new Failure("io_error", "no permission to use " + e.getFile(), FAILED.code());
-            case IOException e -> new Failure("io_error", Objects.toString(e.getMessage(), e.toString()), FAILED.code());
+            case AccessDeniedException e ->
+                new Failure("io_error", "no permission to use " + e.getFile(), FAILED.code());
+            case IOException e ->
+                new Failure("io_error", Objects.toString(e.getMessage(), e.toString()), FAILED.code());
             default -> new Failure(ErrorCode.INTERNAL, stackTrace(thrown));
         };
-        line.getErr().println(parsed.expandedArgs().contains("--json") ? Output.toJson(failure) : "tercet: " + failure.detail + " [" + failure.code + "]");
+        line.getErr()
+                .println(
+                        parsed.expandedArgs().contains("--json")
+                                ? Output.toJson(failure)
+                                : "tercet: " + failure.detail + " [" + failure.code + "]");
         return failure.exitCode;
     }
 

@@ -18,7 +18,8 @@ final class IngestCommand implements Callable<Void> {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     /** @param count with {@code --wait}: the first answer that includes the records */
-    private record Result(long records, long rejected, long batches, long stamp, long retries, Answers.@Nullable Count count) {}
+    private record Result(
+            long records, long rejected, long batches, long stamp, long retries, Answers.@Nullable Count count) {}
 
     @Mixin
     private RecordFiles files;
@@ -59,7 +60,8 @@ final class IngestCommand implements Callable<Void> {
             throw e;
         } finally {
             if (rejects.count() > 0) {
-                output.note(Words.number(rejects.count()) + " lines rejected, and written to " + files.rejectsPath() + ":\n" + rejects.summary());
+                output.note(Words.number(rejects.count()) + " lines rejected, and written to " + files.rejectsPath()
+                        + ":\n" + rejects.summary());
             }
         }
         Producer.Progress sent = producer.progress();

@@ -5,6 +5,7 @@ import java.io.Console;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.ProgressBarBuilder;
@@ -42,16 +43,20 @@ final class IngestProgress implements AutoCloseable {
             ticker.scheduleAtFixedRate(this::printLine, LINE_EVERY_MS, LINE_EVERY_MS, TimeUnit.MILLISECONDS);
             return;
         }
-        ProgressBar started = new ProgressBarBuilder()
-                .setInitialMax(files.totalBytes())
+        ProgressBar started = bar(files.totalBytes(), text -> output.draw(ERASE_LINE + text));
+        bar = started;
+        ticker.scheduleAtFixedRate(() -> move(started), 0, BAR_EVERY_MS, TimeUnit.MILLISECONDS);
+    }
+
+    static ProgressBar bar(long totalBytes, Consumer<String> draw) {
+        return new ProgressBarBuilder()
+                .setInitialMax(totalBytes)
                 .setUnit(" MB", 1_000_000)
                 .setStyle(ProgressBarStyle.ASCII)
                 .setUpdateIntervalMillis(BAR_EVERY_MS)
                 .continuousUpdate()
-                .setConsumer(new DelegatingProgressBarConsumer(text -> output.draw(ERASE_LINE + text), BAR_COLUMNS))
+                .setConsumer(new DelegatingProgressBarConsumer(draw, BAR_COLUMNS))
                 .build();
-        bar = started;
-        ticker.scheduleAtFixedRate(() -> move(started), 0, BAR_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
     @Override

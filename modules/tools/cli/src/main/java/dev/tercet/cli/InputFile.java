@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
 import java.util.zip.GZIPInputStream;
 
 /** A file that was named on the command line, gzipped or not. The name {@code -} means standard input. */
@@ -32,12 +34,25 @@ record InputFile(String name) {
         }
     }
 
+    int indexOf(String column, List<String> header) {
+        if (Collections.frequency(header, column) != 1) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    label() + " must have exactly one column named " + column + "; it has " + header);
+        }
+        return header.indexOf(column);
+    }
+
     TercetException badRecord(String whereAndWhy) {
         return new TercetException(ErrorCode.BAD_RECORD, label() + ", " + whereAndWhy);
     }
 
     String label() {
         return isStandardInput() ? "standard input" : name;
+    }
+
+    boolean isParquet() {
+        return name.endsWith(".parquet");
     }
 
     boolean isRegular() {

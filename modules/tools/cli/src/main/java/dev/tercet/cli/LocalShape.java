@@ -39,7 +39,8 @@ final class LocalShape {
 
     @Option(
             names = "--jvm-warm-up",
-            paramLabel = "SPAN", converter = Span.Seconds.class,
+            paramLabel = "SPAN",
+            converter = Span.Seconds.class,
             description =
                     "How long a new cluster's nodes warm up on scratch data. Default: 20 with 16 cores or more, otherwise 0.")
     private int warmUpS = ClusterOptions.defaultWarmUpS();

@@ -55,7 +55,8 @@ public final class Main extends Root {
                 .setParameterExceptionHandler(Exit::reportUsage);
         line.getCommandSpec()
                 .usageMessage()
-                .footer("%nA SPAN is like 90s, 5m, 1h30m or 7d. A bare number is seconds, unless the option says otherwise.")
+                .footer(
+                        "%nA SPAN is like 90s, 5m, 1h30m or 7d. A bare number is seconds, unless the option says otherwise.")
                 .exitCodeListHeading("%nExit codes:%n")
                 .exitCodeList(Exit.meanings());
         return line;

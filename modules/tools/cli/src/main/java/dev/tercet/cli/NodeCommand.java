@@ -59,7 +59,8 @@ final class NodeCommand implements Callable<Void> {
 
     @Option(
             names = "--jvm-warm-up",
-            paramLabel = "SPAN", converter = Span.Seconds.class,
+            paramLabel = "SPAN",
+            converter = Span.Seconds.class,
             description =
                     "Warm the JVM up on scratch data before joining, so that full load can come at once. Default: 0.")
     private int warmUpS;

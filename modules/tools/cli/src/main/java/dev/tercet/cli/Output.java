@@ -21,10 +21,7 @@ final class Output {
 
     void print(Object result, Supplier<String> forPeople) {
         PrintWriter out = spec.commandLine().getOut();
-        out.println(
-                json
-                        ? toJson(result)
-                        : forPeople.get().stripTrailing());
+        out.println(json ? toJson(result) : forPeople.get().stripTrailing());
         if (out.checkError() || System.out.checkError()) {
             throw new UncheckedIOException(new IOException("standard output is closed"));
         }

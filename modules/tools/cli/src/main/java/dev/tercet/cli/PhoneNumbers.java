@@ -49,7 +49,8 @@ final class PhoneNumbers {
         }
         // The right length is enough to raise a doubt, because the library may not know the newest number ranges.
         if (asDialled.filter(library::isPossibleNumber).isPresent() && !asDialled.equals(withPlus)) {
-            throw new Rejected("may be a number in " + region + ", or an international one without its + (see --national)");
+            throw new Rejected(
+                    "may be a number in " + region + ", or an international one without its + (see --national)");
         }
         return digits(withPlus.get());
     }

@@ -17,7 +17,8 @@ import picocli.CommandLine.Parameters;
 final class RecordFiles {
     @Parameters(
             paramLabel = "FILE",
-            description = "Lines of a,b, CSV with --columns, or *.bin; gzipped or not. Default: standard input.")
+            description =
+                    "Lines of a,b, CSV or *.parquet with --columns, or *.bin. Text and *.bin may be gzipped. Default: standard input.")
     private List<String> names = List.of("-");
 
     @Option(names = "--format", paramLabel = "csv|binary", description = "Default: by the file's name.")
@@ -53,16 +54,20 @@ final class RecordFiles {
     /** Checks the options and the files' names first, so that a mistake in them changes nothing. */
     Rejects openRejects() throws IOException {
         refuseIf(
-                columns != null && (columnNames().size() != 2 || columnNames().getFirst().equals(columnNames().getLast())),
+                columns != null
+                        && (columnNames().size() != 2
+                                || columnNames().getFirst().equals(columnNames().getLast())),
                 "--columns takes two different names, as in caller,callee");
         refuseIf(delimiter != null && columns == null, "--delimiter needs --columns");
-        refuseIf(delimiter != null && "\"\r\n".indexOf(delimiter) >= 0, "a quote or a line end cannot be the delimiter");
+        refuseIf(
+                delimiter != null && "\"\r\n".indexOf(delimiter) >= 0, "a quote or a line end cannot be the delimiter");
         refuseIf(national && region == null, "--national needs --region");
         numbers = region == null ? null : new PhoneNumbers(region, national);
         for (InputFile file : files()) {
             refuseIf(
                     isRowByRow() && RecordFile.isBinary(file, format),
                     "--columns, --region and --rejects are not for binary files");
+            refuseIf(file.isParquet() && columns == null, "a Parquet file needs --columns");
             if (rejectsPath != null) {
                 file.checkIsNot(rejectsPath);
             }
@@ -73,13 +78,16 @@ final class RecordFiles {
     void read(RecordSink sink, Rejects rejects) throws IOException {
         RowParser parser = new RowParser(numbers, sink);
         for (InputFile file : files()) {
-            try (InputStream raw = counted(file.openRaw())) {
-                if (!isRowByRow()) {
-                    RecordFile.read(file, raw, format, sink);
-                    continue;
-                }
-                try (InputStream text = file.decompress(raw, true)) {
+            if (file.isParquet()) {
+                ParquetRows.read(file, columnNames(), parser, rejects, bytesRead::addAndGet);
+            } else if (isRowByRow()) {
+                try (InputStream raw = counted(file.openRaw());
+                        InputStream text = file.decompress(raw, true)) {
                     readRows(new TextRows(file, text, parser, rejects));
+                }
+            } else {
+                try (InputStream raw = counted(file.openRaw())) {
+                    RecordFile.read(file, raw, format, sink);
                 }
             }
         }
@@ -98,7 +106,9 @@ final class RecordFiles {
     /** 0 if that is unknown, as it is for a pipe. */
     long totalBytes() {
         return files().stream().allMatch(InputFile::isRegular)
-                ? names.stream().mapToLong(name -> Path.of(name).toFile().length()).sum()
+                ? names.stream()
+                        .mapToLong(name -> Path.of(name).toFile().length())
+                        .sum()
                 : 0;
     }
 

@@ -31,7 +31,8 @@ final class StreamOptions {
 
     @Option(
             names = "--seconds",
-            paramLabel = "SPAN", converter = Span.Seconds.class,
+            paramLabel = "SPAN",
+            converter = Span.Seconds.class,
             description = "How long to send. Default: to the end of --records, or 60.")
     private @Nullable Integer seconds;
 

@@ -43,7 +43,11 @@ final class Target {
     @Option(names = "--site", paramLabel = "SITE", description = "Use only this site's nodes in cluster.json.")
     private @Nullable String site;
 
-    @Option(names = "--timeout", paramLabel = "SPAN", converter = Span.Seconds.class, description = "How long to keep trying.")
+    @Option(
+            names = "--timeout",
+            paramLabel = "SPAN",
+            converter = Span.Seconds.class,
+            description = "How long to keep trying.")
     private @Nullable Integer timeoutS;
 
     /** For commands that take the folder as a parameter. */

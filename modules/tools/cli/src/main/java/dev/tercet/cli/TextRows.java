@@ -1,7 +1,5 @@
 package dev.tercet.cli;
 
-import dev.tercet.model.ErrorCode;
-import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -9,7 +7,6 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.commons.csv.CSVException;
@@ -71,8 +68,8 @@ final class TextRows {
             Iterator<CSVRecord> rows = csv.iterator();
             List<String> header =
                     rows.hasNext() ? rows.next().stream().map(String::strip).toList() : List.of();
-            int caller = indexOf(columns.get(0), header, file);
-            int callee = indexOf(columns.get(1), header, file);
+            int caller = file.indexOf(columns.get(0), header);
+            int callee = file.indexOf(columns.get(1), header);
             for (beginRow(csv.getCurrentLineNumber() + 1); rows.hasNext(); beginRow(csv.getCurrentLineNumber() + 1)) {
                 CSVRecord row = rows.next();
                 try {
@@ -83,7 +80,8 @@ final class TextRows {
                         throw new Rejected("the row does not have the header's " + header.size() + " fields");
                     }
                 } catch (Rejected e) {
-                    rejects.add(file, line, e.reason(), format.format(row.toList().toArray()));
+                    rejects.add(
+                            file, line, e.reason(), format.format(row.toList().toArray()));
                 }
             }
         } catch (UncheckedIOException e) {
@@ -92,15 +90,6 @@ final class TextRows {
             }
             throw e;
         }
-    }
-
-    static int indexOf(String column, List<String> header, InputFile file) {
-        if (Collections.frequency(header, column) != 1) {
-            throw new TercetException(
-                    ErrorCode.BAD_REQUEST,
-                    file.label() + " must have exactly one column named " + column + "; it has " + header);
-        }
-        return header.indexOf(column);
     }
 
     private void addPair(String row) throws IOException {

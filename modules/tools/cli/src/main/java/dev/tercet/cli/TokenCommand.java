@@ -45,7 +45,11 @@ final class TokenCommand {
         @Option(names = "--role", required = true, paramLabel = "ROLE", description = "ingest, analyst or operator.")
         private Role role;
 
-        @Option(names = "--days", paramLabel = "N", converter = Span.Days.class, description = "Days until it expires, as 30 or 30d. Default: ${DEFAULT-VALUE}.")
+        @Option(
+                names = "--days",
+                paramLabel = "N",
+                converter = Span.Days.class,
+                description = "Days until it expires, as 30 or 30d. Default: ${DEFAULT-VALUE}.")
         private int days = DEFAULT_DAYS;
 
         @Option(

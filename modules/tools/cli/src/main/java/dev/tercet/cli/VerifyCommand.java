@@ -51,7 +51,8 @@ final class VerifyCommand implements Callable<Integer> {
 
     @Option(
             names = "--clock-error-ms",
-            paramLabel = "MS", converter = Span.Millis.class,
+            paramLabel = "MS",
+            converter = Span.Millis.class,
             description = "How far apart the drivers' clocks may be. Default: 0.")
     private long clockErrorMs;
 

@@ -21,7 +21,8 @@ final class When {
                         ? Long.parseLong(text)
                         : Instant.parse(text).toEpochMilli();
             } catch (DateTimeParseException e) {
-                throw new TypeConversionException("give milliseconds since 1970, a time like 2027-01-04T12:00:00Z, or an age like 5m");
+                throw new TypeConversionException(
+                        "give milliseconds since 1970, a time like 2027-01-04T12:00:00Z, or an age like 5m");
             }
         }
     }

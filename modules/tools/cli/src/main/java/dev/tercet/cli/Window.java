@@ -6,7 +6,8 @@ import picocli.CommandLine.Option;
 final class Window {
     @Option(
             names = {"-w", "--window", "--window-s"},
-            paramLabel = "SPAN", converter = Span.Seconds.class,
+            paramLabel = "SPAN",
+            converter = Span.Seconds.class,
             description = "How far back from T, up to 15m. Default: ${DEFAULT-VALUE}.")
     int seconds = 60;
 

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import me.tongfei.progressbar.ProgressBar;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +55,27 @@ class IngestFilesTest {
         assertThat(records).containsExactly("1,2");
     }
 
+    /** Written by PyArrow, with two row groups, Snappy, Zstandard, nulls and a nested column. */
+    @Test
+    void readsParquetButNotItsFloatingPointNumbers() throws IOException {
+        file = Path.of("src/test/resources/calls.parquet");
+        readFile("--columns=caller,callee", "--region=NO", "--rejects=" + rejects);
+        assertThat(records).containsExactly("4791234567,4791234568", "34612345678,4791234567");
+        assertThat(Files.readString(rejects)).hasLineCount(4).contains(file + ",2,", file + ",3,", file + ",4,");
+        assertThatThrownBy(() -> readFile("--columns=callee,rounded")).hasMessageContaining("string or an integer");
+        assertThatThrownBy(() -> readFile("--columns=callee,other")).hasMessageContaining("column named other");
+    }
+
+    /** The library draws on a thread of its own, where a missing class would show only as an empty screen. */
+    @Test
+    void theProgressBarIsDrawn() {
+        StringBuffer screen = new StringBuffer();
+        try (ProgressBar bar = IngestProgress.bar(4_000_000, screen::append)) {
+            bar.stepTo(1_000_000).refresh();
+        }
+        assertThat(screen).contains("25%", "1/4 MB");
+    }
+
     @Test
     void withoutRejectsTheFirstBadLineStopsIt() {
         assertThatThrownBy(() -> read("a,b\n1,2\nx,3\n4,5", "--columns=a,b")).hasMessageContaining("line 3");
@@ -71,7 +93,10 @@ class IngestFilesTest {
 
     @Test
     void aFieldCannotSmuggleInOtherRecords() throws IOException {
-        read("a,b\n\"1,2\n3\",4\n# 1,2\n47 91234567,2\n4791234567.0,2\n1000000000000000,2\n", "--columns=a,b", "--rejects=" + rejects);
+        read(
+                "a,b\n\"1,2\n3\",4\n# 1,2\n47 91234567,2\n4791234567.0,2\n1000000000000000,2\n",
+                "--columns=a,b",
+                "--rejects=" + rejects);
         assertThat(records).isEmpty();
     }
 
@@ -104,8 +129,10 @@ class IngestFilesTest {
     @Test
     void aNumberWithASecondReadingIsRejected() throws Rejected {
         // The first is valid both in Arkansas and in Norway.
-        for (String text : List.of("4792345678", "1-800-FLOWERS", "201555012.0", "2015550123 x4", "-2015550123", "911")) {
-            assertThatThrownBy(() -> new PhoneNumbers("US", false).normalise(text)).isInstanceOf(Rejected.class);
+        for (String text :
+                List.of("4792345678", "1-800-FLOWERS", "201555012.0", "2015550123 x4", "-2015550123", "911")) {
+            assertThatThrownBy(() -> new PhoneNumbers("US", false).normalise(text))
+                    .isInstanceOf(Rejected.class);
         }
         assertThat(new PhoneNumbers("US", true).normalise("4792345678")).isEqualTo("14792345678");
     }
@@ -125,7 +152,9 @@ class IngestFilesTest {
                 String national = library.format(number, PhoneNumberFormat.NATIONAL);
                 for (String text : home.equals(region) ? List.of(digits, national) : List.of(digits)) {
                     try {
-                        assertThat(numbers.normalise(text)).as("%s in %s", text, region).isEqualTo(digits);
+                        assertThat(numbers.normalise(text))
+                                .as("%s in %s", text, region)
+                                .isEqualTo(digits);
                         accepted++;
                     } catch (Rejected e) {
                         // Rejecting is always safe.

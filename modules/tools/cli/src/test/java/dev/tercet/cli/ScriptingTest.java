@@ -36,7 +36,8 @@ class ScriptingTest {
 
     @Test
     void everyOptionThatIsLabelledASpanReadsOne() {
-        assertThat(arguments(Main.commandLine()).filter(argument -> argument.paramLabel().matches("SPAN|SECONDS")))
+        assertThat(arguments(Main.commandLine())
+                        .filter(argument -> argument.paramLabel().matches("SPAN|SECONDS")))
                 .isNotEmpty()
                 .allSatisfy(argument -> assertThat(argument.converters()).hasSize(1));
     }

@@ -1,0 +1,61 @@
+package dev.tercet.cli;
+
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowReader;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.SchemaNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
+
+/** Reads two columns of a Parquet file. Rows are numbered from 1, and take the place of lines. */
+final class ParquetRows {
+    /** Hardwood would print notes about itself. The field keeps the logger, and so its level, from being collected. */
+    private static final Logger LIBRARY_LOG = Logger.getLogger("dev.hardwood");
+
+    private ParquetRows() {}
+
+    /** @param bytesRead is given each row's share of the file's size */
+    static void read(InputFile file, List<String> columns, RowParser parser, Rejects rejects, LongConsumer bytesRead)
+            throws IOException {
+        LIBRARY_LOG.setLevel(Level.WARNING);
+        Path path = Path.of(file.name());
+        long bytes = Files.size(path);
+        try (ParquetFileReader parquet = ParquetFileReader.open(dev.hardwood.InputFile.of(path))) {
+            List<String> header = parquet.getFileSchema().getRootNode().children().stream()
+                    .map(SchemaNode::name)
+                    .toList();
+            columns.forEach(column -> file.indexOf(column, header));
+            double bytesPerRow = (double) bytes / parquet.getFileMetaData().numRows();
+            try (RowReader rows = parquet.buildRowReader()
+                    .projection(ColumnProjection.columns(columns.get(0), columns.get(1)))
+                    .build()) {
+                for (long row = 1; rows.hasNext(); row++) {
+                    rows.next();
+                    Object caller = rows.getValue(columns.get(0));
+                    Object callee = rows.getValue(columns.get(1));
+                    try {
+                        parser.addFields(text(caller), text(callee));
+                    } catch (Rejected e) {
+                        rejects.add(file, row, e.reason(), caller + "," + callee);
+                    }
+                    bytesRead.accept((long) (row * bytesPerRow) - (long) ((row - 1) * bytesPerRow));
+                }
+            }
+        }
+    }
+
+    /** A floating-point number may have been rounded to somebody else's. */
+    private static String text(@Nullable Object value) throws Rejected {
+        return switch (value) {
+            case null -> "";
+            case String _, Long _, Integer _ -> value.toString();
+            default -> throw new Rejected("a number must be stored as a string or an integer");
+        };
+    }
+}
