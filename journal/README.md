@@ -8,6 +8,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [security](security.md): who gets in at the HTTP door, and how much they may hold.
 - [local-password](local-password.md): keeping a machine's other users out of a local cluster.
 - [admission](admission.md): refusing by work in flight, and only when refusing helps.
+- [files-as-they-come](files-as-they-come.md): reading real call-record files without misreading a number.
 - [encoding](encoding.md): packing edges to fit the budget of the long links.
 - [log](log.md): a lane's log as a list of ledgers, and how a new writer ends the last one.
 - [old-disks](old-disks.md): voters and bookies that come back with an old disk and cannot tell.
@@ -21,6 +22,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [striping](striping.md): carrying the full rate over links that lose packets.
 - [order](order.md): the order of edges that lets each triangle count once.
 - [layout](layout.md): how a site's graph is split and stored.
+- [shard-files](shard-files.md): the graph in immutable files on disk. The cluster does not use them yet.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
 - [tally](tally.md): totals, their history, and their recovery.
 - [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.

@@ -48,7 +48,7 @@ a different run. So a bug that a seed finds also gets a test of its own.
 **Drawn tunings.** Every value of `Tuning` that has a range is drawn from that range, and all promises must still hold. Half of the
 drawn tunings are also *cramped*: buffers, files and horizons shrink to a few hundred bytes or a few seconds, because a simulated
 site takes under two batches a second and would never fill the real ones. Tiny buffers limit throughput, so cramped seeds are not held
-to the 15 s of freshness, and their listings, which look at three neighbours in each round trip, get four minutes instead of 20 s. This replaced a script that rewrote the sources, which the tests never ran and which went out of date unnoticed.
+to the 15 s of freshness, and their listings, which look at three neighbours in each round trip, get 20 s for each page and four minutes in all, where other seeds get 20 s in all. This replaced a script that rewrote the sources, which the tests never ran and which went out of date unnoticed.
 
 ### Basic acts
 

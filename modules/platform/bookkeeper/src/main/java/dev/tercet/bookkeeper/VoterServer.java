@@ -10,7 +10,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
@@ -203,10 +202,7 @@ final class VoterServer implements AutoCloseable {
             close();
             return;
         }
-        List<InetSocketAddress> ports = List.of(
-                new InetSocketAddress(self.host(), self.electionPort()),
-                new InetSocketAddress(self.host(), self.quorumPort()));
-        BoundedStop.run(peer::shutdown, ports, STOP_TIMEOUT);
+        BoundedStop.run(peer::shutdown, STOP_TIMEOUT);
         Supervisor.join(peer);
     }
 

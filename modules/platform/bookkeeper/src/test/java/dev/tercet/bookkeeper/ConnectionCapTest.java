@@ -11,9 +11,11 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("slow")
 class ConnectionCapTest {
     private static final String IDLE_TIMEOUT = "zookeeper.nio.sessionlessCnxnTimeout";
 

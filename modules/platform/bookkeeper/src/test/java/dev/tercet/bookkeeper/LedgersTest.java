@@ -22,10 +22,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Node 0 writes to its own bookie and to node 1's, whose disk suffers. */
+@Tag("slow")
 class LedgersTest {
     private static TestCluster cluster;
     private static Ledgers ledgers;

@@ -11,11 +11,13 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Registry;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** T is published some ten times a second, and the registry counts a document's versions in 32 bits. */
+@Tag("slow")
 class OldAgeTest {
     @ParameterizedTest
     @ValueSource(longs = {1L << 31, 1L << 32})

@@ -13,11 +13,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Batches of 20,000 records, of which few are distinct so that the test is cheap, against readers of a set speed. */
+@Tag("slow")
 class AdmissionTest {
     private final Map<String, Integer> outcomes = new TreeMap<>();
     private long batches;

@@ -9,10 +9,12 @@ import dev.tercet.model.Edges;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Every site goes on acknowledging while T works its way through a site's outage. */
+@Tag("slow")
 class CatchingUpTest {
     private static final long PROMISED_MILLIS = 15_000;
 

@@ -13,10 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Producers send and retry while one fault follows another. Every reply is then held against what the feeds gave. */
+@Tag("slow")
 class LaneFaultsTest {
     private static final int SEEDS = Integer.getInteger("seeds", 5);
     private static final int FIRST_SEED = Integer.getInteger("firstSeed", 1);

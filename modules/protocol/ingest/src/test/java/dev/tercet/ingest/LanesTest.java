@@ -16,8 +16,10 @@ import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class LanesTest {
     @Test
     void aRetryGetsTheOriginalStampAfterTrimmingAndACrashOfEveryNode() {

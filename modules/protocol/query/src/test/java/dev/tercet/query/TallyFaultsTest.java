@@ -11,9 +11,12 @@ import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Tallies under faults, judged by the answers. A replica has recovered when it can answer with the other one dead. */
+@Tag("slow")
+@net.jqwik.api.Tag("slow")
 class TallyFaultsTest {
     private static final long BEYOND_THE_LOG_MILLIS = 4_000L * Rig.HISTORY_S;
 

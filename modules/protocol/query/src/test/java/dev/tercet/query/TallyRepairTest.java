@@ -12,9 +12,11 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Damage to the files of tallies, at a time when the slices no longer have the credits to make them again. */
+@Tag("slow")
 class TallyRepairTest {
     private static final List<String> SITE_B = List.of("b-2", "b-3");
     private static final List<String> HOSTS = List.of("a-2", "a-3", "b-2", "b-3", "c-2", "c-3");

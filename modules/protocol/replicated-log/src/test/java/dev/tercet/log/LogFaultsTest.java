@@ -10,12 +10,14 @@ import java.util.List;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Rival writers, frequent rolls and a fault every few seconds. All that any of them confirmed must be in the final log.
  */
+@Tag("slow")
 class LogFaultsTest {
     private static final int SEEDS = Integer.getInteger("seeds", 15);
     private static final int FIRST_SEED = Integer.getInteger("firstSeed", 1);

@@ -28,9 +28,11 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
+@Tag("slow")
 class TercetClientTest {
     private static final Edges BATCH = Edges.wrap(1, 2, 2, 3);
     private static final Reply SAVED = ok("{\"stamp\": 700, \"records\": 2}");

@@ -9,12 +9,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The driver and the checker together, against a small cluster over HTTP. */
+@Tag("slow")
 class LoadTest {
     private static final Spec CARRIER = Spec.of(Spec.Kind.CARRIER, Topology.halvard(), 40_000, 1);
     private static final List<Integer> ALL_SITES = List.of(0, 1, 2, 3, 4);

@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /**
  * Runs the real recorder and judge against a small server with one bug at a time. The runs mostly sleep, so overlap.
  */
+@Tag("slow")
 class PlantedBugTest {
     private static final Map<Bug, Future<Verdict>> VERDICTS = new HashMap<>();
 

@@ -50,6 +50,15 @@ class IoErrorTest {
                 scenario.hold(3, 3);
                 scenario.cluster.start(scenario.nodesOf(scenario.sites()));
             });
+            long ended = System.currentTimeMillis();
+            scenario.await("every copy is verified, with halted nodes started again", () -> {
+                scenario.cluster.start(scenario.nodesOf(scenario.sites()));
+                return scenario.status("oslo")
+                        .filter(status -> status.redundant()
+                                && status.state() == Status.State.FRESH
+                                && status.watermark() > ended)
+                        .isPresent();
+            });
             scenario.awaitWhole();
             for (var file : saved.entrySet()) {
                 assertThat(Files.isSameFile(file.getKey(), file.getValue()))

@@ -2,6 +2,8 @@ package dev.tercet.simulation;
 
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Scope;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -60,8 +62,8 @@ final class Analysts {
     /** Returns the reply, having recorded it if it was an answer. */
     Cluster.Reply<Question.Result> ask(Machine machine, Question question, Moment moment) {
         long askedMillis = cluster.now();
-        Cluster.Reply<Question.Result> reply =
-                cluster.ask(machine, timeoutMillis(question), engine -> question.ask(engine.answers(), moment));
+        Cluster.Reply<Question.Result> reply = cluster.ask(
+                machine, timeoutMillis(question), engine -> question.ask(engine.answers(), moment, pageTimeout()));
         if (reply.isOk()) {
             history.answers.add(new History.Answer(
                     machine.name(), machine.site(), question, moment, askedMillis, cluster.now(), reply.get()));
@@ -74,6 +76,17 @@ final class Analysts {
         return cluster.scenario.cramped() && question instanceof Question.Triangles
                 ? CRAMPED_LISTING_MILLIS
                 : Cluster.CLIENT_TIMEOUT_MILLIS;
+    }
+
+    /** However long a whole listing may take, a client gives up on any one page after its usual timeout. */
+    private Runnable pageTimeout() {
+        long[] askedMillis = {cluster.now()};
+        return () -> {
+            if (cluster.now() - askedMillis[0] > Cluster.CLIENT_TIMEOUT_MILLIS) {
+                throw new TercetException(ErrorCode.NO_REPLY, "a page of a listing took too long");
+            }
+            askedMillis[0] = cluster.now();
+        };
     }
 
     List<Question> oneOfEachKind() {

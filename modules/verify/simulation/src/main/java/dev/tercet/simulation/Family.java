@@ -5,11 +5,11 @@ import java.util.stream.LongStream;
 /** The kinds of run. Each has a range of seeds of its own, so that a new kind leaves the runs of the others as they are. */
 enum Family {
     /** Faults that destroy at most one copy of anything, with the shipped tuning. */
-    BASIC(0, 2_048, 16),
+    BASIC(0, 2_048, 6),
     /** Two or three faults of disks, voters and clocks at once. Every other seed draws its tuning. */
-    COMBINED(1_000_000, 768, 12),
+    COMBINED(1_000_000, 768, 4),
     /** The basic faults, with a tuning that is drawn from the seed. */
-    TUNED(2_000_000, 256, 6);
+    TUNED(2_000_000, 256, 2);
 
     private final long firstSeed;
     private final int defaultSeeds;

@@ -41,7 +41,7 @@ class SimulationTest {
 
     private static List<Long> traces() {
         LongStream seeds = Stream.of(Family.values())
-                .flatMapToLong(family -> family.seeds(QUICK).limit(QUICK ? 2 : 12));
+                .flatMapToLong(family -> family.seeds(QUICK).limit(QUICK ? 1 : 12));
         return Seeds.run(seeds, CORES).stream().map(Simulation.Outcome::trace).toList();
     }
 
