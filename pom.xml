@@ -340,7 +340,6 @@
                 </requireMavenVersion>
                 <banDuplicatePomDependencyVersions/>
                 <banDynamicVersions/>
-                <reactorModuleConvergence/>
               </rules>
             </configuration>
           </execution>

@@ -53,3 +53,20 @@ in turn with a commit that had them all, as above but for 30 s (60M records). Ev
 
 Requests then [moved to ordinary threads](bugs/deadlock-while-starting.md), so it was repeated with `2705123`, for 12 s. Record-to-answer p99 was
 1,390, 1,323 and 1,410 ms before, and 1,307, 1,164 and 1,042 ms after, again with no refusals and the same CPU time.
+
+## After the work on safety, and the cleanup
+
+Each pair of commits ran `bin/benchmark --rate 2M --seconds 30` in turn, three times, on one 32-core virtual machine. All 18 runs were verified, ended on
+32,964,953 triangles, and refused nothing. The host's other tenants move these figures more than the code does, so compare only within a pair.
+
+| What lies between | Commit | Record to answer: median, ms | p99, ms | Busy cores |
+|---|---|--:|--:|--:|
+| The new layout, and the first part of the cleanup | `92d3c50` | 1,165; 892; 906 | 2,814; 1,801; 1,866 | 21.0; 19.0; 18.8 |
+| | `53baad9` | 919; 862; 933 | 1,848; 1,679; 1,767 | 18.7; 18.4; 19.0 |
+| The rest of the cleanup, and the last fixes | `3525f05` | 868; 871; 884 | 2,182; 1,478; 1,465 | 19.2; 16.8; 16.2 |
+| | `30b6667` | 868; 870; 870 | 1,796; 1,383; 1,504 | 17.2; 15.9; 15.9 |
+| Nearly everything, with scrubbing and the tunnels | `80fd9a5` | 880; 871; 854 | 1,801; 1,567; 1,096 | 17.8; 18.6; 16.3 |
+| | `b838e66` | 879; 891; 872 | 1,853; 1,938; 1,472 | 19.1; 18.8; 17.2 |
+
+The cleanup cost nothing that we can measure. **The work on safety did cost something:** in the last pair the later commit was worse in every round, by 50 to 380 ms at
+p99 and by 1% to 7% in busy cores. The median did not move. We suspect the [tunnels](striping.md), which add a hop, but did not profile it.

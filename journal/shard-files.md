@@ -70,8 +70,21 @@ The kernel has as many slices as there are groups. Messages between different gr
 Random plans, groupings, cache sizes, hubs and limits for long rows, with departures, rewrites and restarts at random epochs, are compared with a naive recount after every half-epoch. Replicas with different caches and rewrite times must send the same bytes.
 Four planted bugs were each caught: seeing changes below the other end, weighing a row by its file alone, losing the reverse entry between two hubs, and shipping the heavier row.
 
+## The protocol that is planned on top
+
+This is reasoned, and none of it is built.
+
+- **Dealing out.** One node of each replica decodes a lane, and sends every other node its share as a feed.
+- **Messages between groups are feeds too**, batched by node and kept until the tallies are durable. Replicas send the same bytes only if they have the same grouping, classes, hubs and limit for long rows, so those belong in the plan.
+- **The change log** is synced before an epoch is reported durable. A restart opens the files, replays the log up to the epoch whose credits are durable, and runs the later epochs again.
+- **Rewrites** happen at epochs that every replica derives from the shard's number and its count of entries, never from memory use. The files are then identical, and a repair copies one page.
+- **Tallies are sharded in the same way.** Only the sum of an epoch's credits is independent of the grouping, so a tally takes each epoch whole, from the home site or from its partner.
+- **A move** copies a file, replays its log, and changes the grouping at an epoch that the plan names. The source is dropped only once its successor is durable.
+- **A file's label** shifts its content by about 100 bytes today. It must be padded to 4 KiB, or every page would straddle two blocks.
+
 ## Not done
 
+- Negative credits in `CreditCodec`, and listing a row in pages or as of T.
 - Retention's ages and bits; only the room for them exists. Departures work, but nothing decides which edges depart.
 - Finding hubs, or converting files to another list of them. A hub's slice is cached like any page, not pinned, and the cost and balance of slicing are unmeasured.
 - Joining files of different classes from several sites. Only filtering exists.

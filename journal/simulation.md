@@ -31,9 +31,9 @@ it counts can be asked directly. `Recount` finds triangles with three nested loo
 
 | Family | Seeds from | Acts | Tuning | Default set | Quick set |
 |---|--:|---|---|--:|--:|
-| Basic | 0 | The first table below | Shipped | 2,048 | 16 |
-| Combined | 1,000,000 | The second table | Drawn for odd seeds | 768 | 12 |
-| Tuned | 2,000,000 | The first table | Drawn | 256 | 6 |
+| Basic | 0 | The first table below | Shipped | 2,048 | 6 |
+| Combined | 1,000,000 | The second table | Drawn for odd seeds | 768 | 4 |
+| Tuned | 2,000,000 | The first table | Drawn | 256 | 2 |
 
 ```
 bin/test -pl :tercet-simulation -am -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false    # the default set

@@ -8,7 +8,7 @@ Admission holds batches back and lets them in together, so 2.8M records were sta
 link several seconds. By our reading, since such moves are logged only at debug level, the reader gave up on it after 2.5 s, asked by
 another path that was no wider, gave up after 5 s, and got it on the third try. Those waits add up to the stall.
 
-**Fix.** `route.Pieces` cuts inside an epoch too, and a reader that is in the middle of one stays on its path for up to 6 s.
+**Fix.** The feed cuts inside an epoch too, and a reader that is in the middle of one stays on its path for up to 6 s.
 Inside a site nothing is cut any more.
 
 Twelve shortened runs on four 8-core machines then passed. The last on each had T at most 6.3, 7.9, 8.1 and 8.2 s old. In the simulation,

@@ -6,4 +6,4 @@
 A slice that was behind took 2 MB of edges at a time, which on that machine was 3 to 4 s of work, and T moves only when a step ends. So T's age
 was a saw whose teeth were higher than what it gained from one to the next. The same teeth came on top of every overload.
 
-**Fix.** `route.Stride` sizes each reader's steps to take about half a second, by how long the last one took.
+**Fix.** The feed sizes each reader's steps to take about half a second, by how long the last one took.
