@@ -21,7 +21,55 @@ recounts the graph, and then judges the record against each promise.
 - The judge is tested too: `PlantedBugTest` runs it against a small server with one of 15 bugs at a time.
 
 **When a fault test fails, the system is fixed.** A test that is itself wrong is replaced by one as strict, and the change is
-compared with the old test in a separate pass. Such passes have found lost strictness seven times, and it was restored each time.
+compared with the old test in a separate pass. Such passes have found lost strictness nine times, and it was restored each time.
+
+## The present code
+
+### The simulation
+
+At `204f500`, all 3,072 default seeds passed, with 1,426,371 batches and 1,627,335 answers. Through any one fault, T was at most 10.6 s old.
+On the code from before the safety rules, 35 of 200 seeds with combined faults failed.
+
+### Combined faults on separate machines
+
+Fifteen nodes of 3 cores at five sites ran with TLS, an MTU of 1500, 0.1% loss, 10 ms of jitter and the shipped kernel settings. `bin/checker` offered 80,000 records/s
+with 40 analysts. Power loss was real, and halted nodes were started again as systemd would. The scripts that dealt the faults and polled status are not in this repository.
+
+| Commit | Run | Records saved | Verdict |
+|---|---|--:|---|
+| `6767bd2` | All the faults below, 14 minutes | 34.9M | **Running out of file descriptors [stopped the cluster for good](bugs/descriptors-stopped-a-tls-cluster.md).** Six errors named the wrong missing site meanwhile, and three batches were answered just after 5 s |
+| `f077efc` | Only that fault, twice | 9.9M | Every check of the checker held |
+| `16d32f6` | All the faults below, 11 minutes | 40.9M | All 18 checks held, with 78,767 comparisons with the recount |
+
+No run lost an edge, gave a wrong answer or moved T backward. **In all three, batches sent to nodes without file descriptors got no reply within 5 s** (297 in the last run).
+Such a node probably cannot accept the connection. In the last run, T was 1.0 s old at the median, and at most 5.0 s outside the faults that stop it.
+
+| Fault, in the last run | Oldest T | Fresh after its end | Redundant after |
+|---|--:|--:|--:|
+| A lane's leader is paused for 18 s | 4.4 s | throughout | 2 s |
+| No node has a file descriptor for 12 s | 22 s | 10 s | 12 s |
+| The same, and two voters lose power | 47 s | 34 s | 38 s |
+| Two sites' clocks are 3 hours ahead during a split of 3 against 2 | frozen | 6 s | 8 s |
+| One of those sites is cut off | frozen | 5 s | 5 s |
+| Every clock is an hour ahead for 5 s | 1.2 s | throughout | 1 s |
+| Power loss everywhere, with flipped bits in logs and tallies at both replicas, in two voters and in ledgers | 35 s | 30 s | 32 s |
+| Power loss everywhere, and a lane's leader stays away for 43 s | frozen | 5 s | 7 s |
+| Power loss everywhere, with two folders swapped and a foreign voter | frozen | 11 s | 15 s |
+| A site is down for 35 s, and loses a node while it catches up | 47 s | 13 s | 6 s after that node's return |
+| Flipped bits under running nodes | fresh | throughout | 44 s; the damage was found within 32 s |
+| Flipped bits at one site, and then another is lost and retired | 33 s | 25 s | 25 s |
+
+Status was never FRESH while batches were refused for the clock. It named the absent machine and a command in 392 replies of 392. No wrong folder was changed.
+These runs did not try higher rates, overload, full disks or memory, empty or old disks, adding machines, or large graphs.
+
+### Planted bugs
+
+Five planted bugs that an earlier version's tests had missed, two missing fsyncs among them, are now caught. Of 19 more that were planted in the new safety code, the tests caught 10.
+Each of the other nine now has a test that catches it.
+
+### How long the tests take
+
+TIMES
 
 ## Earlier versions
 
