@@ -72,8 +72,8 @@ Each of the other nine now has a test that catches it.
 At `16d32f6`, in a clean clone with the libraries already downloaded, `bin/test --quick` took 4 min 21 s on 8 cores. `bin/test` passed in **35 minutes** on 32 cores, where
 the aim is 20: 3 for the build, 4 for the modules, 11 for the simulation and 16 for the real clusters. In those clusters T was at most 8.5 s old while all sites were present.
 
-The run used 38,800 CPU-seconds, which is 20 minutes of all 32 cores, so overlapping the stages cannot reach the aim. Counting the published graphs in one cluster instead of three shortened the last
-stage, and the new families of seeds lengthened the simulation. What remains is to run fewer seeds or shorter faults, which would weaken the tests, or to make a lightly loaded node cheaper.
+The run used 38,800 CPU-seconds, which is 20 minutes of all 32 cores, so overlapping the stages cannot reach the aim. The published graphs are now counted in one cluster instead of three, though that saving was not timed
+by itself, and the simulation has 1,024 more seeds. What remains is to run fewer seeds or shorter faults, which would weaken the tests, or to make a lightly loaded node cheaper.
 `bin/test --full` was not run on this code.
 
 ## Earlier versions
