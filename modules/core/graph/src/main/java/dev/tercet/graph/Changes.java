@@ -1,5 +1,7 @@
 package dev.tercet.graph;
 
+import java.util.Arrays;
+
 /**
  * The entries that one shard gained or lost in a half-epoch, in both directions. This is a record of the change log: a
  * file and the changes since its epoch restore a shard, with no help from other shards. Immutable.
@@ -15,6 +17,7 @@ public final class Changes {
     private final long classes;
     private final long checksumBefore;
     private final Entries entries;
+    private final long sum;
 
     Changes(int shard, HalfEpoch half, long classes, long checksumBefore, Entries entries) {
         this.shard = shard;
@@ -22,6 +25,11 @@ public final class Changes {
         this.classes = classes;
         this.checksumBefore = checksumBefore;
         this.entries = entries;
+        long hashes = 0;
+        for (int i = 0; i < entries.size(); i++) {
+            hashes += Digest.hash(entries.key(i), entries.neighbour(i));
+        }
+        sum = hashes;
     }
 
     public int shard() {
@@ -30,6 +38,18 @@ public final class Changes {
 
     public HalfEpoch half() {
         return half;
+    }
+
+    /** How many entries change. */
+    public int size() {
+        return entries.size();
+    }
+
+    /** The neighbours that the subscriber gained or lost in this shard, ascending. */
+    public long[] flipped(Sharding sharding, long subscriber) {
+        long key = sharding.key(subscriber);
+        int from = LongList.lowerBound(entries.keys.values, 0, entries.size(), key);
+        return Arrays.copyOfRange(entries.neighbours.values, from, entries.rowEnd(from, key));
     }
 
     public byte[] encode() {
@@ -64,12 +84,21 @@ public final class Changes {
         return new Changes(shard, half, classes, checksumBefore, entries);
     }
 
-    /** Whether a shard in this state can take these changes next. With fewer classes, its checksum cannot be compared. */
-    boolean canFollow(FileIdentity identity, Digest digest) {
-        return identity.shard() == shard
-                && (identity.classes() == classes
-                        ? digest.checksum() == checksumBefore
-                        : (identity.classes() & ~classes) == 0);
+    long classes() {
+        return classes;
+    }
+
+    long checksumBefore() {
+        return checksumBefore;
+    }
+
+    long checksumAfter() {
+        return checksumBefore + half.sign() * sum;
+    }
+
+    /** Of the entries' hashes. */
+    long sum() {
+        return sum;
     }
 
     Entries entries() {

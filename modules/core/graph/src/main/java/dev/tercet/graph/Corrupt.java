@@ -9,7 +9,11 @@ final class Corrupt {
 
     static void unless(boolean valid, String problem) {
         if (!valid) {
-            throw new TercetException(ErrorCode.CORRUPT, problem);
+            throw because(problem);
         }
+    }
+
+    static TercetException because(String problem) {
+        return new TercetException(ErrorCode.CORRUPT, problem);
     }
 }

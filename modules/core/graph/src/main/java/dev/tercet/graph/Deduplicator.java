@@ -107,6 +107,9 @@ final class Deduplicator {
         long[] others = sharding.hubs().length == 0
                 ? changes
                 : Arrays.stream(changes).filter(other -> !sharding.isHub(other)).toArray();
+        if (others.length < changes.length) {
+            outbox.needRound();
+        }
         if (others.length > 0) {
             Shard shard = group.shardOf(key);
             long weight = shard.degree(key, probe) + changes.length;

@@ -24,6 +24,16 @@ public record Grouping(Sharding sharding, int groups, int[] groupOfShard, int lo
         }
     }
 
+    /** Gives each part an equal, contiguous range of the shards. */
+    public static Grouping ofParts(Sharding sharding, int parts) {
+        if (parts < 1 || sharding.shards() % parts != 0) {
+            throw new IllegalArgumentException(parts + " parts cannot share " + sharding.shards() + " shards equally");
+        }
+        int[] groupOfShard = new int[sharding.shards()];
+        Arrays.setAll(groupOfShard, shard -> shard / (sharding.shards() / parts));
+        return new Grouping(sharding, parts, groupOfShard, USUAL_LONG_ROW);
+    }
+
     /** Splits records among the groups that deduplicate them: those of their smaller numbers, unless these are hubs. */
     public List<Edges> deal(Edges records) {
         List<Edges> dealt = Stream.generate(() -> new Edges(records.size() / groups))
@@ -36,7 +46,8 @@ public record Grouping(Sharding sharding, int groups, int[] groupOfShard, int lo
         return dealt;
     }
 
-    int groupOf(long number) {
+    /** The group that has the subscriber's row. */
+    public int groupOf(long number) {
         return groupOfShard[sharding.shardOfNumber(number)];
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
  * alone, so replicas send the same bytes, and a receiver may take them from either. Immutable.
  *
  * <pre>
- * {@link Wire} fields = position of the half-epoch | round | sender | receiver | offer*
+ * {@link Wire} fields = position of the half-epoch | round | sender | receiver | 1 if it needs another round, or else 0 | offer*
  * offer       = subscriber | list of other ends | weight | 0, or else 1 | list before | list changing
  * </pre>
  */
@@ -18,19 +18,23 @@ public final class Message {
     final int round;
     final int sender;
     final int receiver;
+    /** Whether the sender, or any group that it wrote to, has more to send after this round. */
+    final boolean needsRound;
+
     final List<Offer> offers;
 
-    Message(HalfEpoch half, int round, int sender, int receiver, List<Offer> offers) {
+    Message(HalfEpoch half, int round, int sender, int receiver, boolean needsRound, List<Offer> offers) {
         this.half = half;
         this.round = round;
         this.sender = sender;
         this.receiver = receiver;
+        this.needsRound = needsRound;
         this.offers = offers;
     }
 
     public byte[] encode() {
         Wire.Writer out = new Wire.Writer();
-        out.field(half.position()).field(round).field(sender).field(receiver);
+        out.field(half.position()).field(round).field(sender).field(receiver).field(needsRound ? 1 : 0);
         for (Offer offer : offers) {
             Offer.Row row = offer.row();
             out.field(offer.subscriber()).list(offer.others()).field(offer.weight());
@@ -49,6 +53,7 @@ public final class Message {
         int round = (int) in.field(Pass.ROUNDS);
         int sender = (int) in.field(Integer.MAX_VALUE);
         int receiver = (int) in.field(Integer.MAX_VALUE);
+        boolean needsRound = in.field(1) == 1;
         List<Offer> offers = new ArrayList<>();
         while (in.hasMore()) {
             long subscriber = in.field(Numbers.MAX);
@@ -59,6 +64,6 @@ public final class Message {
             Offer.Row row = in.field(1) == 0 ? null : new Offer.Row(in.list(), in.list());
             offers.add(new Offer(subscriber, others, weight, row));
         }
-        return new Message(half, round, sender, receiver, offers);
+        return new Message(half, round, sender, receiver, needsRound, offers);
     }
 }

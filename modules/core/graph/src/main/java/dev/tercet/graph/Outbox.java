@@ -11,6 +11,7 @@ final class Outbox {
     private final Grouping grouping;
     private final List<List<Offer>> offers = new ArrayList<>();
     private final LongList sorting = new LongList();
+    private boolean needsRound;
 
     Outbox(Grouping grouping) {
         this.grouping = grouping;
@@ -21,6 +22,7 @@ final class Outbox {
 
     /** Sends one offer to each group that has some of the other ends, so a row travels there once for all of them. */
     void offer(long subscriber, long[] others, long weight, Offer.@Nullable Row row) {
+        needsRound |= row == null;
         if (others.length == 1) {
             offers.get(grouping.groupOf(others[0])).add(new Offer(subscriber, others, weight, row));
             return;
@@ -42,6 +44,10 @@ final class Outbox {
         }
     }
 
+    void needRound() {
+        needsRound = true;
+    }
+
     void to(int group, Offer offer) {
         offers.get(group).add(offer);
     }
@@ -52,7 +58,7 @@ final class Outbox {
 
     List<Message> toMessages(HalfEpoch half, int round, int sender) {
         return IntStream.range(0, offers.size())
-                .mapToObj(receiver -> new Message(half, round, sender, receiver, offers.get(receiver)))
+                .mapToObj(receiver -> new Message(half, round, sender, receiver, needsRound, offers.get(receiver)))
                 .toList();
     }
 }

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * One group's way through one half-epoch. In each of three rounds, every group sends one message to every group,
+ * One group's way through one half-epoch. In each round, every group sends one message to every group,
  * itself included. Lists of messages are in the order of the groups. For an edge u-v with u &lt; v:
  *
  * <pre>
@@ -16,13 +16,15 @@ import java.util.stream.Collectors;
  * {@link #exchange}     v's shard notes the reverse entry, and intersects. If it got no row, it sends back
  *                       v's row, or asks for u's if that is the lighter one.
  * {@link #exchange}     u's shard intersects, or ships u's row after all.
- * {@link #finish}       v's shard intersects what came last. Only now do the shards change.
+ * {@link #exchange}     v's shard intersects what came last.
  * </pre>
  *
+ * Each message says whether its sender needs another round, so all groups stop together, usually after the first.
  * Edges of hubs take the same rounds, as {@link HubSlices} describes.
  *
  * <p>If a step throws, as it does for a damaged page, drop the pass. After the repair, begin the same half-epoch again,
- * with the same records and messages. The other groups need repeat nothing. Only running out of memory in the last step leaves the shards half changed; they must then be restored from their files and logs.
+ * with the same records and messages. The other groups need repeat nothing. A pass never changes
+ * the shards: the caller applies its {@link Outcome}.
  */
 public final class Pass {
     static final int ROUNDS = 3;
@@ -30,6 +32,7 @@ public final class Pass {
     static final int BATCH = 128;
 
     private static final int OVER = -1;
+    private static final int DONE = -2;
 
     /**
      * @param credits all negative or zero for departures
@@ -64,8 +67,9 @@ public final class Pass {
         return send(outbox, 1);
     }
 
+    /** Returns the next round's messages, or an empty list if it is time to {@link #finish}, as it then is for all groups. */
     public List<Message> exchange(List<Message> inbox) {
-        int round = startStep(sent >= 1 && sent < ROUNDS);
+        int round = startStep(sent >= 1);
         Map<Boolean, List<Offer>> byHubs =
                 open(inbox, round).stream().collect(Collectors.partitioningBy(hubs::concerns));
         List<Offer> offers = byHubs.getOrDefault(false, List.of());
@@ -80,26 +84,23 @@ public final class Pass {
         intersector.addAll(offers);
         hubs.intersect(ofHubs, changingIndex, intersector);
         intersector.flush();
+        if (inbox.stream().noneMatch(message -> message.needsRound)) {
+            sent = DONE;
+            return List.of();
+        }
         new Responder(group, changing, changingIndex, offers).run(round + 1 < ROUNDS, outbox);
         return send(outbox, round + 1);
     }
 
-    public Outcome finish(List<Message> inbox) {
-        int round = startStep(sent == ROUNDS);
-        Intersector intersector = new Intersector(group, changing, changingIndex, sums);
-        intersector.addAll(open(inbox, round));
-        intersector.flush();
-        group.requireBefore(half);
-        Prefetcher prefetcher = new Prefetcher(group);
+    public Outcome finish() {
+        startStep(sent == DONE);
         List<Changes> log = new ArrayList<>();
         for (int from = 0, to = 0; from < changing.size(); from = to) {
             Shard shard = group.shardOf(changing.key(from));
             while (to < changing.size() && group.shardOf(changing.key(to)) == shard) {
                 to++;
             }
-            Entries entries = changing.copy(from, to);
-            prefetcher.deltas(changing.keys.values, from, to);
-            log.add(shard.apply(half, entries));
+            log.add(shard.describe(half, changing.copy(from, to)));
         }
         Credits credits = sums.toCredits(half.sign());
         if (!half.departures()) {

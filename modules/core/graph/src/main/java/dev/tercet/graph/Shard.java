@@ -1,6 +1,5 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.Homes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +18,12 @@ public final class Shard implements AutoCloseable {
     private @Nullable Frozen frozen;
     private Delta active;
     private Digest digest;
-    /** No half-epoch at or before this position can be applied any more. */
-    private long position;
 
     public Shard(ShardFile file, PageCache cache) {
         this.cache = cache;
         stored = new FileRows(file, cache);
         active = new Delta();
         digest = file.digest();
-        position = HalfEpoch.arrivalsOf(file.identity().epoch()).position();
     }
 
     public ShardFile file() {
@@ -58,44 +54,30 @@ public final class Shard implements AutoCloseable {
         return row(key, new Probe());
     }
 
-    /**
-     * Applies a record of the change log, after a restart or a move. It skips records that the shard already has, and
-     * entries in classes that it does not hold. It reads no pages. A gap in the log fails with CORRUPT, unless the
-     * record comes from a shard with more classes.
-     */
-    public void replay(Changes changes, Homes homes) {
-        if (!isBefore(changes.half())) {
-            return;
-        }
-        FileIdentity identity = file().identity();
-        Corrupt.unless(
-                changes.canFollow(identity, digest), "the change log does not continue shard " + identity.shard());
-        Entries all = changes.entries();
-        Entries held = new Entries();
-        for (int i = 0; i < all.size(); i++) {
-            Corrupt.unless(
-                    identity.sharding().shardOfKey(all.key(i)) == identity.shard(), "a change is of another shard");
-            if (identity.holds(homes.edgeClass(identity.sharding().number(all.key(i)), all.neighbour(i)))) {
-                held.add(all.key(i), all.neighbour(i));
-            }
-        }
-        apply(changes.half(), held);
+    /** Reads no pages. Fails with CORRUPT, and changes nothing, unless the shard stands just before these changes. */
+    public void apply(Changes changes) {
+        require(changes, changes.checksumBefore());
+        flip(changes, changes.half().sign());
+    }
+
+    /** The reverse of {@link #apply}. It may go back past a freeze, or past the file's epoch. */
+    public void undo(Changes changes) {
+        require(changes, changes.checksumAfter());
+        flip(changes, -changes.half().sign());
     }
 
     /**
      * Sets the changes so far aside for a {@link #rewrite}. Later epochs go to a new delta.
      *
-     * @param epoch the last one that the shard has been through, whether or not that changed it
+     * @param epoch the one at whose end the shard stands, whether or not that changed it
      */
     public void freeze(long epoch) {
-        long end = HalfEpoch.arrivalsOf(epoch).position();
-        if (frozen != null || end < position) {
-            throw new IllegalStateException("the shard is frozen already, or is past epoch " + epoch);
+        if (frozen != null) {
+            throw new IllegalStateException("the shard is frozen already");
         }
         FileIdentity old = file().identity();
         frozen = new Frozen(active, new FileIdentity(old.sharding(), old.shard(), old.classes(), epoch), digest);
         active = new Delta();
-        position = end;
     }
 
     /**
@@ -133,26 +115,10 @@ public final class Shard implements AutoCloseable {
         return stored;
     }
 
-    boolean isBefore(HalfEpoch half) {
-        return position < half.position();
-    }
-
     /** @param entries sorted; all absent if they arrive, and all present if they depart */
-    Changes apply(HalfEpoch half, Entries entries) {
+    Changes describe(HalfEpoch half, Entries entries) {
         FileIdentity identity = file().identity();
-        Changes changes = new Changes(identity.shard(), half, identity.classes(), digest.checksum(), entries);
-        long sum = 0;
-        for (int i = 0; i < entries.size(); i++) {
-            sum += Digest.hash(entries.key(i), entries.neighbour(i));
-        }
-        for (int from = 0, to; from < entries.size(); from = to) {
-            to = entries.rowEnd(from);
-            active.change(entries.key(from), entries.neighbours.values, from, to, half.sign());
-        }
-        digest = new Digest(
-                digest.entries() + (long) half.sign() * entries.size(), digest.checksum() + half.sign() * sum);
-        position = half.position();
-        return changes;
+        return new Changes(identity.shard(), half, identity.classes(), digest.checksum(), entries);
     }
 
     long touchDelta(long key) {
@@ -192,6 +158,25 @@ public final class Shard implements AutoCloseable {
         }
         scratch.numbers.setToDifference(row, row.length, scratch.unpacked.values, 0, scratch.unpacked.size);
         return scratch.numbers.toArray();
+    }
+
+    private void require(Changes changes, long checksum) {
+        FileIdentity identity = file().identity();
+        if (changes.shard() != identity.shard()
+                || changes.classes() != identity.classes()
+                || checksum != digest.checksum()) {
+            throw Corrupt.because(
+                    "the change log does not continue shard " + identity.shard() + " at " + changes.half());
+        }
+    }
+
+    private void flip(Changes changes, int sign) {
+        Entries entries = changes.entries();
+        for (int from = 0, to; from < entries.size(); from = to) {
+            to = entries.rowEnd(from);
+            active.change(entries.key(from), entries.neighbours.values, from, to, sign);
+        }
+        digest = new Digest(digest.entries() + (long) sign * entries.size(), digest.checksum() + sign * changes.sum());
     }
 
     private Frozen requireFrozen() {

@@ -45,19 +45,9 @@ public final class ShardGroup {
         }
     }
 
-    /** Starts a half-epoch. All earlier ones that had edges must have been finished or replayed. */
+    /** Starts a half-epoch. The shards must stand just before it, and stay so until the pass has finished. */
     public Pass begin(HalfEpoch half) {
-        requireBefore(half);
         return new Pass(this, half);
-    }
-
-    void requireBefore(HalfEpoch half) {
-        for (Shard shard : shards) {
-            if (shard != null && !shard.isBefore(half)) {
-                throw new IllegalStateException(
-                        "shard " + shard.file().identity().shard() + " is past " + half);
-            }
-        }
     }
 
     boolean has(int shard) {

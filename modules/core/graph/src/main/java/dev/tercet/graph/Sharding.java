@@ -6,17 +6,18 @@ import java.util.Objects;
 
 /**
  * Says in which shard, and under which key, each entry lies. A subscriber's key is a seeded permutation of the 50-bit
- * numbers, and its top bits are the shard, so nobody who lacks the seed can aim numbers at one shard.
+ * numbers, and each shard has an equal range of keys, so nobody who lacks the seed can aim numbers at one shard.
  *
  * <p>A hub's row is sliced instead: each shard has the <em>slice</em> with its own subscribers. A slice lies under a
  * spare key, one whose number is too large to be a subscriber's.
  *
- * @param shards a power of two
  * @param hubs ascending. Nothing converts files from one list to another yet.
  */
 public record Sharding(long seed, int shards, long[] hubs) {
     /** As many as fit in a file's trailer. */
     public static final int MAX_HUBS = 500;
+
+    public static final int MAX_SHARDS = 4096;
 
     static final int KEY_BITS = 50;
     static final long KEY_MASK = (1L << KEY_BITS) - 1;
@@ -28,8 +29,8 @@ public record Sharding(long seed, int shards, long[] hubs) {
     private static final int KEYS_PER_HUB = 1031;
 
     public Sharding {
-        if (shards < 1 || Integer.bitCount(shards) != 1) {
-            throw new IllegalArgumentException("the number of shards must be a power of two, not " + shards);
+        if (shards < 1 || shards > MAX_SHARDS) {
+            throw new IllegalArgumentException("there must be 1 to " + MAX_SHARDS + " shards, not " + shards);
         }
         hubs = Arrays.stream(hubs).sorted().distinct().toArray();
         if (hubs.length > MAX_HUBS || !Arrays.stream(hubs).allMatch(Numbers::isValid)) {
@@ -47,10 +48,10 @@ public record Sharding(long seed, int shards, long[] hubs) {
     }
 
     public int shardOfKey(long key) {
-        return (int) (key >>> KEY_BITS - Integer.numberOfTrailingZeros(shards));
+        return (int) (key * shards >>> KEY_BITS);
     }
 
-    int shardOfNumber(long number) {
+    public int shardOfNumber(long number) {
         return shardOfKey(key(number));
     }
 
@@ -106,7 +107,7 @@ public record Sharding(long seed, int shards, long[] hubs) {
     }
 
     private long firstKey(int shard) {
-        return (long) shard << KEY_BITS - Integer.numberOfTrailingZeros(shards);
+        return Math.ceilDiv((long) shard << KEY_BITS, shards);
     }
 
     private long unscramble(long key) {

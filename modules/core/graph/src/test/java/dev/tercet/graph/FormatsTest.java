@@ -26,6 +26,7 @@ class FormatsTest {
             1,
             2,
             3,
+            true,
             List.of(
                     new Offer(12, new long[] {50}, 6, new Offer.Row(new long[] {100, 103, 110, 140}, new long[] {50, 60
                     })),
@@ -70,7 +71,7 @@ class FormatsTest {
                 .isEqualTo("180000000100d80400030506d1ebaefcc3e20901c495b48db1a87405"
                         + "8199811d0100fc6400000000000c0301130085ff7fc6a47e8dff");
         assertThat(HexFormat.of().formatHex(MESSAGE.encode()))
-                .isEqualTo("1100000001d9040102030c01060104020d01882700"
+                .isEqualTo("1200000001d904010203010c01060104020d01882700"
                         + "320000000000fc6400000000000c03011300853200000000000c01010202ff7fc6a47e8dff");
         assertThat(Changes.decode(CHANGES.encode()).encode()).isEqualTo(CHANGES.encode());
         assertThat(Message.decode(MESSAGE.encode()).encode()).isEqualTo(MESSAGE.encode());

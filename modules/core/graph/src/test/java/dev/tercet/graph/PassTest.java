@@ -30,7 +30,7 @@ class PassTest {
         Random random = new Random(seed);
         long[] people = people(random, 3 + random.nextInt(60));
         long[] hubs = Arrays.copyOf(people, random.nextBoolean() ? 0 : random.nextInt(people.length));
-        Sharding sharding = new Sharding(seed, 1 << random.nextInt(5), hubs);
+        Sharding sharding = new Sharding(seed, 1 + random.nextInt(16), hubs);
         int siteCount = 1 + random.nextInt(3);
         Plan plan = plan(random, siteCount);
         List<Replica> sites = new ArrayList<>();
@@ -57,6 +57,35 @@ class PassTest {
             }
         }
         sites.forEach(Replica::close);
+    }
+
+    @Property(tries = 60, seed = "1")
+    void aRewoundReplicaComputesTheSameEpochsAgain(@ForAll long seed) {
+        Random random = new Random(seed);
+        long[] people = people(random, 3 + random.nextInt(60));
+        int parts = 1 + random.nextInt(3);
+        Grouping grouping = Grouping.ofParts(new Sharding(seed, parts * (1 + random.nextInt(3))), parts);
+        List<Edges> records = new ArrayList<>();
+        List<List<Counts>> credits = new ArrayList<>();
+        try (Replica replica = replica(grouping.sharding(), Samples.SMALL_CACHE)) {
+            for (int epoch = 1; epoch <= 12; epoch++) {
+                while (records.size() < 2 * epoch) {
+                    records.add(records(random, people, random.nextInt(200)));
+                    credits.add(counts(replica.run(grouping, HalfEpoch.at(records.size() + 1), records.getLast())));
+                }
+                replica.disturb(random, epoch);
+                int back = random.nextInt(epoch);
+                int kept = replica.log.size();
+                List<byte[]> undone = replica.rewind(back);
+                for (int half = 2 * back; half < records.size(); half++) {
+                    assertThat(counts(replica.run(grouping, HalfEpoch.at(half + 2), records.get(half))))
+                            .isEqualTo(credits.get(half));
+                    assertThat(replica.rounds).isEqualTo(1);
+                }
+                assertThat(replica.log.subList(kept - undone.size(), replica.log.size()))
+                        .containsExactlyElementsOf(undone);
+            }
+        }
     }
 
     /** The rows here span pages, and lie on both sides of the limit for long rows. */
@@ -198,19 +227,17 @@ class PassTest {
 
     @Test
     void refusesStepsAndMessagesThatAreNotDue() {
-        Grouping grouping = new Grouping(FOUR, 1, new int[4], 8);
+        Grouping grouping = new Grouping(FOUR, 1, new int[4], 0);
         try (Replica replica = replica(FOUR, Samples.SMALL_CACHE)) {
             ShardGroup group = replica.group(grouping, 0);
             Pass pass = group.begin(HalfEpoch.arrivalsOf(1));
             List<Message> first = pass.deduplicate(Edges.wrap(1, 2));
-            assertThatThrownBy(() -> pass.finish(first)).isInstanceOf(IllegalStateException.class);
+            assertThatThrownBy(pass::finish).isInstanceOf(IllegalStateException.class);
             List<Message> second = pass.exchange(first);
             assertThatThrownBy(() -> pass.exchange(first)).isInstanceOf(IllegalArgumentException.class);
             assertThatThrownBy(() -> pass.exchange(second)).isInstanceOf(IllegalStateException.class);
             assertThatThrownBy(() -> group.begin(HalfEpoch.arrivalsOf(1)).deduplicate(Edges.wrap(2, 2)))
                     .isInstanceOf(IllegalArgumentException.class);
-            replica.run(grouping, HalfEpoch.arrivalsOf(1), Edges.wrap(1, 2));
-            assertThatThrownBy(() -> group.begin(HalfEpoch.arrivalsOf(1))).isInstanceOf(IllegalStateException.class);
         }
     }
 

@@ -18,9 +18,12 @@ final class Replica implements AutoCloseable {
     /** The messages of the last half-epoch. */
     final List<byte[]> sent = new ArrayList<>();
 
+    final List<byte[]> log = new ArrayList<>();
+    /** How many the last half-epoch took. */
+    int rounds;
+
     private final Duty duty;
     private final PageCache cache;
-    private final List<byte[]> log = new ArrayList<>();
     private final Set<Integer> frozen = new HashSet<>();
 
     Replica(Sharding sharding, Duty duty, long classes, long cacheBytes) {
@@ -43,11 +46,18 @@ final class Replica implements AutoCloseable {
         sent.clear();
         List<Edges> dealt = grouping.deal(records);
         List<Pass> passes = each(grouping, index -> group(grouping, index).begin(half));
-        var first = each(grouping, index -> passes.get(index).deduplicate(dealt.get(index)));
-        var second = each(grouping, index -> passes.get(index).exchange(deliver(first, index)));
-        var third = each(grouping, index -> passes.get(index).exchange(deliver(second, index)));
-        var outcomes = each(grouping, index -> passes.get(index).finish(deliver(third, index)));
-        outcomes.forEach(outcome -> outcome.changes().forEach(changes -> log.add(changes.encode())));
+        var outboxes = each(grouping, index -> passes.get(index).deduplicate(dealt.get(index)));
+        for (rounds = 0; !outboxes.getFirst().isEmpty(); rounds++) {
+            var last = outboxes;
+            outboxes = each(grouping, index -> passes.get(index).exchange(deliver(last, index)));
+        }
+        var outcomes = each(grouping, index -> passes.get(index).finish());
+        for (Pass.Outcome outcome : outcomes) {
+            for (Changes changes : outcome.changes()) {
+                shards.get(changes.shard()).apply(changes);
+                log.add(changes.encode());
+            }
+        }
         return outcomes.stream().map(Pass.Outcome::credits).toList();
     }
 
@@ -64,6 +74,17 @@ final class Replica implements AutoCloseable {
                 shard.install(disk.rewrite(shard));
             }
         }
+    }
+
+    /** Undoes all later epochs, and returns the changes that it took from the log. */
+    List<byte[]> rewind(long epoch) {
+        List<byte[]> undone = new ArrayList<>();
+        while (!log.isEmpty() && Changes.decode(log.getLast()).half().epoch() > epoch) {
+            Changes changes = Changes.decode(log.getLast());
+            shards.get(changes.shard()).undo(changes);
+            undone.addFirst(log.removeLast());
+        }
+        return undone;
     }
 
     void rewriteAll(long epoch) {
@@ -90,8 +111,9 @@ final class Replica implements AutoCloseable {
         Shard restarted = new Shard(disk.open(file.handle(), file.identity().sharding(), index), cache);
         log.stream()
                 .map(Changes::decode)
-                .filter(changes -> changes.shard() == index)
-                .forEach(changes -> restarted.replay(changes, Samples.HOMES));
+                .filter(changes -> changes.shard() == index
+                        && changes.half().epoch() > file.identity().epoch())
+                .forEach(restarted::apply);
         shards.set(index, restarted);
     }
 

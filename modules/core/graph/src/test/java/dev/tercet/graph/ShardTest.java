@@ -14,7 +14,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -72,8 +71,8 @@ class ShardTest {
     void aRewriteThatMissesTheRunningChecksumCanNeverBeOpened() {
         long subscriber = rows.keySet().iterator().next();
         // Two wrong changes, which leave the number of entries right.
-        shard.apply(HalfEpoch.departuresOf(4), Samples.entries(Map.of(subscriber, new long[] {1})));
-        shard.apply(HalfEpoch.arrivalsOf(4), Samples.entries(Map.of(subscriber, new long[] {rows.get(subscriber)[0]})));
+        change(HalfEpoch.departuresOf(4), Samples.entries(Map.of(subscriber, new long[] {1})));
+        change(HalfEpoch.arrivalsOf(4), Samples.entries(Map.of(subscriber, new long[] {rows.get(subscriber)[0]})));
         shard.freeze(4);
         List<byte[]> pages = new ArrayList<>();
         assertThatThrownBy(() -> MemoryDisk.complete(shard.rewrite(disk, pages::add)))
@@ -94,9 +93,7 @@ class ShardTest {
     }
 
     @Test
-    void refusesToFreezeThePastOrToInstallOtherContent() {
-        shard.apply(HalfEpoch.departuresOf(5), new Entries());
-        assertThatThrownBy(() -> shard.freeze(4)).isInstanceOf(IllegalStateException.class);
+    void refusesToFreezeTwiceOrToInstallOtherContent() {
         shard.freeze(5);
         assertThatThrownBy(() -> shard.freeze(6)).isInstanceOf(IllegalStateException.class);
         ShardFile otherEpoch = shard.file();
@@ -108,7 +105,7 @@ class ShardTest {
     @Test
     void aRewriteGivesBackTheDeltasMemory() {
         long empty = shard.deltaBytes();
-        shard.apply(HalfEpoch.arrivalsOf(4), Samples.entries(Samples.carrierRows(new Random(5), 5_000, 6)));
+        change(HalfEpoch.arrivalsOf(4), Samples.entries(Samples.carrierRows(new Random(5), 5_000, 6)));
         long full = shard.deltaBytes();
         assertThat(full / 30_000.0).isBetween(8.0, 30.0);
         shard.freeze(4);
@@ -121,7 +118,7 @@ class ShardTest {
 
     @Test
     void aLongRowInTheDeltaIsSearchedInPlace() {
-        shard.apply(
+        change(
                 HalfEpoch.arrivalsOf(4),
                 Samples.entries(Map.of(
                         9L, LongStream.rangeClosed(1, 5_000).map(n -> 2 * n).toArray())));
@@ -129,14 +126,11 @@ class ShardTest {
     }
 
     @Test
-    void aFilteredCopyFollowsTheUnfilteredLog() {
+    void aFilteredCopyHasOnlyItsClasses() {
         long classes = 1L << Regions.edgeClass(0, 1) | 1L << Regions.edgeClass(0, 3);
         List<byte[]> pages = new ArrayList<>();
         MemoryDisk.complete(Rewrite.filtering(shard.file(), disk, Samples.HOMES, classes, pages::add));
         try (Shard copy = new Shard(disk.open(disk.add(pages), Samples.ONE_SHARD, 0), cache)) {
-            List<Changes> log = churn(new Random(6), 4);
-            // The second time round, it must skip what it already has.
-            Stream.concat(log.stream(), log.stream()).forEach(changes -> copy.replay(changes, Samples.HOMES));
             assertThat(copy.digest().entries()).isBetween(1_000L, shard.digest().entries() / 4);
             rows.forEach((subscriber, row) -> assertThat(copy.neighbours(subscriber))
                     .isEqualTo(Arrays.stream(row)
@@ -151,9 +145,9 @@ class ShardTest {
     void aGapInTheChangeLogIsRefused() {
         List<Changes> log = churn(new Random(7), 4);
         try (Shard restarted = new Shard(shard.file(), cache)) {
-            assertThatThrownBy(() -> restarted.replay(log.getLast(), Samples.HOMES))
-                    .hasMessageContaining("does not continue");
-            log.forEach(changes -> restarted.replay(changes, Samples.HOMES));
+            assertThatThrownBy(() -> restarted.apply(log.getLast())).hasMessageContaining("does not continue");
+            log.forEach(restarted::apply);
+            assertThatThrownBy(() -> restarted.undo(log.getFirst())).hasMessageContaining("does not continue");
             assertThat(restarted.digest()).isEqualTo(shard.digest());
         }
     }
@@ -206,8 +200,14 @@ class ShardTest {
                         .sorted()
                         .toArray()));
         return List.of(
-                shard.apply(HalfEpoch.departuresOf(epoch), Samples.entries(leaving)),
-                shard.apply(HalfEpoch.arrivalsOf(epoch), Samples.entries(coming)));
+                change(HalfEpoch.departuresOf(epoch), Samples.entries(leaving)),
+                change(HalfEpoch.arrivalsOf(epoch), Samples.entries(coming)));
+    }
+
+    private Changes change(HalfEpoch half, Entries entries) {
+        Changes changes = shard.describe(half, entries);
+        shard.apply(changes);
+        return changes;
     }
 
     private void requireRows() {

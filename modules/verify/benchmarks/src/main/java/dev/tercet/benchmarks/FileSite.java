@@ -76,11 +76,16 @@ final class FileSite implements AutoCloseable {
         HalfEpoch half = HalfEpoch.arrivalsOf(++epoch);
         List<Edges> dealt = groups.size() == 1 ? List.of(records) : grouping.deal(records);
         List<Pass> passes = eachGroup(group -> groups.get(group).begin(half));
-        var first = eachGroup(group -> passes.get(group).deduplicate(dealt.get(group)));
-        var second = eachGroup(group -> passes.get(group).exchange(deliver(first, group)));
-        var third = eachGroup(group -> passes.get(group).exchange(deliver(second, group)));
-        return eachGroup(
-                group -> passes.get(group).finish(deliver(third, group)).credits());
+        var outboxes = eachGroup(group -> passes.get(group).deduplicate(dealt.get(group)));
+        while (!outboxes.getFirst().isEmpty()) {
+            var last = outboxes;
+            outboxes = eachGroup(group -> passes.get(group).exchange(deliver(last, group)));
+        }
+        return eachGroup(group -> {
+            Pass.Outcome outcome = passes.get(group).finish();
+            outcome.changes().forEach(changes -> shards.get(changes.shard()).apply(changes));
+            return outcome.credits();
+        });
     }
 
     void rewrite() throws IOException {
