@@ -22,7 +22,6 @@
     <module>modules/protocol/replicated-log</module>
     <module>modules/protocol/feed</module>
     <module>modules/protocol/ingest</module>
-    <module>modules/protocol/slice</module>
     <module>modules/protocol/tally</module>
     <module>modules/protocol/query</module>
     <module>modules/protocol/engine</module>
@@ -163,11 +162,6 @@
       <dependency>
         <groupId>dev.tercet</groupId>
         <artifactId>tercet-ingest</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.tercet</groupId>
-        <artifactId>tercet-slice</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -17,10 +17,6 @@
     </dependency>
     <dependency>
       <groupId>dev.tercet</groupId>
-      <artifactId>tercet-slice</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.tercet</groupId>
       <artifactId>tercet-tally</artifactId>
     </dependency>
     <dependency>

@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.tercet</groupId>
+      <artifactId>tercet-kernel</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
       <artifactId>tercet-cli</artifactId>
     </dependency>
     <dependency>

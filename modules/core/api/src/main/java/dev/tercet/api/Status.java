@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param heldBackBy what keeps T from being fresh; empty when nothing does
  * @param repairs what has fewer verified copies than it should; empty when redundancy is whole
  * @param shortages the memory, disks, buffers and machines for lack of which batches are refused
- * @param nextGeneration the one that is catching up, or null
+ * @param moves the replicas that are being copied, or are waiting for their turn
  */
 public record Status(
         long watermark,
@@ -23,8 +23,7 @@ public record Status(
         boolean redundant,
         List<String> repairs,
         List<String> shortages,
-        int generation,
-        @Nullable Integer nextGeneration,
+        List<Move> moves,
         List<Site> sites,
         List<Node> nodes,
         List<Buffer> buffers,
@@ -52,6 +51,21 @@ public record Status(
             this(kind, name, detail, null);
         }
     }
+
+    /**
+     * @param from the node whose replica the new one replaces, or null if it replaces none
+     * @param to the node that gets a new replica, or null if one is only dropped
+     * @param started false while it waits for its turn
+     * @param secondsLeft at the pace so far, or null if that is not known yet
+     */
+    public record Move(
+            String part,
+            @Nullable String from,
+            @Nullable String to,
+            boolean started,
+            long bytes,
+            long bytesLeft,
+            @Nullable Long secondsLeft) {}
 
     public record Site(String name, boolean reachable, boolean retired, long sealed, long counted) {}
 

@@ -24,7 +24,7 @@ class ImageTest {
     /** Site 0 counts only the triangles within region 0, and merely keeps the other two classes. */
     private static final Plan PLAN = new Plan(
             IntStream.range(0, Regions.triples(2)).map(Integer::signum).boxed().toList(),
-            List.of(7L, 7L),
+            List.of(0, 1),
             List.of(0, 1),
             List.of());
 

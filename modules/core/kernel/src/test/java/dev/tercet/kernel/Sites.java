@@ -53,7 +53,7 @@ final class Sites implements AutoCloseable {
 
     /** A graph whose site counts everything. */
     static SliceGraph single(int index, int parts, int threads) {
-        Plan plan = new Plan(Collections.nCopies(Regions.triples(2), 0), List.of(7L, 7L), List.of(0, 1), List.of());
+        Plan plan = new Plan(Collections.nCopies(Regions.triples(2), 0), List.of(0, 1), List.of(0, 1), List.of());
         return new SliceGraph(homes(2, 1), plan, 0, index, parts, 1, threads);
     }
 
@@ -67,7 +67,7 @@ final class Sites implements AutoCloseable {
     void sift(List<List<Long>> records) {
         for (Site site : sites) {
             List<List<Long>> held = records.stream()
-                    .filter(edge -> isIn(plan.held().get(site.number), edge))
+                    .filter(edge -> isIn(plan.counted(site.number), edge))
                     .toList();
             List<List<Long>> unseen = new ArrayList<>();
             for (SliceGraph slice : site.slices) {
@@ -165,7 +165,7 @@ final class Sites implements AutoCloseable {
         List<Long> held = tallySites.stream()
                 .map(site -> counting.counted(site) | random.nextLong(1L << Regions.classes(regions)))
                 .toList();
-        return new Plan(owners, held, tallySites, List.of());
+        return new Plan(owners, tallySites, tallySites, List.of());
     }
 
     private final class Site {

@@ -29,23 +29,16 @@ public final class CreditCodec {
     }
 
     private final Homes homes;
-    private final Generation generation;
     private final long seed;
-    private final int[] siteOfRegion;
 
-    /** By site: its first part's place among all parts of the generation. One more cell holds their number. */
+    /** By site: its first part's place among all parts. One more cell holds their number. */
     private final int[] firstPart;
 
-    public CreditCodec(Homes homes, Generation generation, long seed) {
+    public CreditCodec(Homes homes, long seed, int parts) {
         this.homes = homes;
-        this.generation = generation;
         this.seed = seed;
-        siteOfRegion =
-                generation.plan().tallySites().stream().mapToInt(site -> site).toArray();
-        firstPart = new int[generation.hosts().size() + 1];
-        for (int site = 0; site < generation.hosts().size(); site++) {
-            firstPart[site + 1] = firstPart[site] + generation.parts(site);
-        }
+        firstPart = new int[homes.regions() + 1];
+        Arrays.setAll(firstPart, region -> region * parts);
     }
 
     /** The bytes do not depend on the order of the rows. There are none if the slice has nothing to add. */
@@ -53,7 +46,7 @@ public final class CreditCodec {
         long[] keys = new long[credits.size()];
         for (int i = 0; i < keys.length; i++) {
             long subscriber = credits.subscribers()[i];
-            int site = siteOfRegion[homes.of(subscriber)];
+            int site = homes.of(subscriber);
             int part = Numbers.part(subscriber, seed, firstPart[site + 1] - firstPart[site]);
             keys[i] = (long) (firstPart[site] + part) << NUMBER_BITS | subscriber;
         }
@@ -63,7 +56,7 @@ public final class CreditCodec {
         int next = 0;
         for (int site = 0; site + 1 < firstPart.length; site++) {
             int siteEnd = firstOfPart(keys, firstPart[site + 1]);
-            if (generation.parts(site) == 0 || (next == siteEnd && !changesGlobal)) {
+            if (next == siteEnd && !changesGlobal) {
                 continue;
             }
             PackedWriter body = new PackedWriter(32 + 6 * (siteEnd - next));
@@ -81,7 +74,7 @@ public final class CreditCodec {
 
     /** Reads what is meant for one tally. The payload may join several slices' credits. */
     public static void decode(byte[] payload, Part tally, Sink sink) {
-        Sections.forEach(payload, 1L << tally.site(), (_, bytes, offset, length) -> {
+        Sections.forEach(payload, 1L << tally.duty(), (_, bytes, offset, length) -> {
             PackedReader body = new PackedReader(bytes, offset, length);
             if (body.varint() != VERSION) {
                 throw new TercetException(ErrorCode.CORRUPT, "credits are in an unknown format");

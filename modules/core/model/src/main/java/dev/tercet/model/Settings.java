@@ -7,11 +7,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cluster-wide settings of the configuration file. One that is left out takes its default.
  *
- * @param epochMs fixed for the cluster's life, as is {@code lanesPerSite}
+ * @param epochMs fixed for the cluster's life, as are {@code lanesPerSite}, {@code parts} and {@code shardsPerPart}
  * @param backlogMb how much a lane may save while T is frozen
  * @param historyS how far back subscribers can be asked about
  * @param delayWeight what 100 ms of round trip adds to the price of a byte, for the planner
  * @param locality what the first plan expects: from 1, a carrier's mostly local traffic, to 0, none at all
+ * @param parts of each duty. In a file, 0 leaves it to {@link Topology#parts}; the cluster's record has the result.
  */
 public record Settings(
         Integer epochMs,
@@ -20,7 +21,10 @@ public record Settings(
         Integer historyS,
         Routing routing,
         Double delayWeight,
-        Double locality) {
+        Double locality,
+        Integer parts,
+        Integer shardsPerPart) {
+    public static final int MAX_PARTS = 64;
     public static final Settings DEFAULT = new Settings(null, null, null, null, null);
 
     /** Broadcast and central routing are baselines, which show how much traffic the plan saves. */
@@ -40,7 +44,9 @@ public record Settings(
             @Nullable Integer historyS,
             @Nullable Routing routing,
             @Nullable Double delayWeight,
-            @Nullable Double locality) {
+            @Nullable Double locality,
+            @Nullable Integer parts,
+            @Nullable Integer shardsPerPart) {
         this.epochMs = Objects.requireNonNullElse(epochMs, 100);
         this.lanesPerSite = Objects.requireNonNullElse(lanesPerSite, 2);
         this.backlogMb = Objects.requireNonNullElse(backlogMb, 4096L);
@@ -48,6 +54,8 @@ public record Settings(
         this.routing = Objects.requireNonNullElse(routing, Routing.PLAN);
         this.delayWeight = Objects.requireNonNullElse(delayWeight, 1.0);
         this.locality = Objects.requireNonNullElse(locality, 1.0);
+        this.parts = Objects.requireNonNullElse(parts, 0);
+        this.shardsPerPart = Objects.requireNonNullElse(shardsPerPart, 16);
     }
 
     public Settings(
@@ -56,19 +64,43 @@ public record Settings(
             @Nullable Long backlogMb,
             @Nullable Integer historyS,
             @Nullable Routing routing) {
-        this(epochMs, lanesPerSite, backlogMb, historyS, routing, null, null);
+        this(epochMs, lanesPerSite, backlogMb, historyS, routing, null, null, null, null);
     }
 
     public Settings withEpochs(int otherEpochMs, int otherLanesPerSite) {
-        return new Settings(otherEpochMs, otherLanesPerSite, backlogMb, historyS, routing, delayWeight, locality);
+        return new Settings(
+                otherEpochMs,
+                otherLanesPerSite,
+                backlogMb,
+                historyS,
+                routing,
+                delayWeight,
+                locality,
+                parts,
+                shardsPerPart);
+    }
+
+    public Settings withParts(int otherParts, int otherShardsPerPart) {
+        return new Settings(
+                epochMs,
+                lanesPerSite,
+                backlogMb,
+                historyS,
+                routing,
+                delayWeight,
+                locality,
+                otherParts,
+                otherShardsPerPart);
     }
 
     public Settings withLocality(double other) {
-        return new Settings(epochMs, lanesPerSite, backlogMb, historyS, routing, delayWeight, other);
+        return new Settings(
+                epochMs, lanesPerSite, backlogMb, historyS, routing, delayWeight, other, parts, shardsPerPart);
     }
 
     public Settings withRouting(Routing other) {
-        return new Settings(epochMs, lanesPerSite, backlogMb, historyS, other, delayWeight, locality);
+        return new Settings(
+                epochMs, lanesPerSite, backlogMb, historyS, other, delayWeight, locality, parts, shardsPerPart);
     }
 
     /** An epoch's stamp is the moment it ends, so a sealed epoch never lies in the future. */

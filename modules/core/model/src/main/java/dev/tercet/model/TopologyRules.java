@@ -125,6 +125,11 @@ final class TopologyRules {
     private void checkSettings(Settings settings) {
         require(settings.epochMs() >= 1 && settings.epochMs() <= 1000, "epoch_ms must be 1 to 1000");
         require(settings.lanesPerSite() >= 1 && settings.lanesPerSite() <= 256, "lanes_per_site must be 1 to 256");
+        require(
+                settings.parts() >= 0 && settings.parts() <= Settings.MAX_PARTS,
+                "parts must be 0 to %d",
+                Settings.MAX_PARTS);
+        require(settings.shardsPerPart() >= 1 && settings.shardsPerPart() <= 256, "shards_per_part must be 1 to 256");
         require(settings.backlogMb() >= 1, "backlog_mb must be 1 or more");
         require(settings.historyS() >= 1, "history_s must be 1 or more");
         require(isAmount(settings.delayWeight()), "delay_weight must be 0 or more");

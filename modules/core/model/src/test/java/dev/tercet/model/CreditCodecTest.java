@@ -10,44 +10,34 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class CreditCodecTest {
-    private static final List<String> REPLICAS = List.of("a", "b");
-
-    /** Site 1 is retired, and site 3 keeps its subscribers. */
-    private static final Generation GENERATION = new Generation(
-            4,
-            new Plan(List.of(), List.of(), List.of(0, 3, 2, 3, 4), List.of()),
-            Stream.of(3, 0, 1, 2, 5)
-                    .map(parts -> Collections.nCopies(parts, REPLICAS))
-                    .toList());
+    private static final Layout LAYOUT = new Layout(null, Collections.nCopies(5, Collections.nCopies(3, List.of("a"))));
 
     private final Homes homes = new Homes(Topology.halvard(), 7);
-    private final CreditCodec codec = new CreditCodec(homes, GENERATION, 7);
+    private final CreditCodec codec = new CreditCodec(homes, 7, 3);
 
     @Property(tries = 100)
     void eachTallyGetsItsOwnRowsAndTheGlobalChange(@ForAll long seed, @ForAll @IntRange(max = 3000) int size) {
         Credits credits = random(seed, size);
         byte[] payload = codec.encode(credits);
-        for (Part tally : GENERATION.allParts()) {
+        for (Part tally : LAYOUT.allParts()) {
             Received expected = new Received();
             expected.global(credits.triangles(), credits.edges());
             for (int i = 0; i < size; i++) {
-                if (GENERATION.tallyOf(credits.subscribers()[i], homes, 7).equals(tally)) {
+                if (LAYOUT.tallyOf(credits.subscribers()[i], homes, 7).equals(tally)) {
                     expected.row(credits.subscribers()[i], credits.closed()[i], credits.contacts()[i]);
                 }
             }
             Received actual = new Received();
-            CreditCodec.decode(Sections.select(payload, 1L << tally.site()), tally, actual);
+            CreditCodec.decode(Sections.select(payload, 1L << tally.duty()), tally, actual);
             assertThat(actual.rows).hasSameSizeAs(expected.rows);
             assertThat(Set.copyOf(actual.rows)).isEqualTo(Set.copyOf(expected.rows));
         }
-        assertThat(Sections.select(payload, 1L << 1)).isEmpty();
     }
 
     @Test
@@ -80,7 +70,7 @@ class CreditCodecTest {
             payload[random.nextInt(payload.length)] = (byte) random.nextInt();
         }
         try {
-            GENERATION.allParts().forEach(tally -> CreditCodec.decode(payload, tally, new Received()));
+            LAYOUT.allParts().forEach(tally -> CreditCodec.decode(payload, tally, new Received()));
         } catch (TercetException e) {
             assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT);
         }

@@ -13,8 +13,8 @@ record Placement(int[] owners, long[] held, int[] tallySites, int[] partners) {
     static Placement of(Plan plan) {
         return new Placement(
                 plan.owners().stream().mapToInt(owner -> owner).toArray(),
-                plan.held().stream().mapToLong(classes -> classes).toArray(),
-                plan.tallySites().stream().mapToInt(site -> site).toArray(),
+                IntStream.range(0, plan.regions()).mapToLong(plan::counted).toArray(),
+                plan.homes().stream().mapToInt(site -> site).toArray(),
                 IntStream.range(0, plan.regions())
                         .map(site ->
                                 plan.partners().get(site).stream().findFirst().orElse(site))

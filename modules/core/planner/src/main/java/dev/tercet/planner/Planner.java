@@ -1,6 +1,6 @@
 package dev.tercet.planner;
 
-import dev.tercet.model.Generation;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
@@ -25,20 +25,27 @@ public final class Planner {
         };
         return new Plan(
                 Arrays.stream(placement.owners()).boxed().toList(),
-                Arrays.stream(placement.held()).boxed().toList(),
                 Arrays.stream(placement.tallySites()).boxed().toList(),
+                Arrays.stream(placement.tallySites())
+                        .mapToObj(home -> placement.partners()[home])
+                        .toList(),
                 IntStream.range(0, model.sites)
                         .mapToObj(site -> partners(model, site, placement.partners()[site]))
                         .toList());
     }
 
-    public static Generation generation(int id, Topology topology, Set<Integer> retired, Traffic traffic) {
-        List<List<List<String>>> hosts = IntStream.range(0, topology.sites().size())
-                .mapToObj(site -> hosts(
-                        retired.contains(site) ? List.of() : topology.nodeNames(site),
-                        topology.sites().get(site).slices()))
-                .toList();
-        return new Generation(id, plan(topology, retired, traffic), hosts);
+    public static Layout layout(Topology topology, Set<Integer> retired, Traffic traffic) {
+        Plan plan = plan(topology, retired, traffic);
+        return new Layout(
+                plan,
+                IntStream.range(0, plan.regions())
+                        .mapToObj(duty -> IntStream.range(0, topology.parts())
+                                .mapToObj(index -> hosts(
+                                        topology.nodeNames(plan.home(duty)),
+                                        topology.nodeNames(plan.shadow(duty)),
+                                        index))
+                                .toList())
+                        .toList());
     }
 
     private static Placement heldEverywhere(CostModel model, Placement placement) {
@@ -54,13 +61,12 @@ public final class Planner {
                 .toList();
     }
 
-    /** Assigns replicas to nodes in turn, so that their numbers differ by at most one. */
-    private static List<List<String>> hosts(List<String> nodes, int slices) {
-        int count = nodes.size();
-        int parts = slices > 0 && count > 0 ? slices : count % 2 == 0 ? count / 2 : count;
-        return IntStream.range(0, parts)
-                .mapToObj(part ->
-                        count == 1 ? nodes : List.of(nodes.get(2 * part % count), nodes.get((2 * part + 1) % count)))
+    private static List<String> hosts(List<String> home, List<String> shadow, int index) {
+        return java.util.stream.Stream.of(
+                        home.get(index % home.size()),
+                        home.get((index + 1) % home.size()),
+                        shadow.get(index % shadow.size()))
+                .distinct()
                 .toList();
     }
 }

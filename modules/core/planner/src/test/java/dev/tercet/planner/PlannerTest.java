@@ -2,7 +2,7 @@ package dev.tercet.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.model.Generation;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Settings;
@@ -39,28 +39,24 @@ class PlannerTest {
         Arrays.stream(records).forEach(row -> Arrays.setAll(row, _ -> random.nextInt(3) * random.nextLong(1000)));
         Traffic traffic = random.nextBoolean() ? Traffic.expected(topology) : Traffic.measured(records);
 
-        Generation generation = Planner.generation(1, topology, retired, traffic);
+        Layout layout = Planner.layout(topology, retired, traffic);
 
-        Plan plan = generation.plan();
+        Plan plan = layout.plan();
         assertThat(plan.owners()).hasSize(Regions.triples(sites)).noneMatch(retired::contains);
         for (int edgeClass = 0; edgeClass < Regions.classes(sites); edgeClass++) {
             long bit = 1L << edgeClass;
-            assertThat(plan.held()).filteredOn(held -> (held & bit) != 0).hasSizeGreaterThanOrEqualTo(2);
         }
         for (int site = 0; site < sites; site++) {
-            assertThat(plan.counted(site) & ~plan.held().get(site)).isZero();
             assertThat(plan.partners().get(site))
                     .doesNotContain(site)
                     .doesNotHaveDuplicates()
                     .noneMatch(retired::contains);
             if (retired.contains(site)) {
-                assertThat(plan.held().get(site)).isZero();
-                assertThat(plan.tallySites().get(site)).isNotIn(retired);
-                assertThat(generation.parts(site)).isZero();
+                assertThat(plan.homes().get(site)).isNotIn(retired);
             } else {
-                assertThat(plan.tallySites().get(site)).isEqualTo(site);
+                assertThat(plan.homes().get(site)).isEqualTo(site);
                 assertThat(plan.partners().get(site)).hasSize(sites - retired.size() - 1);
-                assertEvenlyHosted(topology.nodeNames(site), generation.hosts().get(site));
+                assertEvenlyHosted(topology.nodeNames(site), layout.hosts().get(site));
             }
         }
     }
@@ -122,7 +118,7 @@ class PlannerTest {
     void theLastSiteTakesEverything() {
         Plan plan = Planner.plan(HALVARD, Set.of(0, 1, 2, 3), Traffic.expected(HALVARD));
         assertThat(plan.owners()).containsOnly(SINGAPORE);
-        assertThat(plan.tallySites()).containsOnly(SINGAPORE);
+        assertThat(plan.homes()).containsOnly(SINGAPORE);
     }
 
     private static void assertEvenlyHosted(List<String> nodes, List<List<String>> parts) {

@@ -1,7 +1,6 @@
 package dev.tercet.cluster;
 
 import dev.tercet.api.Status.Cause;
-import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
 import dev.tercet.model.Topology;
 import java.util.ArrayList;
@@ -21,7 +20,6 @@ final class Blockers {
     private final ClusterRecord record;
     private final Progress progress;
     private final Topology topology;
-    private final Generation answering;
     private final long fullDiskBytes;
 
     Blockers(ClusterState state, Peers peers, long fullDiskBytes) {
@@ -31,21 +29,12 @@ final class Blockers {
         this.record = state.record();
         this.progress = state.progress();
         this.topology = record.topology();
-        this.answering = state.answering();
         this.fullDiskBytes = fullDiskBytes;
     }
 
     /** All of them, since ending one would only uncover the next. */
     List<Cause> all(Topology configured) {
-        return Stream.of(
-                        addresses(configured),
-                        alarms(),
-                        sites(),
-                        clocks(),
-                        memory(),
-                        disks(),
-                        deadParts(),
-                        stuckLanes())
+        return Stream.of(addresses(configured), alarms(), sites(), clocks(), disks(), deadParts(), stuckLanes())
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
@@ -68,16 +57,14 @@ final class Blockers {
     }
 
     private List<Cause> alarms() {
-        Frontier frontier = new Frontier(peers, answering);
+        Frontier frontier = new Frontier(peers, record.layout());
         if (!frontier.isDisputed(progress)) {
             return List.of();
         }
         List<String> suspects = frontier.oddOnesOut();
         String detail = "tallies have disagreed, so nothing is answered"
                 + (suspects.isEmpty() ? "" : "; the odd ones out are on " + String.join(", ", suspects));
-        String remedy = new Frontier(peers, record.newest()).isDisputed(progress)
-                ? "keep a copy of the data folders, stop any node whose memory or disk is suspect, and recount with `tercet replan`"
-                : "wait for the recount that is under way";
+        String remedy = "keep a copy of the data folders, and stop any node whose memory or disk is suspect";
         return List.of(new Cause("alarm", "totals", detail, remedy));
     }
 
@@ -129,25 +116,15 @@ final class Blockers {
         };
     }
 
-    private List<Cause> memory() {
-        String remedy = "restart it with a larger `--memory-mb`"
-                + (record.hasRoomForAGeneration()
-                        ? ", or add machines to its site with `tercet replan --config FILE`"
-                        : "");
-        return whereAllReplicas(record.newest(), Report::hasFilledItsBudget)
-                .map(node -> new Cause("node", node, "has filled its memory budget", remedy))
-                .toList();
-    }
-
     private List<Cause> disks() {
-        return whereAllReplicas(record.newest(), report -> report.diskFreeBytes() < fullDiskBytes)
+        return whereAllReplicas(report -> report.diskFreeBytes() < fullDiskBytes)
                 .map(node -> new Cause("node", node, "has filled its disk", "free some space on it, or enlarge it"))
                 .toList();
     }
 
     /** The live replicas of those parts in which every live replica has the trouble. */
-    private Stream<String> whereAllReplicas(Generation generation, Predicate<Report> trouble) {
-        return generation.allParts().stream()
+    private Stream<String> whereAllReplicas(Predicate<Report> trouble) {
+        return record.layout().allParts().stream()
                 .map(part -> record.replicas(part).stream()
                         .filter(peers::isAlive)
                         .flatMap(node -> peers.report(node).stream())
@@ -159,14 +136,14 @@ final class Blockers {
     /** The newest generation counts too, since T waits for it once the older one has stopped. */
     private List<Cause> deadParts() {
         List<Cause> causes = new ArrayList<>();
-        for (Generation generation : List.of(answering, record.newest())) {
-            for (Part part : generation.allParts()) {
-                List<String> replicas = record.replicas(part);
-                if (peers.isReachable(part.site()) && replicas.stream().noneMatch(peers::isAlive)) {
-                    String detail = "down, and part " + topology.nameOf(part.site(), part.index())
-                            + " has no other replica running";
-                    replicas.forEach(node -> causes.add(new Cause("node", node, detail, start(node))));
-                }
+
+        for (Part part : record.layout().allParts()) {
+            List<String> replicas = record.replicas(part);
+            if (peers.isReachable(record.layout().plan().home(part.duty()))
+                    && replicas.stream().noneMatch(peers::isAlive)) {
+                String detail = "down, and part " + topology.nameOf(part.duty(), part.index())
+                        + " has no other replica running";
+                replicas.forEach(node -> causes.add(new Cause("node", node, detail, start(node))));
             }
         }
         return causes;

@@ -1,6 +1,6 @@
 package dev.tercet.cluster;
 
-import dev.tercet.model.Generation;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
@@ -17,7 +17,6 @@ import java.util.stream.Stream;
  * @param version the registry's version of this document
  * @param firstEpoch every feed starts after this epoch
  * @param lives by site: how often it has been retired. A node must stop if this has changed since it joined.
- * @param generations oldest first
  */
 public record ClusterRecord(
         int format,
@@ -27,50 +26,47 @@ public record ClusterRecord(
         Topology topology,
         List<Integer> lives,
         List<Integer> retired,
-        List<Generation> generations,
+        Layout layout,
         List<Revocation> revocations) {
     public static final String KEY = "cluster";
-    public static final int FORMAT = 1;
-
-    private static final int MAX_GENERATIONS = 3;
+    public static final int FORMAT = 2;
 
     public ClusterRecord {
         revocations = Objects.requireNonNullElse(revocations, List.of());
     }
 
-    public static ClusterRecord first(long seed, long firstEpoch, Topology topology, Generation generation) {
+    /** The number of parts is the layout's from now on, whatever the nodes become. */
+    public static ClusterRecord first(long seed, long firstEpoch, Topology topology, Layout layout) {
         List<Integer> lives = Collections.nCopies(topology.sites().size(), 0);
+        Settings fixed = topology.settings()
+                .withParts(layout.parts(), topology.settings().shardsPerPart());
         return new ClusterRecord(
-                FORMAT, 0, seed, firstEpoch, topology, lives, List.of(), List.of(generation), List.of());
+                FORMAT, 0, seed, firstEpoch, topology.with(fixed), lives, List.of(), layout, List.of());
     }
 
-    /** The next version, with one more generation. */
-    public ClusterRecord with(Topology newTopology, List<Integer> nowRetired, Generation generation) {
+    /** The next version. */
+    public ClusterRecord with(Topology newTopology, List<Integer> nowRetired, Layout newLayout) {
         List<Integer> newLives = IntStream.range(0, sites())
                 .mapToObj(site -> lives.get(site) + (nowRetired.contains(site) && !isRetired(site) ? 1 : 0))
                 .toList();
-        List<Generation> all =
-                Stream.concat(generations.stream(), Stream.of(generation)).toList();
         return new ClusterRecord(
-                format, version + 1, seed, firstEpoch, newTopology, newLives, nowRetired, all, revocations);
+                format, version + 1, seed, firstEpoch, newTopology, newLives, nowRetired, newLayout, revocations);
     }
 
-    /** The next version, with the same generations. */
+    public ClusterRecord with(Layout newLayout) {
+        return with(topology, retired, newLayout);
+    }
+
+    /** The next version, with the same layout. */
     public ClusterRecord with(Topology newTopology) {
         return new ClusterRecord(
-                format, version + 1, seed, firstEpoch, newTopology, lives, retired, generations, revocations);
-    }
-
-    public ClusterRecord withoutGenerationsBefore(int id) {
-        List<Generation> kept =
-                generations.stream().filter(generation -> generation.id() >= id).toList();
-        return new ClusterRecord(format, version + 1, seed, firstEpoch, topology, lives, retired, kept, revocations);
+                format, version + 1, seed, firstEpoch, newTopology, lives, retired, layout, revocations);
     }
 
     public ClusterRecord revoking(List<Revocation> more) {
         List<Revocation> all =
                 Stream.concat(revocations.stream(), more.stream()).distinct().toList();
-        return new ClusterRecord(format, version + 1, seed, firstEpoch, topology, lives, retired, generations, all);
+        return new ClusterRecord(format, version + 1, seed, firstEpoch, topology, lives, retired, layout, all);
     }
 
     public Settings settings() {
@@ -85,48 +81,29 @@ public record ClusterRecord(
         return retired.contains(site);
     }
 
-    /** Whether it had parts at a retired site. It then cannot move T, and only answers until it is replaced. */
-    public boolean hasLostParts(Generation generation) {
-        return retired.stream().anyMatch(site -> generation.parts(site) > 0);
-    }
-
     /** Why no further site may be retired now, if that is so. */
     public Optional<String> obstacleToRetiring() {
         int left = sites() - retired.size() - 1;
         if (left < 2 || 2 * left <= sites()) {
             return Optional.of("too few sites would be left for two copies and a quorum");
         }
-        return hasLostParts(generations.getFirst())
-                ? Optional.of("the edges of the last retired site do not have two copies again yet")
-                : Optional.empty();
+        return Optional.empty();
     }
 
-    /** Whether an operator may start another recount. */
-    public boolean hasRoomForAGeneration() {
-        return generations.size() < MAX_GENERATIONS;
-    }
-
-    public Optional<Generation> generation(int id) {
-        return generations.stream().filter(generation -> generation.id() == id).findFirst();
-    }
-
-    public Generation newest() {
-        return generations.getLast();
-    }
-
-    /** The nodes that run the part. None once its generation has left the record. */
+    /** The nodes that hold the part. At each site, the first that is ready leads. */
     public List<String> replicas(Part part) {
-        return generation(part.generation())
-                .map(generation -> generation.replicas(part.site(), part.index()))
-                .orElse(List.of());
+        return layout.replicas(part);
     }
 
     public List<Part> partsOf(String node) {
-        return generations.stream()
-                .flatMap(generation -> generation.allParts().stream()
-                        .filter(part ->
-                                generation.replicas(part.site(), part.index()).contains(node)))
+        return layout.allParts().stream()
+                .filter(part -> replicas(part).contains(node))
                 .toList();
+    }
+
+    /** What operators call the part, such as oslo/1. */
+    public String nameOf(Part part) {
+        return topology.nameOf(part.duty(), part.index());
     }
 
     /** How many epochs span the given time, at least one. */

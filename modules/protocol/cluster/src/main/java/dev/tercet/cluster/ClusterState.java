@@ -1,6 +1,5 @@
 package dev.tercet.cluster;
 
-import dev.tercet.model.Generation;
 import dev.tercet.model.Homes;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
@@ -54,11 +53,6 @@ public final class ClusterState {
 
     public Progress progress() {
         return progress;
-    }
-
-    /** The generation that answers queries, or the newest one while the two documents are out of step. */
-    public Generation answering() {
-        return record.generation(progress.generation()).orElse(record.newest());
     }
 
     /** T as a stamp. {@link Progress#watermark} has it as an epoch. */

@@ -43,24 +43,13 @@ public final class Diagnosis {
     }
 
     public Kind kind() {
-        if (peers.isSettled()
-                && peers.missingSites().stream()
-                        .anyMatch(site -> state.answering().parts(site) > 0)) {
+        if (peers.isSettled() && !peers.missingSites().isEmpty()) {
             return Kind.SITE;
         }
         long gapEpochs = Math.abs(answering().counted() - state.progress().watermark());
         return gapEpochs > state.record().epochs(clusterTuning.publishingGapMillis) || hasLeaderlessLane()
                 ? Kind.ROLE
                 : Kind.SLOW;
-    }
-
-    /**
-     * Whether it is worth giving way to the generation that answers. It is not if one of its graphs is missing, nor if T
-     * has long stood still, whatever the reason.
-     */
-    public boolean canAdvance() {
-        return state.watermarkStillMillis() <= clusterTuning.stoppedMillis
-                && answering().counted() > 0;
     }
 
     /**
@@ -71,7 +60,7 @@ public final class Diagnosis {
     public List<Cause> causes(Topology configured) {
         List<Cause> blockers = blockers().all(configured);
         return blockers.isEmpty()
-                ? new SlowStages(tuning, state, peers, links, clock.nowMillis()).earliest(canAdvance())
+                ? new SlowStages(tuning, state, peers, links, clock.nowMillis()).earliest()
                 : blockers;
     }
 
@@ -93,7 +82,7 @@ public final class Diagnosis {
     }
 
     private Frontier answering() {
-        return new Frontier(peers, state.answering());
+        return new Frontier(peers, state.record().layout());
     }
 
     private Blockers blockers() {

@@ -1,6 +1,6 @@
 package dev.tercet.cluster;
 
-import dev.tercet.model.Generation;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +13,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** How far a generation has got, going by the reports of its live replicas. A part without any holds it at zero. */
-public record Frontier(Peers peers, Generation generation) {
+public record Frontier(Peers peers, Layout layout) {
     /** Every part has a tally that can answer at this epoch. */
     public long finished() {
         return slowestPart(peers::tallies, TallyReport::applied);
@@ -21,14 +21,16 @@ public record Frontier(Peers peers, Generation generation) {
 
     /** Every part has a tally, and a slice with its graph loaded, that have reached this epoch. */
     public long counted() {
-        return Math.min(finished(), slowestPart(peers::slices, slice -> slice.loading() ? 0 : slice.applied()));
+        return Math.min(
+                finished(),
+                slowestPart(peers::graphs, slice -> slice.state() == GraphReport.State.LOADING ? 0 : slice.applied()));
     }
 
     /** Every part at the site has a slice that has closed its triangles through this epoch. */
     public long closedAt(int site) {
-        return generation.allParts().stream()
-                .filter(part -> part.site() == site)
-                .mapToLong(part -> furthest(peers.slices(part), SliceReport::applied))
+        return layout.allParts().stream()
+                .filter(part -> part.duty() == site)
+                .mapToLong(part -> furthest(peers.graphs(part), GraphReport::applied))
                 .min()
                 .orElse(0);
     }
@@ -40,21 +42,21 @@ public record Frontier(Peers peers, Generation generation) {
 
     /** Every part has a first-seen log that is on disk through this epoch. */
     public long archived() {
-        return slowestPart(peers::slices, SliceReport::durable);
+        return slowestPart(peers::graphs, GraphReport::durable);
     }
 
     /** Like {@link #finished}, for the slower of the live replicas. */
     public long finishedByAll() {
         return LongStream.concat(
                         all(peers::tallies).mapToLong(TallyReport::applied),
-                        all(peers::slices).mapToLong(SliceReport::applied))
+                        all(peers::graphs).mapToLong(GraphReport::applied))
                 .min()
                 .orElse(0);
     }
 
     /** Some part has lost its totals on every live replica. By then, they have already waited for any that is down. */
     public boolean isStuck() {
-        return generation.allParts().stream()
+        return layout.allParts().stream()
                 .map(peers::tallies)
                 .anyMatch(replicas -> !replicas.isEmpty()
                         && replicas.stream()
@@ -63,12 +65,12 @@ public record Frontier(Peers peers, Generation generation) {
 
     /** Whether two of the generation's tallies disagree now, or ever have. */
     public boolean isDisputed(Progress progress) {
-        return progress.isDisputed(generation.id()) || hasDisagreement();
+        return progress.disputed() || hasDisagreement();
     }
 
     private boolean hasDisagreement() {
         return hasDisagreement(all(peers::tallies).toList())
-                || generation.allParts().stream()
+                || layout.allParts().stream()
                         .anyMatch(part -> hasDisagreement(
                                 peers.tallies(part).stream().map(From::report).toList()));
     }
@@ -84,7 +86,7 @@ public record Frontier(Peers peers, Generation generation) {
 
     /** The nodes whose tallies disagree with the most others. That is a hint for an operator, not proof. */
     public List<String> oddOnesOut() {
-        List<From<TallyReport>> tallies = generation.allParts().stream()
+        List<From<TallyReport>> tallies = layout.allParts().stream()
                 .flatMap(part -> peers.tallies(part).stream())
                 .toList();
         TreeMap<Long, Set<String>> byDisagreements = new TreeMap<>();
@@ -102,13 +104,13 @@ public record Frontier(Peers peers, Generation generation) {
     }
 
     private <T> Stream<T> all(Function<Part, List<From<T>>> replicas) {
-        return generation.allParts().stream()
+        return layout.allParts().stream()
                 .flatMap(part -> replicas.apply(part).stream())
                 .map(From::report);
     }
 
     private <T> long slowestPart(Function<Part, List<From<T>>> replicas, ToLongFunction<T> epoch) {
-        return generation.allParts().stream()
+        return layout.allParts().stream()
                 .mapToLong(part -> furthest(replicas.apply(part), epoch))
                 .min()
                 .orElse(0);

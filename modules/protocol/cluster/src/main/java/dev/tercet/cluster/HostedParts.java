@@ -4,22 +4,19 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
-import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps one replica of a role running for each part that this node hosts, and deletes those of replaced generations. */
+/** Keeps one replica of a role running for each part that this node hosts. */
 public final class HostedParts<R extends HostedParts.Replica> {
-    public static final String SLICES = "slices";
+    public static final String GRAPHS = "graphs";
+    public static final String TALLIES = "tallies";
 
-    private static final Pattern FOLDER_NAME = Pattern.compile("(\\d{1,9})-\\d+");
     private static final Logger LOG = LoggerFactory.getLogger(HostedParts.class);
 
     public interface Replica {
@@ -64,7 +61,6 @@ public final class HostedParts<R extends HostedParts.Replica> {
                 state.changed().await(() -> state.record().version() != record.version());
             }
         });
-        platform.scope().spawn("delete old " + role, this::keepDeletingOldGenerations);
     }
 
     /** Fails with NOT_READY if the part is not running here. */
@@ -105,58 +101,14 @@ public final class HostedParts<R extends HostedParts.Replica> {
     }
 
     private boolean isWanted(Part part) {
-        return state.record().generation(part.generation()).isPresent();
-    }
-
-    private void keepDeletingOldGenerations() {
-        Disk disk = platform.disk();
-        while (true) {
-            ClusterRecord record = state.record();
-            int running = supervised.size();
-            for (String name : platform.scheduler().offload(() -> disk.list(role))) {
-                String folder = role + "/" + name;
-                if (isOfReplacedGeneration(name) && !supervised.containsKey(folder)) {
-                    state.changed().await(this::isSuccessorVerified);
-                    platform.scheduler().offload(() -> disk.delete(folder));
-                }
-            }
-            state.changed().await(() -> state.record().version() != record.version() || supervised.size() != running);
-        }
-    }
-
-    /**
-     * A generation that the registry has yet to hear of means that the registry has lost its newest state. The folder may
-     * then hold the only edges that are left, and a new generation with its number must not write into it.
-     */
-    private boolean isOfReplacedGeneration(String name) {
-        Matcher parsed = FOLDER_NAME.matcher(name);
-        if (!parsed.matches()) {
-            return false;
-        }
-        int generation = Integer.parseInt(parsed.group(1));
-        ClusterRecord record = state.record();
-        if (generation > record.newest().id()) {
-            throw platform.scheduler()
-                    .halt(role + "/" + name + " is newer than any generation in the registry, which has lost data");
-        }
-        return generation < record.generations().getFirst().id();
-    }
-
-    /** Checked at the moment of deletion, since this node may have been away ever since the switch. */
-    private boolean isSuccessorVerified() {
-        Progress progress = state.progress();
-        return state.record()
-                .generation(progress.generation())
-                .filter(answering -> answering.allParts().stream()
-                        .allMatch(part -> peers.hasVerifiedCopy(part, progress.archived())))
-                .isPresent();
+        return state.record().replicas(part).contains(state.self());
     }
 
     private String folder(Part part) {
         return folder(role, part);
     }
 
-    static String folder(String role, Part part) {
-        return role + "/" + part.generation() + "-" + part.index();
+    public static String folder(String role, Part part) {
+        return role + "/" + part.duty() + "-" + part.index();
     }
 }

@@ -1,7 +1,5 @@
 package dev.tercet.cluster;
 
-import dev.tercet.model.Generation;
-import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
 import java.util.function.LongSupplier;
@@ -50,16 +48,6 @@ public final class MemoryBudget {
             state.changed().fire();
             state.changed().await(() -> !hasUsed(1));
         }
-    }
-
-    /** Returns when the generation's graphs on this node must be evicted. */
-    public void awaitEviction(Generation generation) {
-        state.changed().await(() -> {
-            ClusterRecord record = state.record();
-            return record.newest().id() > generation.id()
-                    && hasUsed(record.hasLostParts(generation) ? EARLY_EVICTION_SHARE : 1);
-        });
-        counters.increment(Counter.GRAPH_EVICTIONS);
     }
 
     private boolean isRecent(long epoch) {

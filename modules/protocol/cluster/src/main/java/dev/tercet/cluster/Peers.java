@@ -134,17 +134,17 @@ public final class Peers {
                 .findFirst();
     }
 
-    /** The newest epoch that some slice or answer has taken from all the lanes. */
+    /** The newest epoch that some graph or answer has taken from all the lanes. */
     public long readFromLanesThrough() {
         return heard.values().stream()
-                .flatMap(last -> last.report.slices().stream())
-                .mapToLong(SliceReport::deduplicated)
+                .flatMap(last -> last.report.graphs().stream())
+                .mapToLong(GraphReport::logged)
                 .reduce(state.progress().watermark(), Math::max);
     }
 
     /** From the part's live replicas. */
-    public List<From<SliceReport>> slices(Part part) {
-        return fromReplicas(part, Report::slices, SliceReport::part);
+    public List<From<GraphReport>> graphs(Part part) {
+        return fromReplicas(part, Report::graphs, GraphReport::part);
     }
 
     /** From the part's live replicas. */
@@ -152,12 +152,12 @@ public final class Peers {
         return fromReplicas(part, Report::tallies, TallyReport::part);
     }
 
-    /** Whether a live replica has the part's first-seen log on disk through the epoch, and has read it back. */
+    /** Whether a live replica has the part's graph on disk through the epoch, and has read it back. */
     public boolean hasVerifiedCopy(Part part, long epoch) {
-        String folder = HostedParts.folder(HostedParts.SLICES, part);
-        return slices(part).stream()
-                .filter(slice -> slice.report().durable() >= epoch)
-                .flatMap(slice -> report(slice.node()).stream())
+        String folder = HostedParts.folder(HostedParts.GRAPHS, part);
+        return graphs(part).stream()
+                .filter(graph -> graph.report().durable() >= epoch)
+                .flatMap(graph -> report(graph.node()).stream())
                 .anyMatch(report -> report.isVerified(folder));
     }
 

@@ -21,7 +21,7 @@ public record Report(
         long sequence,
         List<LaneReport> lanes,
         List<LaneWait> laneWaits,
-        List<SliceReport> slices,
+        List<GraphReport> graphs,
         List<TallyReport> tallies,
         List<Scrubber.Result> scrubbed,
         long memoryBudgetBytes,
@@ -38,17 +38,7 @@ public record Report(
     public record SiteSummary(List<String> downNodes, List<Integer> roundTripsMillis) {}
 
     public long memoryBytes() {
-        return memoryBytes(slices, tallies);
-    }
-
-    public long memoryBytes(int generation) {
-        return memoryBytes(
-                slices.stream()
-                        .filter(slice -> slice.part().generation() == generation)
-                        .toList(),
-                tallies.stream()
-                        .filter(tally -> tally.part().generation() == generation)
-                        .toList());
+        return memoryBytes(graphs, tallies);
     }
 
     /** If so, whatever is catching up on the node has stopped, for lack of memory. */
@@ -61,8 +51,8 @@ public record Report(
         return scrubbed.stream().noneMatch(result -> result.name().equals(name) && result.problem() != null);
     }
 
-    static long memoryBytes(List<SliceReport> slices, List<TallyReport> tallies) {
-        return slices.stream().mapToLong(SliceReport::memoryBytes).sum()
+    static long memoryBytes(List<GraphReport> graphs, List<TallyReport> tallies) {
+        return graphs.stream().mapToLong(GraphReport::memoryBytes).sum()
                 + tallies.stream().mapToLong(TallyReport::memoryBytes).sum();
     }
 

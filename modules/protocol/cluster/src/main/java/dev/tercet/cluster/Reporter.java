@@ -18,7 +18,7 @@ public final class Reporter {
     private final int boot;
     private Supplier<List<LaneReport>> lanes = List::of;
     private Supplier<List<LaneWait>> laneWaits = List::of;
-    private Supplier<List<SliceReport>> slices = List::of;
+    private Supplier<List<GraphReport>> graphs = List::of;
     private Supplier<List<TallyReport>> tallies = List::of;
     private long sequence;
     private long diskFreeBytes = Long.MAX_VALUE;
@@ -41,8 +41,8 @@ public final class Reporter {
         laneWaits = supplier;
     }
 
-    public void slices(Supplier<List<SliceReport>> supplier) {
-        slices = supplier;
+    public void graphs(Supplier<List<GraphReport>> supplier) {
+        graphs = supplier;
     }
 
     public void tallies(Supplier<List<TallyReport>> supplier) {
@@ -50,7 +50,7 @@ public final class Reporter {
     }
 
     long memoryBytes() {
-        return Report.memoryBytes(slices.get(), tallies.get());
+        return Report.memoryBytes(graphs.get(), tallies.get());
     }
 
     void watchDisk() {
@@ -74,7 +74,7 @@ public final class Reporter {
                 ++sequence,
                 ownLanes,
                 laneWaits.get(),
-                slices.get(),
+                graphs.get(),
                 tallies.get(),
                 scrubber.results(),
                 platform.memoryBytes(),

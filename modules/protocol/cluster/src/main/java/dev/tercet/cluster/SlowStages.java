@@ -1,7 +1,6 @@
 package dev.tercet.cluster;
 
 import dev.tercet.api.Status.Cause;
-import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.tuning.Tuning;
@@ -20,7 +19,6 @@ final class SlowStages {
     private final LinkHealth links;
     private final ClusterRecord record;
     private final Topology topology;
-    private final Generation answering;
     private final long expectedEpoch;
     private final long congestedExtraMillis;
 
@@ -29,36 +27,17 @@ final class SlowStages {
         this.links = links;
         this.record = state.record();
         this.topology = record.topology();
-        this.answering = state.answering();
         this.expectedEpoch = record.settings().epochAt(nowMillis - tuning.cluster().stageBehindMillis);
         this.congestedExtraMillis = tuning.cluster().congestedExtraMillis;
     }
 
     /** Only the earliest stage is named, since the later ones merely wait for it. */
-    List<Cause> earliest(boolean answeringCanAdvance) {
-        return Stream.<Supplier<List<Cause>>>of(
-                        this::retirement, this::lanes, () -> recount(answeringCanAdvance), this::linksAndParts)
+    List<Cause> earliest() {
+        return Stream.<Supplier<List<Cause>>>of(this::lanes, this::linksAndParts)
                 .map(Supplier::get)
                 .filter(found -> !found.isEmpty())
                 .findFirst()
                 .orElse(List.of(new Cause("quorum", "registry", "the counts are ready, but T is not being published")));
-    }
-
-    private List<Cause> retirement() {
-        return record.retired().stream()
-                .filter(site -> answering.parts(site) > 0)
-                .map(site -> new Cause("site", topology.siteName(site), "retired; the other sites are recounting"))
-                .toList();
-    }
-
-    private List<Cause> recount(boolean answeringCanAdvance) {
-        int newest = record.newest().id();
-        return newest == answering.id() || answeringCanAdvance
-                ? List.of()
-                : List.of(new Cause(
-                        "recount",
-                        "generation " + newest,
-                        "is catching up, and generation " + answering.id() + " has stopped"));
     }
 
     private List<Cause> lanes() {
@@ -78,7 +57,7 @@ final class SlowStages {
     }
 
     private List<Cause> linksAndParts() {
-        List<Cause> parts = behind(peers::slices, SliceReport::applied, "slice");
+        List<Cause> parts = behind(peers::graphs, GraphReport::applied, "graph");
         if (parts.isEmpty()) {
             parts = behind(peers::tallies, TallyReport::applied, "tally");
         }
@@ -89,8 +68,8 @@ final class SlowStages {
 
     private <T> List<Cause> behind(Function<Part, List<From<T>>> replicas, ToLongFunction<T> applied, String role) {
         List<Cause> causes = new ArrayList<>();
-        for (Part part : answering.allParts()) {
-            String what = "the " + role + " of part " + topology.nameOf(part.site(), part.index());
+        for (Part part : record.layout().allParts()) {
+            String what = "the " + role + " of part " + topology.nameOf(part.duty(), part.index());
             Optional<From<T>> best = replicas.apply(part).stream()
                     .max(Comparator.comparingLong(replica -> applied.applyAsLong(replica.report())));
             if (best.isEmpty()) {

@@ -4,27 +4,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.fakes.Topologies;
-import dev.tercet.model.Generation;
 import dev.tercet.model.Json;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Plan;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The registry's documents outlive every release, so a renamed field must not go unnoticed. */
 class DocumentFormatTest {
     @Test
     void progress() {
-        assertFormat(new Progress(9, 18_000_000_000L, 2, 17_999_999_900L, Map.of(2, 17_999_999_990L), List.of(1)), """
+        assertFormat(new Progress(9, 18_000_000_000L, 17_999_999_900L, true), """
                 {"version":9,"watermark":18000000000,"generation":2,"archived":17999999900,
                  "tallied":{"2":17999999990},"disputed":[1]}""");
     }
 
     @Test
     void clusterRecord() {
-        Plan plan = new Plan(List.of(0, 0, 1, 1), List.of(7L, 7L), List.of(0, 1), List.of(List.of(1), List.of(0)));
-        Generation generation = new Generation(0, plan, List.of(List.of(List.of("a-1")), List.of(List.of("b-1"))));
-        ClusterRecord record = ClusterRecord.first(42, 0, Topologies.of(2, 1), generation)
+        Plan plan = new Plan(List.of(0, 0, 1, 1), List.of(0, 1), List.of(1, 0), List.of(List.of(1), List.of(0)));
+        Layout layout = new Layout(plan, List.of(List.of(List.of("a-1")), List.of(List.of("b-1"))));
+        ClusterRecord record = ClusterRecord.first(42, 0, Topologies.of(2, 1), layout)
                 .revoking(List.of(new Revocation("id", null), new Revocation("nils", 5L)));
         assertFormat(record, """
                 {"format":1,"version":1,"seed":42,"first_epoch":0,

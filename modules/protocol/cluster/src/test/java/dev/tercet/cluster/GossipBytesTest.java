@@ -7,21 +7,20 @@ import dev.tercet.platform.Scrubber;
 import dev.tercet.platform.Wire;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Gossip is positional, so adding or moving a field breaks a rolling upgrade. These bytes make that a decision. */
 class GossipBytesTest {
     @Test
     void news() {
-        Part part = new Part(1, 2, 3);
+        Part part = new Part(2, 3);
         Report report = new Report(
                 "a-1",
                 1,
                 2,
                 List.of(new LaneReport(0, 1, 2, 3, 4, 5, "b-1", true)),
                 List.of(new LaneWait(1, 0, List.of("b-2"), false)),
-                List.of(new SliceReport(part, 4, 5, 6, false, 7, 8)),
+                List.of(new GraphReport(part, GraphReport.State.READY, 4, 5, 6, 7, 8, 9, 10)),
                 List.of(new TallyReport(part, 4, 5, true, 6, new byte[] {7, 8, 9, 10})),
                 List.of(new Scrubber.Result("slices/1-3", 1, 2, "damaged")),
                 3,
@@ -32,7 +31,7 @@ class GossipBytesTest {
                 8,
                 List.of(1),
                 new Report.SiteSummary(List.of("a-2"), List.of(0, 40)));
-        Progress progress = new Progress(1, 2, 3, 4, Map.of(3, 5L), List.of(2));
+        Progress progress = new Progress(1, 2, 4, true);
         assertBytes(new Gossip.News("a-1", 0, 7, progress, List.of(report)), """
                 9f63612d310007bf6776657273696f6e016977617465726d61726b026a67656e65726174696f6e036861726368697665
                 64046774616c6c696564bf0305ff6864697370757465648102ff819f63612d310102819f00010203040563622d31f5ff

@@ -3,7 +3,7 @@ package dev.tercet.cluster;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
-import dev.tercet.model.Generation;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
@@ -26,7 +26,7 @@ final class Gossipers implements AutoCloseable {
     Gossipers(int sites, int nodesPerSite, Map<String, Long> clockOffsets) {
         Topology topology = Topologies.of(sites, nodesPerSite);
         world = new World(5, topology);
-        record = ClusterRecord.first(1, 0, topology, new Generation(0, null, Collections.nCopies(sites, List.of())));
+        record = ClusterRecord.first(1, 0, topology, new Layout(null, Collections.nCopies(sites, List.of())));
         for (Machine machine : world.machines()) {
             machine.setClockOffset(clockOffsets.getOrDefault(machine.name(), 0L));
             boot(machine.name());
@@ -53,7 +53,7 @@ final class Gossipers implements AutoCloseable {
     }
 
     void retire(int site) {
-        record = record.with(record.topology(), List.of(site), record.newest());
+        record = record.with(record.topology(), List.of(site), record.layout());
         running()
                 .forEach(node -> world.machine(node.state().self())
                         .run(() -> node.state().learn(record)));

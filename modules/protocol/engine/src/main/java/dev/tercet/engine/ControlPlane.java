@@ -36,10 +36,9 @@ final class ControlPlane implements Operations {
         RecordEditor editor = new RecordEditor(platform, state);
         redundancy = new Redundancy(state, peers, membership.links(), lateMillis);
         page = new StatusPage(lateMillis, configured, membership, redundancy, lanes::shortages);
-        changes = new PlanChanges(editor, new RecountBudget(platform, peers, answers));
+        changes = new PlanChanges(editor);
         tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);
         revocations = new Revocations(state, clock, editor);
-        platform.scope().spawn("housekeeper", new Housekeeper(platform, state, peers)::run);
         platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page::status)::run);
         platform.scope().spawn("token watch", revocations::follow);
     }
@@ -55,7 +54,6 @@ final class ControlPlane implements Operations {
         return progress.watermark() > state.record().firstEpoch()
                 && clock.isKnown()
                 && state.record().partsOf(state.self()).stream()
-                        .filter(part -> part.generation() == progress.generation())
                         .allMatch(part -> redundancy.isCurrent(part, state.self()));
     }
 

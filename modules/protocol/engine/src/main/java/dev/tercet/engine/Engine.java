@@ -14,7 +14,6 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.RetryingDisk;
 import dev.tercet.platform.Scrubber;
 import dev.tercet.query.Answerer;
-import dev.tercet.slice.Slices;
 import dev.tercet.tally.Tallies;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,6 @@ public final class Engine {
         Feeds feeds = new Feeds(platform, membership);
         lanes = new Lanes(platform, membership, feeds);
         lanes.start();
-        new Slices(platform, membership, feeds).start();
         new Tallies(platform, membership, feeds).start();
         answerer = new Answerer(platform, membership);
         control = new ControlPlane(platform, configured, membership, lanes, answerer);

@@ -4,8 +4,8 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Generation;
 import dev.tercet.model.Json;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -95,8 +95,7 @@ final class Joiner {
                     ErrorCode.CONFLICT,
                     "the data folder belongs to " + onDisk.get() + ", which the registry does not know");
         }
-        Generation first =
-                scheduler.offload(() -> Planner.generation(0, configured, Set.of(), Traffic.expected(configured)));
+        Layout first = scheduler.offload(() -> Planner.layout(configured, Set.of(), Traffic.expected(configured)));
         ClusterRecord record = ClusterRecord.first(scheduler.random().nextLong(), 0, configured, first);
         if (scheduler.await(platform.registry().write(ClusterRecord.KEY, Json.write(record), Registry.ABSENT))) {
             LOG.info("Founded a cluster of {} sites", record.sites());
@@ -104,6 +103,13 @@ final class Joiner {
     }
 
     private void check(ClusterRecord record, Optional<Owner> onDisk) {
+        if (record.format() < ClusterRecord.FORMAT) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "the cluster has format " + record.format()
+                            + ", whose graph this release cannot read; run the release"
+                            + " that wrote it, or found a new cluster on empty folders and send the records again");
+        }
         if (record.format() > ClusterRecord.FORMAT) {
             throw new TercetException(
                     ErrorCode.CONFLICT, "the cluster has format " + record.format() + "; upgrade this node");

@@ -5,8 +5,6 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
-import dev.tercet.planner.Traffic;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,11 +16,9 @@ final class PlanChanges {
     private static final Logger LOG = LoggerFactory.getLogger(PlanChanges.class);
 
     private final RecordEditor editor;
-    private final RecountBudget budget;
 
-    PlanChanges(RecordEditor editor, RecountBudget budget) {
+    PlanChanges(RecordEditor editor) {
         this.editor = editor;
-        this.budget = budget;
     }
 
     void retire(String siteName) {
@@ -37,7 +33,7 @@ final class PlanChanges {
             List<Integer> retired = Stream.concat(record.retired().stream(), Stream.of(site))
                     .sorted()
                     .toList();
-            return editor.withGeneration(record, retired);
+            return record.with(record.topology(), retired, record.layout());
         });
         LOG.info("Site {} is retired", siteName);
     }
@@ -47,7 +43,7 @@ final class PlanChanges {
             int site = record.topology().site(siteName);
             List<Integer> retired =
                     record.retired().stream().filter(other -> other != site).toList();
-            return record.isRetired(site) ? editor.withGeneration(record, retired) : record;
+            return record.isRetired(site) ? record.with(record.topology(), retired, record.layout()) : record;
         });
     }
 
@@ -58,9 +54,8 @@ final class PlanChanges {
      * @param measured records by site and class
      */
     int replan(@Nullable Topology wanted, long[][] measured) {
-        return editor.change(record -> replanned(record, wanted == null ? record.topology() : wanted, measured))
-                .newest()
-                .id();
+        editor.change(record -> replanned(record, wanted == null ? record.topology() : wanted, measured));
+        return 0;
     }
 
     private ClusterRecord replanned(ClusterRecord record, Topology wanted, long[][] measured) {
@@ -68,12 +63,7 @@ final class PlanChanges {
         if (!record.topology().nodesMovedIn(wanted).isEmpty()) {
             return moved(record, wanted);
         }
-        refuseIf(!record.hasRoomForAGeneration(), "earlier changes of plan are still under way");
-        budget.check(record, wanted);
-        boolean hasTraffic =
-                Arrays.stream(measured).flatMapToLong(Arrays::stream).sum() > 0;
-        Traffic traffic = hasTraffic ? Traffic.measured(measured) : Traffic.expected(wanted);
-        return editor.withGeneration(record, wanted, record.retired(), traffic);
+        return record.with(wanted);
     }
 
     /** New addresses move no data, so they need no recount, and no room for one. */

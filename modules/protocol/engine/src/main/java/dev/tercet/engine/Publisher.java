@@ -5,7 +5,6 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Frontier;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
-import dev.tercet.model.Generation;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -15,12 +14,7 @@ import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.EngineTuning;
 import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,10 +64,9 @@ final class Publisher {
         Registry registry = platform.registry();
         try {
             if (scheduler.await(registry.write(Progress.KEY, Json.write(next), present.registryVersion()))) {
-                if (next.generation() > state.progress().generation()) {
-                    LOG.info("Generation {} has caught up and now answers", next.generation());
+                if (next.disputed() && !present.disputed()) {
+                    noteDispute();
                 }
-                next.disputed().stream().filter(id -> !present.isDisputed(id)).forEach(this::noteDispute);
                 if (present.version() != ownVersion && rank() > 0) {
                     platform.counters().increment(Counter.PUBLISHER_FAILOVERS);
                 }
@@ -89,60 +82,27 @@ final class Publisher {
         }
     }
 
-    private void noteDispute(int id) {
+    private void noteDispute() {
         platform.counters().increment(Counter.TALLY_DISPUTES);
         LOG.error(
-                "Tallies of generation {} disagree, so it gives no more answers. The odd ones out are on {}",
-                id,
-                state.record()
-                        .generation(id)
-                        .map(disputed -> new Frontier(peers, disputed).oddOnesOut())
-                        .orElse(List.of()));
+                "Tallies disagree, so there are no more answers. The odd ones out are on {}",
+                new Frontier(peers, state.record().layout()).oddOnesOut());
     }
 
     private Optional<Progress> next(Progress present) {
         ClusterRecord record = state.record();
-        Frontier answering = null;
-        Map<Integer, Long> tallied = new TreeMap<>(present.tallied());
-        Set<Integer> disputed = new TreeSet<>(present.disputed());
-        for (Generation generation : record.generations()) {
-            Frontier frontier = new Frontier(peers, generation);
-            if (generation.id() == present.generation() || answering != null && hasCaughtUp(frontier, present)) {
-                answering = frontier;
-            }
-            tallied.merge(generation.id(), frontier.tallied(), Math::max);
-            if (frontier.isDisputed(present)) {
-                disputed.add(generation.id());
-            }
-        }
-        if (answering == null) {
-            return Optional.empty();
-        }
-        int id = answering.generation().id();
-        tallied.keySet().removeIf(other -> other < id);
-        disputed.removeIf(other -> record.generation(other).isEmpty() && other < id);
-        long watermark =
-                disputed.contains(id) ? present.watermark() : Math.max(present.watermark(), answering.finished());
+        Frontier frontier = new Frontier(peers, record.layout());
+        boolean disputed = frontier.isDisputed(present);
+        long watermark = disputed || !peers.missingSites().isEmpty()
+                ? present.watermark()
+                : Math.max(present.watermark(), frontier.finished());
         long archived = Math.max(
-                present.archived(), Math.min(watermark, answering.archived()) - record.epochs(tuning.laneSlackMillis));
-        Progress next = new Progress(present.version(), watermark, id, archived, tallied, List.copyOf(disputed));
-        return next.equals(present)
+                present.archived(),
+                Math.min(watermark, Math.min(frontier.tallied(), frontier.archived()))
+                        - record.epochs(tuning.laneSlackMillis));
+        return new Progress(present.version(), watermark, archived, disputed).equals(present)
                 ? Optional.empty()
-                : Optional.of(new Progress(present.version() + 1, watermark, id, archived, tallied, next.disputed()));
-    }
-
-    /** Once it answers, the older generations are deleted, so it must hold all that the lanes no longer do. */
-    private boolean hasCaughtUp(Frontier frontier, Progress present) {
-        return frontier.finished() >= Math.max(1, present.watermark())
-                && frontier.archived() >= present.archived()
-                && !shouldWaitForReplicas(frontier, present.watermark())
-                && !frontier.isDisputed(present);
-    }
-
-    /** Slower replicas are waited for only while the older generation keeps T moving. */
-    private boolean shouldWaitForReplicas(Frontier frontier, long watermark) {
-        long slack = state.record().epochs(tuning.replicaSlackMillis);
-        return frontier.finishedByAll() < watermark - slack && frontier.finished() < watermark + slack;
+                : Optional.of(new Progress(present.version() + 1, watermark, archived, disputed));
     }
 
     /** How many reachable sites are more central than this one. */

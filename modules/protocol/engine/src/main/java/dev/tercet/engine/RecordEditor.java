@@ -2,16 +2,10 @@ package dev.tercet.engine;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
-import dev.tercet.model.Generation;
 import dev.tercet.model.Json;
-import dev.tercet.model.Topology;
-import dev.tercet.planner.Planner;
-import dev.tercet.planner.Traffic;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
-import java.util.List;
-import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 
 /** Changes the {@link ClusterRecord} in the registry, by compare-and-set. */
@@ -38,16 +32,5 @@ final class RecordEditor {
                 return next;
             }
         }
-    }
-
-    /** For use in an edit: adds a generation that is planned for the traffic that the configuration expects. */
-    ClusterRecord withGeneration(ClusterRecord record, List<Integer> retired) {
-        return withGeneration(record, record.topology(), retired, Traffic.expected(record.topology()));
-    }
-
-    ClusterRecord withGeneration(ClusterRecord record, Topology topology, List<Integer> retired, Traffic traffic) {
-        Generation generation = scheduler.offload(
-                () -> Planner.generation(record.newest().id() + 1, topology, new TreeSet<>(retired), traffic));
-        return record.with(topology, retired, generation);
     }
 }

@@ -32,7 +32,7 @@ final class Redundancy {
     /** Whether the node's slice and tally of the part have reached T, give or take the usual jitter. */
     boolean isCurrent(Part part, String node) {
         long needed = state.progress().watermark() - state.record().epochs(lateMillis);
-        return peers.slices(part).stream()
+        return peers.graphs(part).stream()
                         .anyMatch(slice ->
                                 slice.node().equals(node) && slice.report().applied() >= needed)
                 && peers.tallies(part).stream()
@@ -43,7 +43,7 @@ final class Redundancy {
     /** Counting runs ahead of the disk, and the lanes are trimmed as soon as either replica has synced. */
     private boolean isOnDisk(Part part, String node) {
         long needed = state.progress().archived() - state.record().epochs(lateMillis);
-        return peers.slices(part).stream()
+        return peers.graphs(part).stream()
                 .anyMatch(slice -> slice.node().equals(node) && slice.report().durable() >= needed);
     }
 
@@ -73,15 +73,11 @@ final class Redundancy {
     private List<String> parts() {
         ClusterRecord record = state.record();
         List<String> repairs = new ArrayList<>();
-        for (Part part : state.answering().allParts()) {
-            String name = "part " + record.topology().nameOf(part.site(), part.index());
-            if (record.isRetired(part.site())) {
-                repairs.add(name + " is being recounted at the other sites");
-                continue;
-            }
+        for (Part part : record.layout().allParts()) {
+            String name = "part " + record.topology().nameOf(part.duty(), part.index());
             for (String node : record.replicas(part)) {
                 if (!peers.isAlive(node)) {
-                    String absence = peers.isReachable(part.site()) ? "down" : "out of reach";
+                    String absence = peers.isReachable(record.topology().siteOf(node)) ? "down" : "out of reach";
                     repairs.add(node + " is " + absence + ", and with it a copy of " + name);
                 } else if (!isCurrent(part, node)) {
                     repairs.add(node + " is catching up on " + name);
@@ -90,9 +86,8 @@ final class Redundancy {
                 }
             }
         }
-        if (state.progress().isDisputed(record.newest().id())) {
-            repairs.add(
-                    "the tallies of generation " + record.newest().id() + " disagree; recount with `tercet replan`");
+        if (state.progress().disputed()) {
+            repairs.add("the tallies disagree");
         }
         return repairs;
     }

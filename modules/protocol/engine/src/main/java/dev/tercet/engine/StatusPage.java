@@ -6,11 +6,11 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Diagnosis;
 import dev.tercet.cluster.Frontier;
+import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
-import dev.tercet.cluster.SliceReport;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Scrubber;
@@ -52,7 +52,6 @@ final class StatusPage {
 
     Status status() {
         ClusterRecord record = state.record();
-        int generation = state.progress().generation();
         long now = clock.nowMillis();
         Status.State freshness = freshness();
         List<String> repairs = redundancy.repairs();
@@ -77,8 +76,7 @@ final class StatusPage {
                 repairs.isEmpty(),
                 repairs,
                 shortages(),
-                generation,
-                record.newest().id() > generation ? record.newest().id() : null,
+                List.of(),
                 sites,
                 nodes,
                 buffers,
@@ -115,7 +113,7 @@ final class StatusPage {
                 peers.isReachable(site),
                 record.isRetired(site),
                 record.settings().stampOf(sealed),
-                record.settings().stampOf(new Frontier(peers, state.answering()).closedAt(site)));
+                record.settings().stampOf(new Frontier(peers, record.layout()).closedAt(site)));
     }
 
     private Status.Node node(String name, String site, long now) {
@@ -126,9 +124,8 @@ final class StatusPage {
         List<String> roles = Stream.concat(
                         report.lanes().stream()
                                 .map(lane -> "lane " + state.record().topology().nameOf(lane.site(), lane.index())),
-                        report.slices().stream()
-                                .map(slice -> "part " + slice.part().index() + " of generation "
-                                        + slice.part().generation()))
+                        report.graphs().stream()
+                                .map(graph -> "part " + state.record().nameOf(graph.part())))
                 .toList();
         long lagMillis = report.tallies().stream()
                 .mapToLong(tally -> now - state.record().settings().stampOf(tally.applied()))
@@ -144,7 +141,7 @@ final class StatusPage {
                 report.memoryBudgetBytes(),
                 report.diskFreeBytes(),
                 report.clockSkewMillis(),
-                report.slices().stream().mapToLong(SliceReport::work).sum(),
+                report.graphs().stream().mapToLong(GraphReport::work).sum(),
                 report.scrubbed().stream().map(result -> scrub(result, now)).toList());
     }
 

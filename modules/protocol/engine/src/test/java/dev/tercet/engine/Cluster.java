@@ -161,8 +161,7 @@ final class Cluster implements AutoCloseable {
 
     void awaitWhole(int generation) {
         await(
-                status ->
-                        status.generation() == generation && status.redundant() && status.state() == Status.State.FRESH,
+                status -> status.moves().isEmpty() && status.redundant() && status.state() == Status.State.FRESH,
                 120_000);
     }
 

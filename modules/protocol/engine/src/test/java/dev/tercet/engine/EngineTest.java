@@ -236,7 +236,7 @@ class EngineTest {
         for (int seconds = 0;
                 seconds < 120
                         && (status == null
-                                || status.generation() < id
+                                || !status.moves().isEmpty()
                                 || !status.redundant()
                                 || status.state() != Status.State.FRESH);
                 seconds++) {
@@ -244,7 +244,7 @@ class EngineTest {
             status = world.machine("a-1")
                     .call(() -> engines.get("a-1").operations().status());
         }
-        assertThat(status.generation()).isEqualTo(id);
+        assertThat(status.moves().size()).isEqualTo(id);
         assertThat(status.repairs()).isEmpty();
     }
 

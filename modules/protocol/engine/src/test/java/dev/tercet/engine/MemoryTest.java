@@ -47,7 +47,7 @@ class MemoryTest {
         restartWith(graphBytes * 10 / 7, world.machines());
         loseAndRetireSiteC();
 
-        watchUntil(status -> status.generation() == 1);
+        watchUntil(status -> status.moves().isEmpty());
 
         assertThat(peakShare).as("ingest is refused from 0.9").isLessThan(0.9);
         cluster.grow(5);
@@ -70,7 +70,7 @@ class MemoryTest {
         watchUntil(status -> isHeldByMemoryAt(status, "b-1"));
 
         assertThat(peakShare).isLessThan(MAX_SHARE);
-        assertThat(cluster.status().generation()).isZero();
+        assertThat(cluster.status().moves().size()).isZero();
         cluster.assertExact();
         assertThatThrownBy(() -> cluster.listTriangles("a-1", 1)).hasMessageContaining("has let go of its graph");
 
@@ -79,7 +79,7 @@ class MemoryTest {
 
         // One replica is enough.
         restartWith(2 * graphBytes, List.of(world.machine("b-2")));
-        watchUntil(status -> status.generation() == 1 && status.state() == Status.State.FRESH);
+        watchUntil(status -> status.moves().isEmpty() && status.state() == Status.State.FRESH);
         cluster.assertExact();
     }
 
@@ -91,7 +91,7 @@ class MemoryTest {
         watchUntil(status -> isHeldByMemoryAt(status, "b-1"));
 
         addNodesToSiteB(budgetBytes);
-        watchUntil(status -> status.generation() == 2);
+        watchUntil(status -> status.moves().isEmpty());
 
         assertThat(peakShare).isLessThan(MAX_SHARE);
         cluster.awaitWhole(2);
@@ -108,7 +108,7 @@ class MemoryTest {
                 .hasMessageContaining("no room");
 
         addNodesToSiteB(budgetBytes);
-        watchUntil(status -> status.generation() == 1 && status.shortages().isEmpty());
+        watchUntil(status -> status.moves().isEmpty() && status.shortages().isEmpty());
 
         assertThat(peakShare).isLessThan(MAX_SHARE);
         cluster.awaitWhole(1);
@@ -124,7 +124,7 @@ class MemoryTest {
         world.machine("c-2").wipe();
         cluster.start(world.machine("c-2"));
 
-        watchUntil(status -> status.generation() == 1);
+        watchUntil(status -> status.moves().isEmpty());
 
         assertThat(peakShare).isLessThan(MAX_SHARE);
         cluster.assertExact();
@@ -147,7 +147,7 @@ class MemoryTest {
         world.runFor(15_000);
         world.machines().forEach(machine -> machine.setSlowness(1));
 
-        cluster.await(status -> status.generation() == 1, 15_000);
+        cluster.await(status -> status.moves().isEmpty(), 15_000);
         cluster.assertExact();
     }
 
@@ -163,7 +163,7 @@ class MemoryTest {
 
         world.runFor(25_000);
         cluster.operate(operations -> operations.replan(null));
-        watchUntil(status -> status.generation() == 1);
+        watchUntil(status -> status.moves().isEmpty());
         assertThat(peakShare).as("ingest is refused from 0.9").isLessThan(0.9);
     }
 

@@ -9,8 +9,6 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Registry;
-import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,7 +21,7 @@ class OldAgeTest {
     @ValueSource(longs = {1L << 31, 1L << 32})
     void theWatermarkGoesOnWhenTheRegistrysVersionWraps(long writes) {
         try (Cluster cluster = new Cluster()) {
-            Progress old = new Progress(writes - 150, 0, 0, 0, Map.of(), List.of());
+            Progress old = new Progress(writes - 150, 0, 0, false);
             cluster.world.putDocument(Progress.KEY, new Registry.Document(old.registryVersion(), Json.write(old)));
             cluster.startAll().assertExact();
             assertThat(published(cluster)).isLessThan(writes - 2);

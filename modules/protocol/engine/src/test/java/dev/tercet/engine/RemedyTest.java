@@ -142,7 +142,7 @@ class RemedyTest {
                 .hasMessageContaining("only the addresses");
         cluster.operate(operations -> operations.replan(moved));
         assertThat(cluster.status().heldBackBy()).extracting(Status.Cause::kind).containsExactly("site");
-        assertThat(cluster.status().nextGeneration()).isNull();
+        assertThat(cluster.status().moves()).isEmpty();
     }
 
     /** The wait must still be there half a minute later. */

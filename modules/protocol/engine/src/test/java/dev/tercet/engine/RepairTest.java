@@ -8,6 +8,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Json;
+import dev.tercet.model.Plan;
 import dev.tercet.model.Settings;
 import dev.tercet.platform.Registry;
 import java.util.Arrays;
@@ -130,7 +131,7 @@ class RepairTest {
         world.runFor(10_000);
         cluster.operate(operations -> operations.retire("b"));
         world.runFor(SCRUB_MILLIS);
-        assertThat(cluster.status().generation()).isZero();
+        assertThat(cluster.status().moves().size()).isZero();
 
         cluster.operate(operations -> operations.restore("b"));
         world.machines(OTHER_HOLDER).forEach(cluster::start);
@@ -265,7 +266,7 @@ class RepairTest {
         growCold();
         first.losePower();
         cluster.operate(operations -> operations.replan(null));
-        cluster.await(status -> status.generation() == 1, 120_000);
+        cluster.await(status -> status.moves().isEmpty(), 120_000);
         world.runFor(10_000);
 
         world.machines(OTHER_HOLDER).forEach(Machine::losePower);
@@ -313,7 +314,7 @@ class RepairTest {
     }
 
     private void assertRecountIsExact() {
-        int next = cluster.status().generation() + 1;
+        int next = cluster.status().moves().size() + 1;
         cluster.operate(operations -> operations.replan(null));
         cluster.awaitWhole(next);
         cluster.grow(2);
@@ -321,11 +322,10 @@ class RepairTest {
     }
 
     private long classesOnlyAtKeeperAndOtherHolder() {
-        List<Long> held = Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class)
-                .newest()
-                .plan()
-                .held();
-        return held.get(KEEPER) & held.get(OTHER_HOLDER) & ~held.get(0);
+        Plan plan = Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class)
+                .layout()
+                .plan();
+        return plan.counted(KEEPER) & plan.counted(OTHER_HOLDER) & ~plan.counted(0);
     }
 
     private long permanentBytes() {

@@ -154,14 +154,14 @@ final class Routes {
                         peers.lane(feed.site(), feed.index()).stream()
                                 .map(lane ->
                                         new Source(lane.node(), lane.report().sealed()));
-                    case FIRST_SEEN ->
-                        peers.slices(feed.part()).stream()
-                                .map(slice ->
-                                        new Source(slice.node(), slice.report().deduplicated()));
+                    case CHANGES ->
+                        peers.graphs(feed.part()).stream()
+                                .map(graph ->
+                                        new Source(graph.node(), graph.report().logged()));
                     case CREDITS ->
-                        peers.slices(feed.part()).stream()
-                                .map(slice ->
-                                        new Source(slice.node(), slice.report().applied()));
+                        peers.graphs(feed.part()).stream()
+                                .map(graph ->
+                                        new Source(graph.node(), graph.report().credited()));
                 })
                 .toList();
         // Sites prefer different replicas, so a difference between the two shows when the tallies compare totals.

@@ -3,11 +3,11 @@ package dev.tercet.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.cluster.ClockState;
+import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.LaneWait;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.Report;
-import dev.tercet.cluster.SliceReport;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -21,7 +21,6 @@ import dev.tercet.platform.Scrubber;
 import dev.tercet.platform.Wire;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,18 +48,18 @@ class DecoderFuzzTest {
 
     @Test
     void messagesAreDecodedOrCorrupt() {
-        Part part = new Part(1, 2, 3);
+        Part part = new Part(2, 3);
         List<Object> messages = List.of(
                 new Pull(FeedId.credits(part), 5, 1L << 34, Pull.Role.RELAY, 2, 1_000),
                 new Chunk(9, List.of(new Chunk.Item(8, section(3)), new Chunk.Item(9, section(4)))),
-                new Progress(3, 1L << 34, 1, 77, Map.of(1, 70L), List.of()),
+                new Progress(3, 1L << 34, 77, false),
                 new Report(
                         "a-1",
                         1,
                         2,
                         List.of(new LaneReport(0, 1, 2, 3, 4, 5, "b-1", true)),
                         List.of(new LaneWait(0, 1, List.of("b-2"), false)),
-                        List.of(new SliceReport(part, 1, 2, 3, false, 4, 5)),
+                        List.of(new GraphReport(part, GraphReport.State.READY, 1, 2, 3, 4, 5, 6, 7)),
                         List.of(),
                         List.of(new Scrubber.Result("slices/0-0", 1, 2, null)),
                         1,

@@ -3,13 +3,13 @@ package dev.tercet.feed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
-import dev.tercet.cluster.SliceReport;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
-import dev.tercet.model.Generation;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Sections;
 import dev.tercet.model.Topology;
@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both nodes of site a offer the same credits, and a node of site b reads them. */
 class ReplicaFeedTest {
-    private static final Part PART = new Part(0, 0, 0);
+    private static final Part PART = new Part(0, 0);
 
     private final Topology topology = Topologies.of(2, 2);
     private final Map<String, EpochBuffer> credits = new TreeMap<>();
@@ -74,8 +74,8 @@ class ReplicaFeedTest {
     }
 
     private void start(Machine machine) {
-        Generation generation = new Generation(0, null, List.of(List.of(List.of("a-1", "a-2")), List.of()));
-        ClusterRecord record = ClusterRecord.first(1, 0, topology, generation);
+        Layout layout = new Layout(null, List.of(List.of(List.of("a-1", "a-2")), List.of()));
+        ClusterRecord record = ClusterRecord.first(1, 0, topology, layout);
         Platform platform = machine.platform();
         Membership membership = new Membership(platform, machine.name(), 0, record, Progress.initial(record));
         membership.start();
@@ -84,7 +84,10 @@ class ReplicaFeedTest {
             EpochBuffer buffer = new EpochBuffer(platform, 0);
             credits.put(machine.name(), buffer);
             feeds.offer(platform.scope(), FeedId.credits(PART), buffer);
-            membership.reporter().slices(() -> List.of(new SliceReport(PART, 0, 0, buffer.through(), false, 0, 0)));
+            membership
+                    .reporter()
+                    .graphs(() -> List.of(
+                            new GraphReport(PART, GraphReport.State.READY, 0, buffer.through(), 0, 0, 0, 0, 0)));
         } else if (machine.name().equals("b-1")) {
             Merge merge = feeds.merge(platform.scope(), 0).add(FeedId.credits(PART), Sections.ALL);
             platform.scope().spawn("reader", () -> {

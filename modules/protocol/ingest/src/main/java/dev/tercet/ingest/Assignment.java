@@ -124,7 +124,7 @@ final class Assignment {
         ClusterRecord record = state.record();
         return Stream.of(
                         List.of(id.site()),
-                        record.newest().plan().partners().get(id.site()),
+                        record.layout().plan().partners().get(id.site()),
                         sites().boxed().toList())
                 .flatMap(List::stream)
                 .filter(site -> !record.isRetired(site) && !(site == id.site() && isAway(site)))

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.api.Ingest;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.From;
+import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
-import dev.tercet.cluster.SliceReport;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
@@ -18,8 +18,8 @@ import dev.tercet.feed.Merge;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Generation;
 import dev.tercet.model.Json;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Sections;
@@ -73,8 +73,14 @@ final class Cluster implements AutoCloseable {
         List<List<List<String>>> hosts = IntStream.range(0, sites)
                 .mapToObj(site -> List.of(topology.nodeNames(site)))
                 .toList();
-        Generation generation = new Generation(0, new Plan(List.of(), List.of(), List.of(), partners), hosts);
-        publish(ClusterRecord.first(seed, topology.settings().epochAt(world.nowMillis()), topology, generation));
+        Layout layout = new Layout(
+                new Plan(
+                        List.of(),
+                        IntStream.range(0, sites).boxed().toList(),
+                        partners.stream().map(List::getFirst).toList(),
+                        partners),
+                hosts);
+        publish(ClusterRecord.first(seed, topology.settings().epochAt(world.nowMillis()), topology, layout));
         progress = Progress.initial(record);
         world.machines().forEach(this::boot);
         world.scope().spawn("watermark", this::advanceWatermark);
@@ -101,11 +107,11 @@ final class Cluster implements AutoCloseable {
         nodes.put(machine.name(), new Node(membership, feeds, lanes));
         Reader reader = readers.computeIfAbsent(machine.name(), _ -> new Reader());
         reader.cursor = Math.max(reader.cursor, record.firstEpoch());
-        Part part = new Part(0, machine.site(), 0);
+        Part part = new Part(machine.site(), 0);
         membership
                 .reporter()
-                .slices(() ->
-                        List.of(new SliceReport(part, reader.cursor, reader.cursor, reader.cursor, false, 1_000, 0)));
+                .graphs(() -> List.of(new GraphReport(
+                        part, GraphReport.State.READY, reader.cursor, reader.cursor, reader.cursor, 1_000, 0, 0, 0)));
         membership
                 .reporter()
                 .tallies(() -> List.of(new TallyReport(part, reader.cursor, reader.cursor, false, 0, new byte[0])));
@@ -160,7 +166,7 @@ final class Cluster implements AutoCloseable {
                 record.topology(),
                 lives,
                 retired,
-                record.generations(),
+                record.layout(),
                 List.of()));
         nodes.forEach((name, node) -> {
             if (!retired.contains(world.machine(name).site())) {
@@ -251,7 +257,7 @@ final class Cluster implements AutoCloseable {
                     archived = Math.min(archived, cursors[0]);
                 }
             }
-            progress = new Progress(progress.version() + 1, watermark, 0, archived, Map.of(), List.of());
+            progress = new Progress(progress.version() + 1, watermark, archived, false);
             worstLagMillis = Math.max(worstLagMillis, lagMillis());
             nodes.values().forEach(node -> node.membership.state().learn(progress));
         }

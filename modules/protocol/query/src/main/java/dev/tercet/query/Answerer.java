@@ -6,7 +6,7 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Generation;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
@@ -60,13 +60,13 @@ public final class Answerer implements Answers {
         numbers.forEach(number -> requireWithin("a subscriber", number, 1, Numbers.MAX));
         Gather.Result<List<Subscriber>> result = gather.at(
                 moment,
-                generation -> numbers.stream()
+                layout -> numbers.stream()
                         .distinct()
                         .collect(Collectors.groupingBy(
-                                number -> tallyOf(generation, number), LinkedHashMap::new, Collectors.toList()))
+                                number -> tallyOf(layout, number), LinkedHashMap::new, Collectors.toList()))
                         .entrySet()
                         .stream()
-                        .map(asked -> shareOf(generation, asked.getKey(), asked.getValue()))
+                        .map(asked -> shareOf(layout, asked.getKey(), asked.getValue()))
                         .toList());
         Map<Long, Subscriber> found = result.shares().stream()
                 .flatMap(List::stream)
@@ -90,9 +90,9 @@ public final class Answerer implements Answers {
         // A subscriber has one tally, so the best of all are among the best of each.
         Gather.Result<List<Rank>> result = gather.at(
                 moment,
-                generation -> generation.allParts().stream()
+                layout -> layout.allParts().stream()
                         .<Gather.Share<List<Rank>>>map(
-                                part -> epochs -> tallies.surges(generation, part, epochs, length, limit))
+                                part -> epochs -> tallies.surges(layout, part, epochs, length, limit))
                         .toList());
         List<Surge> top = result.shares().stream()
                 .flatMap(List::stream)
@@ -145,28 +145,28 @@ public final class Answerer implements Answers {
     }
 
     private List<Counts> global(List<Long> epochs) {
-        return gather.inCurrentGeneration(generation -> tallies.global(generation, Epochs.all(epochs)));
+        return gather.inCurrentLayout(layout -> tallies.global(layout, Epochs.all(epochs)));
     }
 
     private List<Counts> ofSubscriber(long number, List<Long> epochs) {
         return gather
-                .inCurrentGeneration(generation -> tallies.subscribers(
-                        generation, tallyOf(generation, number), Epochs.all(epochs), List.of(number)))
+                .inCurrentLayout(layout ->
+                        tallies.subscribers(layout, tallyOf(layout, number), Epochs.all(epochs), List.of(number)))
                 .stream()
                 .map(List::getFirst)
                 .toList();
     }
 
-    private Gather.Share<List<Subscriber>> shareOf(Generation generation, Part part, List<Long> numbers) {
-        return epochs -> tallies.subscribers(generation, part, epochs, numbers).stream()
+    private Gather.Share<List<Subscriber>> shareOf(Layout layout, Part part, List<Long> numbers) {
+        return epochs -> tallies.subscribers(layout, part, epochs, numbers).stream()
                 .map(counts -> IntStream.range(0, numbers.size())
                         .mapToObj(i -> row(numbers.get(i), counts.get(i)))
                         .toList())
                 .toList();
     }
 
-    private Part tallyOf(Generation generation, long number) {
-        return generation.tallyOf(number, state.homes(), state.record().seed());
+    private Part tallyOf(Layout layout, long number) {
+        return layout.tallyOf(number, state.homes(), state.record().seed());
     }
 
     private Settings settings() {

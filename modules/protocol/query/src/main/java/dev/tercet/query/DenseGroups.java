@@ -1,7 +1,6 @@
 package dev.tercet.query;
 
 import dev.tercet.api.Answers;
-import dev.tercet.slice.SiteGraph;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

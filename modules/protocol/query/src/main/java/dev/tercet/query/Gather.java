@@ -3,7 +3,7 @@ package dev.tercet.query;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Generation;
+import dev.tercet.model.Layout;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
@@ -48,9 +48,9 @@ final class Gather {
         this.watermarks = watermarks;
     }
 
-    /** @param split the shares that make up the answer in a generation */
-    <T> Result<T> at(Moment moment, Function<Generation, List<Share<T>>> split) {
-        Generation guessedIn = watermarks.generation();
+    /** @param split the shares that make up the answer in a layout */
+    <T> Result<T> at(Moment moment, Function<Layout, List<Share<T>>> split) {
+        Layout guessedIn = watermarks.layout();
         long known = state.progress().watermark();
         boolean guess =
                 !moment.local() && moment.at() == null && watermarks.neededEpoch(moment) < known + GUESSED_EPOCHS / 2;
@@ -67,9 +67,9 @@ final class Gather {
             watermarks.requireHistory(mark.stamp());
         }
         long index = mark.epoch() - known;
-        return new Result<>(mark, inCurrentGeneration(generation -> {
-            boolean useEarly = guess && generation.id() == guessedIn.id() && index >= 0 && index < GUESSED_EPOCHS;
-            List<Share<T>> shares = split.apply(generation);
+        return new Result<>(mark, inCurrentLayout(layout -> {
+            boolean useEarly = guess && index >= 0 && index < GUESSED_EPOCHS;
+            List<Share<T>> shares = split.apply(layout);
             return awaitAll(IntStream.range(0, shares.size())
                     .mapToObj(i -> scope.async(() -> {
                         List<T> have = useEarly ? scheduler.await(early.get(i)) : List.of();
@@ -83,14 +83,14 @@ final class Gather {
         }));
     }
 
-    /** Tries again if the plan changed meanwhile, since the old generation's tallies then stop. */
-    <T> T inCurrentGeneration(Function<Generation, T> question) {
-        Generation generation = watermarks.generation();
+    /** Tries again if the plan changed meanwhile, since the old layout's tallies then stop. */
+    <T> T inCurrentLayout(Function<Layout, T> question) {
+        Layout layout = watermarks.layout();
         try {
-            return question.apply(generation);
+            return question.apply(layout);
         } catch (TercetException e) {
-            Generation now = watermarks.generation();
-            if (now.id() == generation.id()) {
+            Layout now = watermarks.layout();
+            if (now.equals(layout)) {
                 throw e;
             }
             return question.apply(now);

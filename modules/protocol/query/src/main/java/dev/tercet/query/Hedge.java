@@ -81,7 +81,7 @@ final class Hedge {
             }
         }
         boolean timedOut = scheduler.monotonicMillis() - startMillis >= timeoutMillis;
-        throw explain(targets.getFirst().part().site(), failures, timedOut && isAnyAlive(Set.copyOf(targets)));
+        throw explain(targets.getFirst().part().duty(), failures, timedOut && isAnyAlive(Set.copyOf(targets)));
     }
 
     private boolean isAnyAlive(Set<Target> targets) {
@@ -97,7 +97,7 @@ final class Hedge {
     }
 
     private long roundTripMillis(Target target) {
-        int site = target.part().site();
+        int site = target.part().duty();
         long configured = (long) state.record().topology().roundTripMs(state.site(), site);
         return Math.max(configured, links.roundTripMillis(state.site(), site));
     }

@@ -3,10 +3,9 @@ package dev.tercet.query;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
-import dev.tercet.model.Generation;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
-import dev.tercet.slice.SiteGraph;
 import dev.tercet.tally.Counts;
 import dev.tercet.tally.Rank;
 import dev.tercet.tally.TallyCalls;
@@ -34,8 +33,7 @@ final class RingFinder {
     private static final int MAX_CONTACTS = 4_096;
     private static final int SEARCHES_KEPT = 16;
 
-    /** The generation is part of the key, so that no search from a disputed one is ever served again. */
-    private record Window(int generation, long since, long epoch) {}
+    private record Window(long since, long epoch) {}
 
     private record Suspect(long number, long contacts, double score) {}
 
@@ -68,9 +66,9 @@ final class RingFinder {
     Answers.Rings find(long windowEpochs, int limit, Moment moment) {
         Watermarks.Mark mark = watermarks.resolve(moment);
         watermarks.requireHistory(mark.stamp());
+        watermarks.layout();
         long since = mark.epoch() - windowEpochs;
-        List<Answers.Ring> rings = platform.scheduler()
-                .await(shared(new Window(watermarks.generation().id(), since, mark.epoch())));
+        List<Answers.Ring> rings = platform.scheduler().await(shared(new Window(since, mark.epoch())));
         return new Answers.Rings(
                 mark.stamp(),
                 state.record().settings().stampOf(since),
@@ -88,16 +86,16 @@ final class RingFinder {
     }
 
     private List<Answers.Ring> search(Window window) {
-        return gather.inCurrentGeneration(generation -> {
-            List<Suspect> suspects = suspects(generation, window.epoch, window.epoch - window.since);
+        return gather.inCurrentLayout(layout -> {
+            List<Suspect> suspects = suspects(layout, window.epoch, window.epoch - window.since);
             long[] numbers = suspects.stream().mapToLong(Suspect::number).toArray();
             long[] contacts = suspects.stream().mapToLong(Suspect::contacts).toArray();
             List<SiteGraph.Edge> edges = graphs
                     .ask(
-                            generation,
-                            generation.allParts().stream().mapToInt(Part::site),
+                            layout,
+                            layout.allParts().stream().mapToInt(Part::duty),
                             SiteGraph.EDGES,
-                            new SiteGraph.ListEdges(generation.id(), Math.max(0, window.since), window.epoch, numbers))
+                            duty -> new SiteGraph.ListEdges(duty, Math.max(0, window.since), window.epoch, numbers))
                     .stream()
                     .flatMap(list -> list.edges().stream())
                     .toList();
@@ -105,9 +103,9 @@ final class RingFinder {
         });
     }
 
-    private List<Suspect> suspects(Generation generation, long epoch, long windowEpochs) {
-        List<CompletableFuture<Candidates>> asked = generation.allParts().stream()
-                .map(part -> platform.scope().async(() -> candidatesOf(generation, part, epoch, windowEpochs)))
+    private List<Suspect> suspects(Layout layout, long epoch, long windowEpochs) {
+        List<CompletableFuture<Candidates>> asked = layout.allParts().stream()
+                .map(part -> platform.scope().async(() -> candidatesOf(layout, part, epoch, windowEpochs)))
                 .toList();
         List<Candidates> candidates =
                 asked.stream().map(platform.scheduler()::await).toList();
@@ -128,27 +126,24 @@ final class RingFinder {
                 .limit(limit);
     }
 
-    private Candidates candidatesOf(Generation generation, Part part, long epoch, long windowEpochs) {
+    private Candidates candidatesOf(Layout layout, Part part, long epoch, long windowEpochs) {
         TallyCalls.Epochs at = TallyCalls.Epochs.all(List.of(epoch));
         CompletableFuture<List<Suspect>> densest = platform.scope()
-                .async(() -> lookUp(
-                        generation, part, at, tallies.densest(generation, part, at, windowEpochs, DENSEST_PER_TALLY)));
-        List<Rank> top = tallies.surges(generation, part, at, windowEpochs, MOST_CLOSED_PER_TALLY)
+                .async(() ->
+                        lookUp(layout, part, at, tallies.densest(layout, part, at, windowEpochs, DENSEST_PER_TALLY)));
+        List<Rank> top = tallies.surges(layout, part, at, windowEpochs, MOST_CLOSED_PER_TALLY)
                 .getFirst();
         // Random variation grows with the square root of the contacts. Dividing by all would hide busier members.
-        List<Suspect> mostClosed = lookUp(generation, part, at, top).stream()
+        List<Suspect> mostClosed = lookUp(layout, part, at, top).stream()
                 .map(suspect ->
                         new Suspect(suspect.number, suspect.contacts, suspect.score / Math.sqrt(suspect.contacts)))
                 .toList();
         return new Candidates(mostClosed, platform.scheduler().await(densest));
     }
 
-    private List<Suspect> lookUp(Generation generation, Part part, TallyCalls.Epochs at, List<Rank> ranks) {
+    private List<Suspect> lookUp(Layout layout, Part part, TallyCalls.Epochs at, List<Rank> ranks) {
         List<Counts> counts = tallies.subscribers(
-                        generation,
-                        part,
-                        at,
-                        ranks.stream().map(Rank::subscriber).toList())
+                        layout, part, at, ranks.stream().map(Rank::subscriber).toList())
                 .getFirst();
         return IntStream.range(0, ranks.size())
                 .mapToObj(i -> new Suspect(

@@ -2,7 +2,7 @@ package dev.tercet.query;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Peers;
-import dev.tercet.model.Generation;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.tuning.QueryTuning;
@@ -35,14 +35,14 @@ final class TallyClient {
     }
 
     /** Every tally knows the whole graph's counts, so the nearest is asked. */
-    List<Counts> global(Generation generation, Epochs epochs) {
+    List<Counts> global(Layout layout, Epochs epochs) {
         Topology topology = state.record().topology();
-        List<Hedge.Target> targets = IntStream.range(0, generation.hosts().size())
+        List<Hedge.Target> targets = IntStream.range(0, layout.hosts().size())
                 .boxed()
                 .sorted(Comparator.comparingDouble(site -> topology.roundTripMs(state.site(), site)))
-                .flatMap(site -> IntStream.range(0, generation.parts(site))
+                .flatMap(site -> IntStream.range(0, layout.parts())
                         .boxed()
-                        .flatMap(index -> replicas(generation, new Part(generation.id(), site, index)))
+                        .flatMap(index -> replicas(layout, new Part(site, index)))
                         .sorted(caughtUpFirst(epochs)
                                 .thenComparing(target -> !target.node().equals(state.self())))
                         .limit(GLOBAL_TRIES_PER_SITE))
@@ -56,26 +56,25 @@ final class TallyClient {
                 .byEpoch();
     }
 
-    List<List<Counts>> subscribers(Generation generation, Part part, Epochs epochs, List<Long> numbers) {
+    List<List<Counts>> subscribers(Layout layout, Part part, Epochs epochs, List<Long> numbers) {
         var ask = new TallyCalls.AskSubscribers(part, epochs, numbers);
-        return hedge.call(
-                        targets(generation, part, epochs), TallyCalls.SUBSCRIBERS, _ -> ask, tuning.lookupTimeoutMillis)
+        return hedge.call(targets(layout, part, epochs), TallyCalls.SUBSCRIBERS, _ -> ask, tuning.lookupTimeoutMillis)
                 .byEpoch();
     }
 
-    List<List<Rank>> surges(Generation generation, Part part, Epochs epochs, long length, int limit) {
-        return rank(generation, new TallyCalls.AskSurges(part, epochs, length, limit, false));
+    List<List<Rank>> surges(Layout layout, Part part, Epochs epochs, long length, int limit) {
+        return rank(layout, new TallyCalls.AskSurges(part, epochs, length, limit, false));
     }
 
     /** The subscribers whose contacts became most densely linked in the window. Each rank holds a score, not a count. */
-    List<Rank> densest(Generation generation, Part part, Epochs epoch, long length, int limit) {
-        return rank(generation, new TallyCalls.AskSurges(part, epoch, length, limit, true))
+    List<Rank> densest(Layout layout, Part part, Epochs epoch, long length, int limit) {
+        return rank(layout, new TallyCalls.AskSurges(part, epoch, length, limit, true))
                 .getFirst();
     }
 
-    private List<List<Rank>> rank(Generation generation, TallyCalls.AskSurges ask) {
+    private List<List<Rank>> rank(Layout layout, TallyCalls.AskSurges ask) {
         return hedge.call(
-                        targets(generation, ask.part(), ask.epochs()),
+                        targets(layout, ask.part(), ask.epochs()),
                         TallyCalls.SURGES,
                         _ -> ask,
                         tuning.surgesTimeoutMillis)
@@ -83,12 +82,12 @@ final class TallyClient {
     }
 
     /** All nodes prefer the same replica, so that only one of them keeps surge windows. */
-    private List<Hedge.Target> targets(Generation generation, Part part, Epochs epochs) {
-        return replicas(generation, part).sorted(caughtUpFirst(epochs)).toList();
+    private List<Hedge.Target> targets(Layout layout, Part part, Epochs epochs) {
+        return replicas(layout, part).sorted(caughtUpFirst(epochs)).toList();
     }
 
-    private static Stream<Hedge.Target> replicas(Generation generation, Part part) {
-        return generation.replicas(part.site(), part.index()).stream().map(node -> new Hedge.Target(node, part));
+    private static Stream<Hedge.Target> replicas(Layout layout, Part part) {
+        return layout.replicas(part).stream().map(node -> new Hedge.Target(node, part));
     }
 
     private Comparator<Hedge.Target> caughtUpFirst(Epochs epochs) {

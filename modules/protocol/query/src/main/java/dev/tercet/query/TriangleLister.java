@@ -7,8 +7,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
-import dev.tercet.slice.SiteGraph;
-import dev.tercet.slice.SiteGraph.Corners;
+import dev.tercet.query.SiteGraph.Corners;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -98,15 +97,15 @@ final class TriangleLister {
 
     private List<SiteGraph.Triangles> ask(long number, long epoch, Corners after, int limit) {
         int home = state.homes().of(number);
-        return gather.inCurrentGeneration(generation -> {
-            Plan plan = generation.plan();
+        return gather.inCurrentLayout(layout -> {
+            Plan plan = layout.plan();
             IntStream owners = IntStream.range(0, plan.regions())
                     .flatMap(a -> IntStream.rangeClosed(0, a).map(b -> plan.owner(home, a, b)));
             return graphs.ask(
-                    generation,
+                    layout,
                     owners,
                     SiteGraph.TRIANGLES,
-                    new SiteGraph.ListTriangles(generation.id(), epoch, number, after, limit));
+                    duty -> new SiteGraph.ListTriangles(duty, epoch, number, after, limit));
         });
     }
 }

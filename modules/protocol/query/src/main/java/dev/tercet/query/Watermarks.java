@@ -1,15 +1,13 @@
 package dev.tercet.query;
 
 import dev.tercet.api.Moment;
-import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Progress;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Generation;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
-import java.util.function.BooleanSupplier;
 
 /** Turns the moment that a query names into the epoch at which it is answered. */
 final class Watermarks {
@@ -17,13 +15,11 @@ final class Watermarks {
     record Mark(long epoch, long stamp) {}
 
     private final ClusterState state;
-    private final long planWaitMillis;
     private final Barrier barrier;
     private final LocalProgress local;
 
     Watermarks(Platform platform, ClusterState state) {
         this.state = state;
-        this.planWaitMillis = platform.tuning().query().planWaitMillis;
         this.barrier = new Barrier(platform, state);
         this.local = new LocalProgress(platform, state);
     }
@@ -60,23 +56,13 @@ final class Watermarks {
         }
     }
 
-    /** The generation to ask. All give the same answers, but only this one is sure to have reached T. */
-    Generation generation() {
-        BooleanSupplier isKnown =
-                () -> state.record().newest().id() >= state.progress().generation();
-        if (!state.changed().await(isKnown, planWaitMillis)) {
-            throw new TercetException(ErrorCode.NOT_READY, "this node has not yet heard of the newest plan");
-        }
-        ClusterRecord record = state.record();
-        Progress progress = state.progress();
-        Generation answering = record.generation(progress.generation())
-                .orElse(record.generations().getFirst());
-        if (progress.isDisputed(answering.id())) {
+    /** Fails with NOT_READY while the tallies disagree. */
+    Layout layout() {
+        if (state.progress().disputed()) {
             throw new TercetException(
-                    ErrorCode.NOT_READY,
-                    "the tallies disagree, so nothing is answered until `tercet replan` has recounted");
+                    ErrorCode.NOT_READY, "the tallies disagree, so nothing is answered; see `tercet status`");
         }
-        return answering;
+        return state.record().layout();
     }
 
     private Progress await(Moment moment, long epoch) {

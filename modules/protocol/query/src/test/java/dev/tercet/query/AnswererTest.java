@@ -8,7 +8,6 @@ import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import dev.tercet.slice.SiteGraph;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;

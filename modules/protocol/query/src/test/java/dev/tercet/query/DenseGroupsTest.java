@@ -3,7 +3,6 @@ package dev.tercet.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Answers;
-import dev.tercet.slice.SiteGraph;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

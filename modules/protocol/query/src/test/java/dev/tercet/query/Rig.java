@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
-import dev.tercet.cluster.SliceReport;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -17,8 +17,8 @@ import dev.tercet.feed.FeedSource;
 import dev.tercet.feed.Feeds;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Generation;
 import dev.tercet.model.Json;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Sections;
@@ -27,7 +27,6 @@ import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
-import dev.tercet.slice.SiteGraph;
 import dev.tercet.tally.Tallies;
 import java.util.List;
 import java.util.Map;
@@ -53,14 +52,13 @@ final class Rig implements AutoCloseable {
     private final Map<String, Answerer> answerers = new TreeMap<>();
     private final Map<String, Membership> memberships = new TreeMap<>();
     private ClusterRecord record;
-    private int answering;
     private int boots;
 
     Rig(long seed) {
         Topology topology = Topologies.of(3, 3, new Settings(null, null, null, HISTORY_S, null));
         world = new World(seed, topology);
         long firstEpoch = topology.settings().epochAt(world.nowMillis());
-        record = ClusterRecord.first(SEED, firstEpoch, topology, generation(0, 2));
+        record = ClusterRecord.first(SEED, firstEpoch, topology, layout(0));
         traffic = new Traffic(seed, firstEpoch);
         world.machines().forEach(machine -> boot(machine.name()));
         world.runFor(3_000);
@@ -74,15 +72,14 @@ final class Rig implements AutoCloseable {
         answerers.put(node, new Answerer(platform, membership));
         membership
                 .reporter()
-                .slices(() -> record.partsOf(node).stream()
-                        .map(part -> new SliceReport(part, sealed(), sealed(), sealed(), false, 0, 0))
+                .graphs(() -> record.partsOf(node).stream()
+                        .map(part -> new GraphReport(
+                                part, GraphReport.State.READY, sealed(), sealed(), sealed(), 0, 0, 0, 0))
                         .toList());
-        for (Generation generation : List.of(generation(0, 2), generation(1, 1))) {
-            generation
-                    .allParts()
-                    .forEach(part -> feeds.offer(
-                            platform.scope(), FeedId.credits(part), slice(platform, membership, generation, part)));
-        }
+        record.layout()
+                .allParts()
+                .forEach(
+                        part -> feeds.offer(platform.scope(), FeedId.credits(part), slice(platform, membership, part)));
         membership.start();
         new Tallies(platform, membership, feeds).start();
         if (node.equals("a-1")) {
@@ -90,13 +87,12 @@ final class Rig implements AutoCloseable {
         }
     }
 
-    /** Starts a recount with one part a site, lets it take over, and ends the first generation. */
+    /** Swaps the order of every part's replicas. */
     void replan() {
-        setGenerations(List.of(generation(0, 2), generation(1, 1)));
+        record = record.with(layout(1));
+        memberships.forEach((node, membership) ->
+                world.machine(node).run(() -> membership.state().learn(record)));
         world.runFor(3_000);
-        answering = 1;
-        assertThat(world.runUntil(() -> progress().generation() == 1, 5_000)).isTrue();
-        setGenerations(List.of(generation(1, 1)));
     }
 
     /** Makes a site's nodes answer searches of its graph in this way. */
@@ -159,29 +155,14 @@ final class Rig implements AutoCloseable {
         return epochAt(world.nowMillis());
     }
 
-    private void setGenerations(List<Generation> generations) {
-        record = new ClusterRecord(
-                record.format(),
-                record.version() + 1,
-                SEED,
-                record.firstEpoch(),
-                record.topology(),
-                record.lives(),
-                List.of(),
-                generations,
-                List.of());
-        memberships.forEach((node, membership) ->
-                world.machine(node).run(() -> membership.state().learn(record)));
-    }
-
-    private FeedSource slice(Platform platform, Membership membership, Generation generation, Part part) {
-        CreditCodec codec = new CreditCodec(membership.state().homes(), generation, SEED);
-        List<Part> parts = generation.allParts();
+    private FeedSource slice(Platform platform, Membership membership, Part part) {
+        CreditCodec codec = new CreditCodec(membership.state().homes(), SEED, 2);
+        List<Part> parts = record.layout().allParts();
         return (after, tags, _) -> {
             if (after >= sealed()) {
                 platform.scheduler().sleep(record.settings().stampOf(after + 1) - world.nowMillis());
             }
-            if (after < membership.state().progress().talliedThrough(generation.id()) - KEPT_EPOCHS) {
+            if (after < membership.state().progress().archived() - KEPT_EPOCHS) {
                 throw new TercetException(ErrorCode.TRIMMED, "those credits are gone");
             }
             List<Chunk.Item> items = LongStream.rangeClosed(after + 1, sealed())
@@ -204,12 +185,9 @@ final class Rig implements AutoCloseable {
             scheduler.sleep(50);
             try {
                 Progress old = Progress.of(scheduler.await(platform.registry().read(Progress.KEY)), record);
-                int generation = answering;
-                long watermark = Math.max(old.watermark(), least(membership, generation, TallyReport::applied));
-                long tallied =
-                        Math.max(old.talliedThrough(generation), least(membership, generation, TallyReport::durable));
-                Progress next = new Progress(
-                        old.version() + 1, watermark, generation, 0, Map.of(generation, tallied), List.of());
+                long watermark = Math.max(old.watermark(), least(membership, TallyReport::applied));
+                long tallied = Math.max(old.archived(), least(membership, TallyReport::durable));
+                Progress next = new Progress(old.version() + 1, watermark, tallied, false);
                 if (scheduler.await(platform.registry().write(Progress.KEY, Json.write(next), old.registryVersion()))) {
                     membership.state().learn(next);
                 }
@@ -219,8 +197,8 @@ final class Rig implements AutoCloseable {
         }
     }
 
-    private long least(Membership membership, int generation, ToLongFunction<TallyReport> epoch) {
-        return record.generation(generation).orElseThrow().allParts().stream()
+    private long least(Membership membership, ToLongFunction<TallyReport> epoch) {
+        return record.layout().allParts().stream()
                 .mapToLong(part -> membership.peers().tallies(part).stream()
                         .mapToLong(heard -> epoch.applyAsLong(heard.report()))
                         .max()
@@ -229,14 +207,13 @@ final class Rig implements AutoCloseable {
                 .orElseThrow();
     }
 
-    private static Generation generation(int id, int partsPerSite) {
-        Plan plan = new Plan(List.of(), List.of(), List.of(0, 1, 2), List.of());
-        return new Generation(
-                id,
+    private static Layout layout(int turn) {
+        Plan plan = new Plan(List.of(), List.of(0, 1, 2), List.of(1, 2, 0), List.of());
+        return new Layout(
                 plan,
                 Stream.of("a", "b", "c")
-                        .map(site -> List.of(List.of(site + "-2", site + "-3"), List.of(site + "-3", site + "-2"))
-                                .subList(0, partsPerSite))
+                        .map(site -> List.of(List.of(site + "-2", site + "-3"), List.of(site + "-3", site + "-2")))
+                        .map(parts -> turn == 0 ? parts : parts.reversed())
                         .toList());
     }
 }

@@ -140,7 +140,7 @@ final class Bookies {
     private List<Integer> partnerSites() {
         ClusterRecord record = state.record();
         return Stream.concat(
-                        record.newest().plan().partners().get(state.site()).stream(),
+                        record.layout().plan().partners().get(state.site()).stream(),
                         IntStream.range(0, record.sites()).boxed())
                 .distinct()
                 .filter(site -> site != state.site() && !record.isRetired(site))

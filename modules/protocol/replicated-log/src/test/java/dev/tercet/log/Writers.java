@@ -7,7 +7,7 @@ import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
-import dev.tercet.model.Generation;
+import dev.tercet.model.Layout;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Ledgers;
@@ -50,7 +50,7 @@ final class Writers implements AutoCloseable {
                 .map(site -> sites.stream().filter(other -> !other.equals(site)).toList())
                 .toList();
         Plan plan = new Plan(List.of(), List.of(), List.of(), partners);
-        record = ClusterRecord.first(seed, 0, topology, new Generation(0, plan, List.of()));
+        record = ClusterRecord.first(seed, 0, topology, new Layout(plan, List.of()));
         world.machines().forEach(this::boot);
         world.runFor(3_000);
     }

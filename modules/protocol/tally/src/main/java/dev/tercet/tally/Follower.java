@@ -116,7 +116,7 @@ final class Follower {
         if (slices.isEmpty()) {
             throw new TercetException(ErrorCode.NOT_READY, "its generation has ended");
         }
-        long ownSite = 1L << store.identity().part().site();
+        long ownSite = 1L << store.identity().part().duty();
         try (Merge merge = feeds.merge(scope, store.applied())) {
             slices.forEach(slice -> merge.add(FeedId.credits(slice), ownSite));
             while (true) {

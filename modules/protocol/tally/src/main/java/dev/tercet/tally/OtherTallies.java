@@ -4,7 +4,6 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.TallyReport;
-import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
@@ -33,12 +32,8 @@ final class OtherTallies {
         this.timeoutMillis = platform.tuning().tally().callTimeoutMillis;
     }
 
-    /** Empty once the generation has ended. */
     List<Part> allParts() {
-        return state.record()
-                .generation(part.generation())
-                .map(Generation::allParts)
-                .orElse(List.of());
+        return state.record().layout().allParts();
     }
 
     /** The node with the other replica of the same part, unless the site has only one node. */
@@ -55,7 +50,7 @@ final class OtherTallies {
     /** Every other live replica of every tally in the generation, with those at this site first. */
     List<From<TallyReport>> live() {
         return allParts().stream()
-                .sorted(Comparator.comparing(other -> other.site() != part.site()))
+                .sorted(Comparator.comparing(other -> other.duty() != part.duty()))
                 .flatMap(other -> peers.tallies(other).stream())
                 .filter(other -> !(other.node().equals(state.self())
                         && other.report().part().equals(part)))
@@ -64,7 +59,7 @@ final class OtherTallies {
 
     /** Whether this replica disagrees with another now, or any two in the generation ever have. */
     boolean isDisputed(TallyReport own) {
-        return state.progress().isDisputed(part.generation())
+        return state.progress().disputed()
                 || live().stream().anyMatch(other -> other.report().disagreesWith(own));
     }
 

@@ -22,8 +22,8 @@ public final class Tallies {
         this.platform = platform;
         this.membership = membership;
         this.feeds = feeds;
-        this.replicas =
-                new HostedParts<>(platform, membership.state(), membership.peers(), "tallies", this::newReplica);
+        this.replicas = new HostedParts<>(
+                platform, membership.state(), membership.peers(), HostedParts.TALLIES, this::newReplica);
     }
 
     public void start() {

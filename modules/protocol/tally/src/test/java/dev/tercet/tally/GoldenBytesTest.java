@@ -39,7 +39,7 @@ class GoldenBytesTest {
 
     @Test
     void theMessagesOfATally() throws IOException {
-        Part part = new Part(1, 2, 3);
+        Part part = new Part(2, 3);
         TallyCalls.Epochs epochs = new TallyCalls.Epochs(List.of(7L, 8L), 1);
         Counts counts = new Counts(5, 300);
         byte[] bytes = {1, 2};

@@ -3,25 +3,16 @@ package dev.tercet.tally;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Credits;
-import dev.tercet.model.Generation;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
-import dev.tercet.model.Plan;
 import dev.tercet.model.Settings;
-import java.util.List;
 
 /** A cluster whose only tally keeps every subscriber. */
 final class OneTally {
-    static final Part PART = new Part(0, 0, 0);
+    static final Part PART = new Part(0, 0);
     static final long ORIGIN = 1_000;
 
-    private static final CreditCodec CODEC = new CreditCodec(
-            new Homes(Topologies.of(2, 1), 5),
-            new Generation(
-                    0,
-                    new Plan(List.of(), List.of(), List.of(0, 0), List.of()),
-                    List.of(List.of(List.of("a-1")), List.of())),
-            5);
+    private static final CreditCodec CODEC = new CreditCodec(new Homes(Topologies.of(2, 1), 5), 5, 1);
 
     private OneTally() {}
 

@@ -34,7 +34,10 @@ final class StatusGauges {
                 "repairs",
                 "Things that have fewer copies than they should",
                 status -> status.repairs().size());
-        cluster("generation", "The generation that answers", Status::generation);
+        cluster(
+                "moves",
+                "Replicas that have yet to move",
+                status -> status.moves().size());
         cluster(
                 "nodes.down",
                 "Nodes that are not heard from",

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -112,7 +113,11 @@ final class PlanCommand implements Runnable {
         for (int site = 0; site < plan.regions(); site++) {
             List<String> triples = new ArrayList<>();
             List<String> kept = new ArrayList<>();
-            long keptClasses = plan.held().get(site) & ~plan.counted(site);
+            int shadowSite = site;
+            long keptClasses = IntStream.range(0, plan.regions())
+                    .filter(duty -> plan.shadow(duty) == shadowSite)
+                    .mapToLong(plan::counted)
+                    .reduce(0, (a, b) -> a | b);
             for (int a = 0; a < plan.regions(); a++) {
                 for (int b = a; b < plan.regions(); b++) {
                     if ((keptClasses >>> Regions.edgeClass(a, b) & 1) != 0) {

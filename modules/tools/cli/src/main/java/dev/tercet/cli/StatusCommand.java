@@ -59,7 +59,7 @@ final class StatusCommand implements Callable<Integer> {
         return status.state() == Status.State.FRESH
                 && status.redundant()
                 && status.shortages().isEmpty()
-                && status.nextGeneration() == null;
+                && status.moves().isEmpty();
     }
 
     private static String summary(Status status) {
@@ -75,9 +75,8 @@ final class StatusCommand implements Callable<Integer> {
         lines.add(status.redundant() ? "Redundancy is whole." : "Redundancy is NOT whole:");
         status.repairs().forEach(repair -> lines.add("  " + repair));
         status.shortages().forEach(shortage -> lines.add("Batches are REFUSED: " + shortage));
-        if (status.nextGeneration() != null) {
-            lines.add(
-                    "Generation " + status.generation() + " answers while " + status.nextGeneration() + " catches up.");
+        if (!status.moves().isEmpty()) {
+            lines.add(status.moves().size() + " replicas have yet to move.");
         }
         // The links of an unreachable or retired site are all down, so they are not listed.
         List<String> gone = status.sites().stream()

@@ -79,7 +79,7 @@ public final class GraphTrial {
         int epochs = Integer.parseInt(args[5]);
         Homes homes = new Homes(Topology.halvard(), SEED);
         List<Integer> owners = Collections.nCopies(Regions.triples(homes.regions()), 0);
-        Plan plan = new Plan(owners, List.of(-1L), Collections.nCopies(homes.regions(), 0), List.of());
+        Plan plan = new Plan(owners, List.of(0), Collections.nCopies(homes.regions(), 0), List.of());
         List<SliceGraph> slices = IntStream.range(0, groups)
                 .mapToObj(slice -> new SliceGraph(homes, plan, 0, slice, groups, SEED, 1))
                 .toList();

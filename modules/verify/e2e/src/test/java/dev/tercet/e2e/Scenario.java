@@ -198,7 +198,7 @@ final class Scenario {
             return status.watermark() > began
                     && status.state() == Status.State.FRESH
                     && status.redundant()
-                    && status.nextGeneration() == null
+                    && status.moves().isEmpty()
                     && nodes.stream().allMatch(node -> retired.contains(node.site()) || node.isReady());
         });
     }

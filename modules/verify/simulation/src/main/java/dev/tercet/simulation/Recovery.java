@@ -49,17 +49,16 @@ final class Recovery {
                             .value());
             if (status.watermark() < healedMillis + GOSSIP_MILLIS
                     || !status.redundant()
-                    || status.nextGeneration() != null
+                    || !status.moves().isEmpty()
                     || !isReady) {
-                return Optional.of(
-                        "%s (ready: %s) has T %d ms old, held back by %s, with repairs %s and next generation %s"
-                                .formatted(
-                                        machine.name(),
-                                        isReady,
-                                        cluster.now() - status.watermark(),
-                                        status.heldBackBy(),
-                                        status.repairs(),
-                                        status.nextGeneration()));
+                return Optional.of("%s (ready: %s) has T %d ms old, held back by %s, with repairs %s and moves %s"
+                        .formatted(
+                                machine.name(),
+                                isReady,
+                                cluster.now() - status.watermark(),
+                                status.heldBackBy(),
+                                status.repairs(),
+                                status.moves()));
             }
         }
         return Optional.empty();

@@ -1,0 +1,37 @@
+package dev.tercet.cluster;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tercet.model.Part;
+
+/**
+ * One replica of a part's graph.
+ *
+ * @param logged its change log reaches this epoch
+ * @param credited its credit log reaches this epoch
+ * @param durable its files and change log are on disk through this epoch; 0 while any shard is missing
+ * @param missingBytes what it still has to copy from other replicas
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+public record GraphReport(
+        Part part,
+        State state,
+        long logged,
+        long credited,
+        long durable,
+        long memoryBytes,
+        long diskBytes,
+        long missingBytes,
+        long work) {
+    @JsonFormat(shape = JsonFormat.Shape.NUMBER)
+    public enum State {
+        /** Some shard is still being loaded, copied or repaired. */
+        LOADING,
+        /** It has every shard, but is too far behind to lead. */
+        CATCHING_UP,
+        READY
+    }
+
+    public long applied() {
+        return Math.min(logged, credited);
+    }
+}
