@@ -47,6 +47,10 @@ public enum Counter {
     BOOKIE_FOLDERS_SET_ASIDE("Times that the bookie's files were too damaged to open, and it started empty"),
     LOG_FILES_REPAIRED("Damaged files of first-seen logs that were rewritten with patches from other copies"),
 
+    // The graph's leaders.
+    GRAPH_LEADER_STARTS("Times that a replica of the graph began to lead, or went on with other team mates"),
+    GRAPH_REWINDS("Times that a leader went back to an earlier epoch, for a team mate that was behind"),
+
     // Tallies and queries.
     QUERY_FAILOVERS("Calls to a further replica, because the one asked before had failed or was slow"),
     QUERY_QUORUM_TIMEOUTS("Queries that failed because no majority of sites could confirm the watermark"),

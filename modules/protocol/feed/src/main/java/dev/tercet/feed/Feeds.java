@@ -13,7 +13,6 @@ import dev.tercet.platform.Scope;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Serves this node's feeds to others, and reads feeds from wherever they are served. */
 public final class Feeds {
@@ -25,6 +24,9 @@ public final class Feeds {
     private final Gateway gateway;
     private final Map<FeedId, FeedSource> sources = new ConcurrentHashMap<>();
     private References references = (chunk, _) -> chunk;
+    private Share.Dealer dealer = (lane, _, _) -> {
+        throw notHere(lane);
+    };
 
     public Feeds(Platform platform, Membership membership) {
         this.platform = platform;
@@ -60,15 +62,18 @@ public final class Feeds {
         references = resolver;
     }
 
+    public void dealWith(Share.Dealer newDealer) {
+        dealer = newDealer;
+    }
+
     /** Starts an empty merge of the epochs after the given one. It ends with the scope, or when closed. */
     public Merge merge(Scope scope, long after) {
         return new Merge(platform, this, scope.child(), after);
     }
 
-    /** @param servesAs what the reader is to others; null if it consumes the feed itself */
-    Subscription subscribe(FeedId feed, long tags, long after, Pull.@Nullable Role servesAs, Consumer<Chunk> sink) {
-        Routes routes = new Routes(platform, state, peers, links, feed, servesAs);
-        return new Subscription(platform, state, this, routes, tags, after, sink);
+    Subscription subscribe(Want want, long after, Consumer<Chunk> sink) {
+        Routes routes = new Routes(platform, state, peers, links, want);
+        return new Subscription(platform, state, this, routes, want, after, sink);
     }
 
     References references() {
@@ -79,8 +84,8 @@ public final class Feeds {
         return node.equals(state.self()) ? new LocalStream(pull) : network.open(node, Pull.RPC, pull);
     }
 
-    private TercetException notHere(FeedId feed) {
-        return new TercetException(ErrorCode.NOT_READY, state.self() + " does not serve " + feed);
+    private static TercetException notHere(FeedId feed) {
+        return new TercetException(ErrorCode.NOT_READY, "that node does not serve " + feed);
     }
 
     private final class LocalStream implements Network.Inbound<Chunk> {
@@ -99,8 +104,10 @@ public final class Feeds {
             Chunk chunk = pull.role() == Pull.Role.SOURCE
                     ? source().read(cursor, pull.tags(), pull.referencesFor())
                     : cached.read(cursor);
+            Share share = pull.share();
+            Chunk wanted = share == null ? chunk : dealer.deal(pull.feed(), chunk, share);
             cursor = Math.max(cursor, chunk.through());
-            return chunk;
+            return wanted;
         }
 
         private FeedSource source() {

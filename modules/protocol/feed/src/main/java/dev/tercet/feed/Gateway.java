@@ -95,16 +95,14 @@ final class Gateway {
             this.buffer = new EpochBuffer(platform, after);
             windows.add(this);
             upstream.spawn("fetch " + pull.feed(), () -> {
-                trimmed = feeds.subscribe(pull.feed(), pull.tags(), after, pull.role(), this::accept)
-                        .run();
+                trimmed =
+                        feeds.subscribe(Want.toServe(pull), after, this::accept).run();
                 close();
             });
         }
 
         boolean covers(Pull other, long after) {
-            return pull.feed().equals(other.feed())
-                    && pull.tags() == other.tags()
-                    && pull.role() == other.role()
+            return Want.toServe(pull).equals(Want.toServe(other))
                     && after >= buffer.start()
                     && after <= buffer.through() + state.record().epochs(tuning.joinAheadMillis);
         }

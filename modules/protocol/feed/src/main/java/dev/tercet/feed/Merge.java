@@ -37,9 +37,18 @@ public final class Merge implements AutoCloseable {
 
     /** Adds a feed, wherever it is served. */
     public Merge add(FeedId feed, long tags) {
-        Subscription subscription = feeds.subscribe(feed, tags, cursor, null, sinkOf(newInput()));
-        scope.spawn("read " + feed, () -> fail(subscription.run()));
-        return this;
+        // Only a replica reads a change log, and it gains nothing from its own.
+        return add(Want.toConsume(feed, tags, null, feed.kind() == FeedId.Kind.CHANGES));
+    }
+
+    /** Adds a feed that this node serves too, but is catching up on. */
+    public Merge addFromOtherReplicas(FeedId feed, long tags) {
+        return add(Want.toConsume(feed, tags, null, true));
+    }
+
+    /** Adds one part's share of a lane. The classes are those that cross the link, and must include the share's. */
+    public Merge addShare(FeedId lane, long classes, Share share) {
+        return add(Want.toConsume(lane, classes, share, false));
     }
 
     /** Adds one source on this node, for which no other replica may stand in. */
@@ -99,6 +108,12 @@ public final class Merge implements AutoCloseable {
     @Override
     public void close() {
         scope.close();
+    }
+
+    private Merge add(Want want) {
+        Subscription subscription = feeds.subscribe(want, cursor, sinkOf(newInput()));
+        scope.spawn("read " + want.feed(), () -> fail(subscription.run()));
+        return this;
     }
 
     private long complete() {

@@ -1,9 +1,18 @@
 package dev.tercet.feed;
 
 import dev.tercet.platform.Rpc;
+import org.jspecify.annotations.Nullable;
 
-/** Asks a node to stream a feed. */
-record Pull(FeedId feed, long tags, long after, Role role, int referencesFor, int pieceBytes) {
+/** Asks a node to stream a feed. {@link Want} explains {@code share} and {@code fromSite}. */
+record Pull(
+        FeedId feed,
+        long tags,
+        @Nullable Share share,
+        long after,
+        Role role,
+        int fromSite,
+        int referencesFor,
+        int pieceBytes) {
     static final Rpc<Pull, Chunk> RPC = new Rpc<>("pull", Pull.class, Chunk.class);
 
     /** What the asked node is to the feed. */

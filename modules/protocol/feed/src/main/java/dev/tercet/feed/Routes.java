@@ -1,11 +1,13 @@
 package dev.tercet.feed;
 
+import static dev.tercet.feed.FeedSource.NO_SITE;
+
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Peers;
+import dev.tercet.feed.Sources.Source;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
-import dev.tercet.platform.tuning.FeedTuning;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -14,46 +16,36 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Chooses the node from which one reader gets a feed. {@link LinkHealth} says through which site. */
 final class Routes {
-    /** @param site of the node */
-    record Route(String node, int site, Pull.Role role) {}
+    /**
+     * @param site of the node
+     * @param fromSite where the feed comes from; {@link FeedSource#NO_SITE} if a gateway chooses that
+     */
+    record Route(String node, int site, Pull.Role role, int fromSite) {}
 
     private record Candidate(Route route, long failedAtMillis) {}
 
-    /** @param head the newest epoch that it has reported */
-    private record Source(String node, long head) {}
-
     private final Scheduler scheduler;
-    private final FeedTuning tuning;
     private final ClusterState state;
     private final Peers peers;
     private final LinkHealth links;
-    private final FeedId feed;
-    private final Pull.@Nullable Role servesAs;
+    private final Want want;
+    private final Sources sources;
     private final Map<String, Long> avoidedUntilMillis = new HashMap<>();
 
-    /** @param servesAs what the reader is to others; null if it consumes the feed itself */
-    Routes(
-            Platform platform,
-            ClusterState state,
-            Peers peers,
-            LinkHealth links,
-            FeedId feed,
-            Pull.@Nullable Role servesAs) {
+    /** A reader starts with its own site, if that has a source. */
+    private int siteInUse;
+
+    Routes(Platform platform, ClusterState state, Peers peers, LinkHealth links, Want want) {
         this.scheduler = platform.scheduler();
-        this.tuning = platform.tuning().feed();
         this.state = state;
         this.peers = peers;
         this.links = links;
-        this.feed = feed;
-        this.servesAs = servesAs;
-    }
-
-    FeedId feed() {
-        return feed;
+        this.want = want;
+        this.sources = new Sources(state, peers, want, platform.tuning().feed().behindMillis);
+        this.siteInUse = state.site();
     }
 
     boolean crossesWan(Route route) {
@@ -82,16 +74,28 @@ final class Routes {
         return !best().orElse(route).equals(route);
     }
 
-    /** Whether a source is known to be well ahead of the cursor. */
-    boolean isBehind(long cursor) {
-        return head(sources()) - cursor > state.record().epochs(tuning.behindMillis);
+    /** To be called whenever the route has moved the cursor. */
+    void advanced(Route route) {
+        siteInUse = route.fromSite;
+        sources.advanced();
     }
 
-    /** Whether the route leads to a replica that has nothing after the cursor, while the other replica has. */
+    /** Whether a source at the site in use is known to be well ahead of the cursor. */
+    boolean isBehind(Route route, long cursor) {
+        return sources.isBehind(cursor, Sources.head(at(route.fromSite, sources.all())));
+    }
+
+    /** Whether the route leads to a replica that has nothing after the cursor, while another replica has. */
     boolean leadsToStalledReplica(Route route, long cursor) {
-        List<Source> sources = sources();
-        return head(sources) > cursor
-                && sources.stream().anyMatch(source -> source.node.equals(route.node) && source.head <= cursor);
+        List<Source> all = sources.all();
+        List<Source> behindRoute =
+                all.stream().filter(source -> leadsTo(route, source)).toList();
+        return !behindRoute.isEmpty() && Sources.head(behindRoute) <= cursor && Sources.head(all) > cursor;
+    }
+
+    /** Notes that the route's sources no longer have what follows the cursor, and returns whether another may. */
+    boolean hasOthersAfterTrim(Route route, long cursor) {
+        return sources.dropTrimmed(source -> leadsTo(route, source), cursor);
     }
 
     void avoidNode(Route route, long millis) {
@@ -100,80 +104,62 @@ final class Routes {
 
     /** Blames the links that the route crosses. */
     void reportSlow(Route route) {
-        List<Source> sources = sources();
-        if (!sources.isEmpty()) {
-            links.routeFailed(route.role == Pull.Role.SOURCE ? route.site : siteOf(sources), route.site);
-        }
+        links.routeFailed(route.fromSite, route.site);
     }
 
-    /** In order of preference. */
+    private boolean leadsTo(Route route, Source source) {
+        return switch (route.role) {
+            case SOURCE -> source.node().equals(route.node);
+            case RELAY -> source.site() == route.fromSite;
+            case GATEWAY -> source.site() != state.site();
+        };
+    }
+
+    /** In order of preference. Any site's own link comes before a way round through a third site. */
     private Stream<Candidate> candidates() {
-        List<Source> sources = sources();
-        if (sources.isEmpty()) {
-            return Stream.empty();
+        List<Source> all = sources.all();
+        return sources.currentSites(all, siteInUse).stream()
+                .flatMap(site -> waysFrom(site, at(site, all)))
+                .sorted(Comparator.comparing(candidate -> candidate.route.role == Pull.Role.RELAY));
+    }
+
+    private Stream<Candidate> waysFrom(int site, List<Source> there) {
+        if (site == state.site() || want.servesAs() == Pull.Role.RELAY) {
+            return direct(there).map(route -> new Candidate(route, LinkHealth.NEVER));
         }
-        int home = siteOf(sources);
-        if (home == state.site() || servesAs == Pull.Role.RELAY) {
-            return direct(sources).map(route -> new Candidate(route, LinkHealth.NEVER));
+        if (want.servesAs() == null) {
+            return spread(state.site(), Pull.Role.GATEWAY, NO_SITE)
+                    .map(route -> new Candidate(route, LinkHealth.NEVER));
         }
-        if (servesAs == null) {
-            return spread(state.site(), Pull.Role.GATEWAY).map(route -> new Candidate(route, LinkHealth.NEVER));
-        }
-        return links.routes(home).stream()
-                .flatMap(way -> (way.nextSite() == home ? direct(sources) : spread(way.nextSite(), Pull.Role.RELAY))
+        return links.routes(site).stream()
+                .flatMap(way -> (way.nextSite() == site ? direct(there) : spread(way.nextSite(), Pull.Role.RELAY, site))
                         .map(route -> new Candidate(route, way.failedAtMillis())));
     }
 
-    private Stream<Route> direct(List<Source> sources) {
-        long current = head(sources) - state.record().epochs(tuning.behindMillis);
-        int home = siteOf(sources);
-        return sources.stream()
-                .sorted(Comparator.comparing((Source source) -> source.head < current)
-                        .thenComparing(source -> links.isHardToReach(source.node))
-                        .thenComparing(source -> !source.node.equals(state.self())))
-                .map(source -> new Route(source.node, home, Pull.Role.SOURCE));
+    private Stream<Route> direct(List<Source> there) {
+        long head = Sources.head(there);
+        return there.stream()
+                .sorted(Comparator.comparing((Source source) -> sources.isBehind(source.head(), head))
+                        .thenComparing(source -> links.isHardToReach(source.node()))
+                        .thenComparing(source -> !source.node().equals(state.self())))
+                .map(source -> new Route(source.node(), source.site(), Pull.Role.SOURCE, source.site()));
     }
 
     /** A site's live nodes, in an order that all readers agree on and that differs from feed to feed. */
-    private Stream<Route> spread(int site, Pull.Role role) {
+    private Stream<Route> spread(int site, Pull.Role role, int fromSite) {
+        FeedId feed = want.feed();
+        int perSite = feed.kind() == FeedId.Kind.LANE
+                ? state.record().settings().lanesPerSite()
+                : state.record().settings().parts();
         List<String> nodes = new ArrayList<>(state.record().topology().nodeNames(site));
-        Collections.rotate(
-                nodes,
-                feed.site() * state.record().settings().lanesPerSite()
-                        + feed.index()
-                        + List.of(FeedId.Kind.values()).indexOf(feed.kind()));
+        Collections.rotate(nodes, feed.site() * perSite + feed.index());
         return nodes.stream()
                 .filter(peers::isAlive)
                 .sorted(Comparator.comparing(links::isHardToReach))
-                .map(node -> new Route(node, site, role));
+                .map(node -> new Route(node, site, role, fromSite));
     }
 
-    private List<Source> sources() {
-        List<Source> sources = (switch (feed.kind()) {
-                    case LANE ->
-                        peers.lane(feed.site(), feed.index()).stream()
-                                .map(lane ->
-                                        new Source(lane.node(), lane.report().sealed()));
-                    case CHANGES ->
-                        peers.graphs(feed.part()).stream()
-                                .map(graph ->
-                                        new Source(graph.node(), graph.report().logged()));
-                    case CREDITS ->
-                        peers.graphs(feed.part()).stream()
-                                .map(graph ->
-                                        new Source(graph.node(), graph.report().credited()));
-                })
-                .toList();
-        // Sites prefer different replicas, so a difference between the two shows when the tallies compare totals.
-        return state.site() % 2 == 0 ? sources : sources.reversed();
-    }
-
-    /** A lane is served from another site than its own while that one is away. */
-    private int siteOf(List<Source> sources) {
-        return state.record().topology().siteOf(sources.getFirst().node);
-    }
-
-    private static long head(List<Source> sources) {
-        return sources.stream().mapToLong(Source::head).max().orElse(0);
+    private static List<Source> at(int site, List<Source> sources) {
+        return sources.stream().filter(source -> source.site() == site).toList();
     }
 }

@@ -34,7 +34,7 @@ final class Subscription {
     private final Counters counters;
     private final int site;
     private final FeedId feed;
-    private final long tags;
+    private final Want want;
     private final Consumer<Chunk> sink;
     private final Routes routes;
     private final SilenceCheck silence;
@@ -48,7 +48,7 @@ final class Subscription {
             ClusterState state,
             Feeds feeds,
             Routes routes,
-            long tags,
+            Want want,
             long after,
             Consumer<Chunk> sink) {
         this.feeds = feeds;
@@ -57,17 +57,17 @@ final class Subscription {
         this.tuning = platform.tuning().feed();
         this.counters = platform.counters();
         this.site = state.site();
-        this.feed = routes.feed();
-        this.tags = tags;
+        this.feed = want.feed();
+        this.want = want;
         this.cursor = after;
         this.sink = sink;
         this.routes = routes;
         this.silence = new SilenceCheck(platform, state.site(), state.record().sites());
         this.throughput =
-                new ThroughputCheck(platform, state.record().settings().epochMs(), routes::isBehind);
+                new ThroughputCheck(platform, state.record().settings().epochMs());
     }
 
-    /** Returns only if the next epochs have been trimmed, with the error that says so. */
+    /** Returns only if the next epochs have been trimmed at every source, with the error that says so. */
     TercetException run() {
         Routes.Route last = null;
         while (true) {
@@ -83,7 +83,7 @@ final class Subscription {
             try {
                 follow(last);
             } catch (TercetException e) {
-                if (e.code() == ErrorCode.TRIMMED) {
+                if (e.code() == ErrorCode.TRIMMED && !routes.hasOthersAfterTrim(last, cursor)) {
                     return e;
                 }
                 LOG.debug("Lost {} from {}: {}", feed, last.node(), e.getMessage());
@@ -100,9 +100,11 @@ final class Subscription {
         boolean byReference = mayUseReferences(route);
         Pull pull = new Pull(
                 feed,
-                tags,
+                want.tags(),
+                want.share(),
                 cursor,
                 route.role(),
+                route.role() == Pull.Role.RELAY ? route.fromSite() : FeedSource.NO_SITE,
                 byReference ? site : FeedSource.NO_SITE,
                 routes.crossesWan(route) ? tuning.pieceBytes : Integer.MAX_VALUE);
         long reviewedMillis = scheduler.monotonicMillis();
@@ -118,16 +120,18 @@ final class Subscription {
                 if (advances) {
                     sink.accept(byReference ? resolve(chunk) : chunk);
                     cursor = chunk.through();
+                    routes.advanced(route);
                     advancedMillis = scheduler.monotonicMillis();
                 }
                 long now = scheduler.monotonicMillis();
                 if (!pieces.isMidEpoch()
                         && now - advancedMillis > deadlines.nodeSilenceMillis
                         && routes.leadsToStalledReplica(route, cursor)) {
-                    // The other replica may never get far ahead, since it may be waiting for this reader.
+                    // The other replicas may never get far ahead, if they have stopped too.
                     routes.avoidNode(route, tuning.avoidSilentNodeMillis);
                 }
-                if (routes.crossesWan(route) && throughput.isTooSlow(cursor, waitedMillis)) {
+                if (routes.crossesWan(route)
+                        && throughput.isTooSlow(cursor, waitedMillis, () -> routes.isBehind(route, cursor))) {
                     reportSlow(route, "too slow");
                 }
                 // Leaving now would mean fetching a large epoch all over again, by a route that may be no wider.
@@ -196,7 +200,7 @@ final class Subscription {
 
     private Chunk resolve(Chunk chunk) {
         try {
-            return feeds.references().resolve(chunk, tags);
+            return feeds.references().resolve(chunk, want.tags());
         } catch (TercetException e) {
             counters.increment(Counter.LOCAL_COPY_FAILURES);
             inlineUntilMillis = scheduler.monotonicMillis() + tuning.inlineMillis;

@@ -2,7 +2,7 @@ package dev.tercet.feed;
 
 import dev.tercet.platform.Backoff;
 import dev.tercet.platform.Platform;
-import java.util.function.LongPredicate;
+import java.util.function.BooleanSupplier;
 
 /**
  * Tells when a route is too slow for a reader that is behind to catch up. It compares the epochs gained with the time
@@ -14,18 +14,16 @@ final class ThroughputCheck {
 
     private final Backoff spell;
     private final long epochMillis;
-    private final LongPredicate isBehind;
     private long startCursor;
     private long waitedMillis;
     private boolean wasBehind;
 
-    ThroughputCheck(Platform platform, long epochMillis, LongPredicate isBehind) {
+    ThroughputCheck(Platform platform, long epochMillis) {
         this.spell = new Backoff(
                 platform.scheduler(),
                 platform.tuning().feed().throughputMillis,
                 platform.tuning().feed().maxThroughputMillis);
         this.epochMillis = epochMillis;
-        this.isBehind = isBehind;
     }
 
     /** To be called for each new stream. */
@@ -36,12 +34,12 @@ final class ThroughputCheck {
     }
 
     /** True when the reader was behind at both ends of a spell, and gained too little in it. */
-    boolean isTooSlow(long cursor, long justWaitedMillis) {
+    boolean isTooSlow(long cursor, long justWaitedMillis, BooleanSupplier isBehind) {
         waitedMillis += justWaitedMillis;
         if (waitedMillis < spell.millis()) {
             return false;
         }
-        boolean behind = isBehind.test(cursor);
+        boolean behind = isBehind.getAsBoolean();
         boolean tooSlow = wasBehind && behind && (cursor - startCursor + 1) * epochMillis <= waitedMillis * MIN_SPEED;
         if (tooSlow) {
             spell.fail();

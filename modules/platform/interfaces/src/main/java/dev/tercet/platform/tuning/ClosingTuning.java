@@ -1,0 +1,47 @@
+package dev.tercet.platform.tuning;
+
+/** The leaders and followers of the graph's replicas, and the messages between them. */
+public final class ClosingTuning extends DerivedSection {
+    /** A replica that trails the most advanced one by more than this stops leading, and copies epochs instead. */
+    public final long fallenBehindMillis = deadlines.lateMillis;
+
+    /** It may lead again once it is this near. A follower at another site trails by a round trip or two. */
+    public final long caughtUpMillis = 1_000;
+
+    /** A replica that has gained no ground in this time, although it copies epochs, computes them for as long. */
+    public final long gainMillis = deadlines.freshMillis / 3;
+
+    /** That time doubles up to this, since every change of role makes the whole team start again. */
+    public final long maxComputingAnywayMillis = 4 * deadlines.freshMillis;
+
+    /** How long a replica stands aside after a failure: long enough for gossip to make another one the leader. */
+    public final long restMillis = 500;
+
+    /** A stream of messages between leaders that is silent for this long is opened again. It has heartbeats. */
+    public final long silenceMillis = deadlines.nodeSilenceMillis;
+
+    /** That time doubles up to this, so that a very large message can arrive. */
+    public final long maxSilenceMillis = deadlines.freshMillis;
+
+    /** The pause before a broken stream is opened again. The whole team waits for it, and the other end is near. */
+    public final long reconnectMillis = vary(25, 20, 60);
+
+    /** Dealt records are remembered up to this size: a few epochs at the highest rates, for the parts that ask later. */
+    public final long dealtBytes = shrink(16L << 20, 4_000L);
+
+    /** A replica's credits move from memory to disk beyond this size. A node has about six replicas. */
+    public final long creditMemoryBytes = shrink(16L << 20, 8_000L);
+
+    /** So do credits that have waited this long, which happens only while a copy is missing, so that a restart finds them. */
+    public final long creditMemoryMillis = shrink(2 * deadlines.freshMillis, 6_000);
+
+    ClosingTuning(Draw draw, Deadlines deadlines) {
+        super(draw, deadlines);
+        requireOrder(
+                "a replica does not switch back and forth between leading and following",
+                deadlines.pollMillis,
+                caughtUpMillis,
+                fallenBehindMillis,
+                gainMillis);
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tercet.feed;
+
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.GraphReport;
+import dev.tercet.cluster.Peers;
+import dev.tercet.model.Topology;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** The nodes that make or copy one feed, as far as gossip tells. A lane has one, and a part has several at two sites. */
+final class Sources {
+    /** @param head the newest epoch that it has reported */
+    record Source(String node, int site, long head) {}
+
+    private final ClusterState state;
+    private final Peers peers;
+    private final Want want;
+    private final long behindEpochs;
+
+    /** Those that no longer have what follows the reader's cursor. */
+    private final Set<String> trimmed = new HashSet<>();
+
+    Sources(ClusterState state, Peers peers, Want want, long behindMillis) {
+        this.state = state;
+        this.peers = peers;
+        this.want = want;
+        this.behindEpochs = state.record().epochs(behindMillis);
+    }
+
+    /** Those that the reader may use, with each site's leader before its followers. */
+    List<Source> all() {
+        List<Source> all = reported()
+                .filter(source -> !trimmed.contains(source.node))
+                .filter(source -> !want.fromOthers() || !source.node.equals(state.self()))
+                .toList();
+        // Whoever asks a gateway or a relay has already looked at its own site, where it may be the only replica.
+        List<Source> asked = all.stream()
+                .filter(source -> want.servesAs() == Pull.Role.GATEWAY
+                        ? source.site != state.site()
+                        : source.site == want.fromSite())
+                .toList();
+        return asked.isEmpty() ? all : asked;
+    }
+
+    /**
+     * The sites whose sources are not behind, nearest first. The site in use is allowed to trail twice as far as
+     * another, so that a reader does not switch back and forth.
+     */
+    List<Integer> currentSites(List<Source> sources, int siteInUse) {
+        Topology topology = state.record().topology();
+        long head = head(sources);
+        return sources.stream()
+                .filter(source -> head - source.head <= (source.site == siteInUse ? behindEpochs : behindEpochs / 2))
+                .map(Source::site)
+                .distinct()
+                .sorted(Comparator.comparingDouble(site -> topology.roundTripMs(state.site(), site)))
+                .toList();
+    }
+
+    boolean isBehind(long epoch, long head) {
+        return head - epoch > behindEpochs;
+    }
+
+    /** Stops using some sources, and returns whether another may still have what follows the cursor. */
+    boolean dropTrimmed(Predicate<Source> isTrimmed, long cursor) {
+        boolean isNews = trimmed.addAll(
+                all().stream().filter(isTrimmed).map(Source::node).toList());
+        return isNews && want.feed().kind() != FeedId.Kind.LANE && head(all()) > cursor;
+    }
+
+    /** Any source may have what follows the new cursor. */
+    void advanced() {
+        trimmed.clear();
+    }
+
+    static long head(List<Source> sources) {
+        return sources.stream().mapToLong(Source::head).max().orElse(0);
+    }
+
+    private Stream<Source> reported() {
+        FeedId feed = want.feed();
+        return switch (feed.kind()) {
+            case LANE ->
+                peers.lane(feed.site(), feed.index()).stream()
+                        .map(lane -> source(lane.node(), lane.report().sealed()));
+            case CHANGES -> replicas(GraphReport::logged);
+            case CREDITS -> replicas(GraphReport::credited);
+        };
+    }
+
+    private Stream<Source> replicas(ToLongFunction<GraphReport> head) {
+        return peers.graphs(want.feed().part()).stream()
+                .sorted(Comparator.comparing(graph -> graph.report().state() != GraphReport.State.READY))
+                .map(graph -> source(graph.node(), head.applyAsLong(graph.report())));
+    }
+
+    /** A lane is served from another site than its own while that one is away. */
+    private Source source(String node, long head) {
+        return new Source(node, state.record().topology().siteOf(node), head);
+    }
+}
