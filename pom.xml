@@ -22,6 +22,7 @@
     <module>modules/protocol/replicated-log</module>
     <module>modules/protocol/feed</module>
     <module>modules/protocol/ingest</module>
+    <module>modules/protocol/shard-store</module>
     <module>modules/protocol/tally</module>
     <module>modules/protocol/query</module>
     <module>modules/protocol/engine</module>
@@ -162,6 +163,11 @@
       <dependency>
         <groupId>dev.tercet</groupId>
         <artifactId>tercet-ingest</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tercet</groupId>
+        <artifactId>tercet-shard-store</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

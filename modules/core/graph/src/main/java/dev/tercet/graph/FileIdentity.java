@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Numbers;
+import java.lang.foreign.MemorySegment;
 
 /**
  * Says what a shard file holds. A file's bytes follow from its identity and its entries alone, so replicas that rewrite
@@ -14,6 +15,11 @@ public record FileIdentity(Sharding sharding, int shard, long classes, long epoc
         if (shard < 0 || shard >= sharding.shards() || epoch < 0) {
             throw new IllegalArgumentException("there is no shard " + shard + " at epoch " + epoch);
         }
+    }
+
+    /** Whether these bytes, from a disk or from a replica, are that page of this file. */
+    public boolean isIntact(int page, MemorySegment bytes) {
+        return Page.isIntact(bytes, salt(page));
     }
 
     boolean holds(int edgeClass) {

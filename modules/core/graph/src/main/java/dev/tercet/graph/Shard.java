@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shard implements AutoCloseable {
     private record Frozen(Delta delta, FileIdentity identity, Digest digest) {}
 
-    private final PageCache cache;
+    private PageCache cache;
     private FileRows stored;
     private @Nullable Frozen frozen;
     private Delta active;
@@ -100,6 +100,13 @@ public final class Shard implements AutoCloseable {
         stored = new FileRows(rewritten, cache);
         frozen = null;
         source.delta.close();
+    }
+
+    /** Reads through another cache from now on, so that the old one can be closed. */
+    public void useCache(PageCache other) {
+        stored.forget();
+        cache = other;
+        stored = new FileRows(stored.file(), other);
     }
 
     @Override

@@ -45,7 +45,11 @@ public enum Counter {
     STORAGE_RESTARTS("Times that the voter or the bookie failed and was started again"),
     DAMAGED_VOTER_STARTS("Times that the voter could not load its newest state, and counted as empty"),
     BOOKIE_FOLDERS_SET_ASIDE("Times that the bookie's files were too damaged to open, and it started empty"),
-    LOG_FILES_REPAIRED("Damaged files of first-seen logs that were rewritten with patches from other copies"),
+    LOG_FILES_REPAIRED("Damaged files of change logs that were rewritten with patches from other copies"),
+    SHARD_REWRITES("Shard files that were merged with their changes into new ones"),
+    SHARD_REWINDS("Times that a replica undid epochs in memory, to compute them again"),
+    SHARD_COPIES("Shard files that were copied from another replica"),
+    PAGE_REPAIRS("Damaged shard files that were mended with pages of an identical file"),
 
     // The graph's leaders.
     GRAPH_LEADER_STARTS("Times that a replica of the graph began to lead, or went on with other team mates"),

@@ -47,7 +47,7 @@ public record Report(
     }
 
     /** Whether the scrubber reports no problem with the item of that name. */
-    boolean isVerified(String name) {
+    public boolean isVerified(String name) {
         return scrubbed.stream().noneMatch(result -> result.name().equals(name) && result.problem() != null);
     }
 

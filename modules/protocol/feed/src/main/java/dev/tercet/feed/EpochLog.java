@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /**
@@ -30,6 +31,7 @@ public final class EpochLog {
     /** Never the last file, so that a repair can rewrite them while appends go on. */
     private final TreeMap<Long, LogSegment> damaged = new TreeMap<>();
 
+    private final TreeMap<Long, Long> closedBytes = new TreeMap<>();
     private final Signal gapsChanged;
     private final Signal tailFreed;
     private LogSegment tail;
@@ -37,6 +39,7 @@ public final class EpochLog {
     private long through;
     private long durable;
     private int replacements;
+    private long forgotten;
 
     /** For a log that is never repaired. */
     public EpochLog(Platform platform, String path, long start) {
@@ -50,8 +53,8 @@ public final class EpochLog {
      */
     public EpochLog(Platform platform, String path, long start, int salt) {
         this.folder = new LogFolder(platform.scheduler(), platform.disk(), path, new LogRecords(salt));
-        this.segmentBytes = platform.tuning().slice().logFileBytes;
-        this.cachedIndexes = platform.tuning().slice().cachedLogIndexes;
+        this.segmentBytes = platform.tuning().feed().logFileBytes;
+        this.cachedIndexes = platform.tuning().feed().cachedLogIndexes;
         this.gapsChanged = new Signal(platform.scheduler());
         this.tailFreed = new Signal(platform.scheduler());
         folder.list().stream()
@@ -69,7 +72,13 @@ public final class EpochLog {
     }
 
     public long start() {
-        return segments.first();
+        return Math.max(forgotten, segments.first());
+    }
+
+    /** Of the files that it has read or written since it was opened. */
+    public long bytes() {
+        return tail.bytes()
+                + closedBytes.values().stream().mapToLong(Long::longValue).sum();
     }
 
     public long through() {
@@ -119,6 +128,47 @@ public final class EpochLog {
         }
     }
 
+    /** Makes an epoch durable that the log has reached, even an empty one at its end. */
+    public void syncThrough(long epoch) {
+        withTail(() -> {
+            if (tail.through() < epoch) {
+                tail.append(tail.through(), Chunk.empty(through));
+            }
+        });
+        if (durable < epoch) {
+            sync();
+        }
+    }
+
+    /** Goes on after a later epoch, and {@link #forget forgets} all before it. */
+    public void skipTo(long epoch) {
+        withTail(() -> {
+            sync();
+            folder.sync(name(epoch));
+            LogSegment closed = tail;
+            tail = new LogSegment(folder, name(epoch), epoch);
+            segments.add(epoch);
+            through = epoch;
+            durable = epoch;
+            forget(epoch);
+            remember(closed);
+        });
+    }
+
+    /** Moves the start, until the log is opened again. Gaps before it no longer count. No file is deleted. */
+    public void forget(long epoch) {
+        forgotten = Math.max(forgotten, epoch);
+        damaged.values().removeIf(segment -> gapsIn(segment).isEmpty());
+        gapsChanged.fire();
+    }
+
+    /** Starts a new file if the last one began before the epoch, so that even a log that hardly grows can be trimmed. */
+    public void endFileBegunBefore(long epoch) {
+        if (tail.start() < epoch) {
+            withTail(this::startNewFile);
+        }
+    }
+
     /** The next epochs, ending with the one that takes them past {@code maxBytes}. Does not wait for new ones. */
     public Chunk read(long after, int maxBytes) {
         if (after < start()) {
@@ -132,8 +182,17 @@ public final class EpochLog {
 
     /** Deletes whole files that hold nothing after the epoch. Skips its turn while files are in use. */
     public void trim(long epoch) {
-        while (!folder.isInUse() && segments.size() > 1 && segments.higher(start()) <= epoch) {
+        trim(epoch, () -> true);
+    }
+
+    /** @param isAllowed is asked before each file */
+    public void trim(long epoch, BooleanSupplier isAllowed) {
+        while (isAllowed.getAsBoolean()
+                && !folder.isInUse()
+                && segments.size() > 1
+                && segments.higher(segments.first()) <= epoch) {
             long oldest = segments.removeFirst();
+            closedBytes.remove(oldest);
             intact.remove(oldest);
             damaged.remove(oldest);
             folder.delete(name(oldest));
@@ -185,7 +244,9 @@ public final class EpochLog {
     }
 
     List<Gap> gapsIn(LogSegment closed) {
-        return closed.gaps(segments.higher(closed.start()));
+        return closed.gaps(segments.higher(closed.start())).stream()
+                .filter(gap -> gap.through() > forgotten)
+                .toList();
     }
 
     /** Puts a synced copy in the place of a file that is not the last, and keeps that file under another name. */
@@ -229,6 +290,7 @@ public final class EpochLog {
     }
 
     private void remember(LogSegment closed) {
+        closedBytes.put(closed.start(), closed.bytes());
         if (!gapsIn(closed).isEmpty()) {
             intact.remove(closed.start());
             damaged.put(closed.start(), closed);

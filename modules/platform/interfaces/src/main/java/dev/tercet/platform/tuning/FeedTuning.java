@@ -62,6 +62,12 @@ public final class FeedTuning extends DerivedSection {
     /** A fetch without readers goes on this long, since they may be just reconnecting. */
     public final long idleFetchMillis = deadlines.refusalMillis;
 
+    /** A log on disk starts a new file at this size. A restart reads one file, and a repair rewrites one. */
+    public final long logFileBytes = shrink(64L << 20, 1_500L);
+
+    /** How many files' indexes a log keeps in memory: enough for several readers at different places. */
+    public final int cachedLogIndexes = shrink(8, 3);
+
     FeedTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder(

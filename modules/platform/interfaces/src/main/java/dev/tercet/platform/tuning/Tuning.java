@@ -15,6 +15,7 @@ public record Tuning(
         AdmissionTuning admission,
         ClosingTuning closing,
         SliceTuning slice,
+        StoreTuning store,
         TallyTuning tally,
         QueryTuning query,
         EngineTuning engine) {
@@ -38,6 +39,7 @@ public record Tuning(
                 new AdmissionTuning(draw, deadlines),
                 new ClosingTuning(draw, deadlines),
                 new SliceTuning(draw, deadlines),
+                new StoreTuning(draw, deadlines),
                 new TallyTuning(draw, deadlines),
                 new QueryTuning(draw, deadlines),
                 new EngineTuning(draw, deadlines));

@@ -1,0 +1,87 @@
+package dev.tercet.platform.tuning;
+
+/** The graph's files and change logs: when they are rewritten, and how they are copied. */
+public final class StoreTuning extends DerivedSection {
+    /** How often a change log is synced. The lanes keep everything newer, so this only delays their trimming. */
+    public final long syncMillis = vary(1_000, 500, 1_500);
+
+    /** How much of a change log stays in memory, so that followers near the present never touch the disk. */
+    public final long recentBytes = shrink(4L << 20, 2_000L);
+
+    /** The same limit in epochs, for a log that grows slowly. */
+    public final long recentEpochs = shrink(200, 8);
+
+    /** Every shard is rewritten at least this often, which bounds the change log and the life of an erased entry. */
+    public final long rewriteMillis = shrink(6 * 3_600_000L, 20_000L);
+
+    /** A file of a change log spans at most this long, so that an idle log is trimmed too. */
+    public final long logFileMillis = rewriteMillis / 6;
+
+    /** Fewer changed entries than this are not worth a rewrite. */
+    public final long leastRewriteEntries = shrink(250_000, 150);
+
+    /** A shard is rewritten once one entry in this many has changed, so each entry is written about five times. */
+    public final int rewriteDivisor = 4;
+
+    /** It is rewritten sooner if a restart would have to replay this many entries, about a second's work. */
+    public final long replayEntries = 4_000_000;
+
+    /** But not before one entry in this many has changed, which bounds the cost of rewriting a very large shard. */
+    public final int largeRewriteDivisor = 50;
+
+    /** The deltas' share of the graph's memory, at which new epochs wait for rewrites. The caches get the rest. */
+    public final double deltaShare = 0.5;
+
+    /** Rewrites begin at this share, so that epochs seldom have to wait. */
+    public final double rewriteShare = 0.35;
+
+    /** The graph counts on this share of the node's budget, however large the tallies are. */
+    public final double leastGraphShare = 0.25;
+
+    /** A node runs one rewrite at a time for this many of its threads, and leaves the others to new epochs. */
+    public final int threadsPerRewrite = 2;
+
+    /** Few copies run at a time, so that each ends before its source has been rewritten. */
+    public final int concurrentCopies = 2;
+
+    /** A copy asks for this many pages at a time, which is enough to fill a long link. */
+    public final int copyPages = shrink(2_048, 2);
+
+    /** Pages travel in messages of this many, because on a narrow link a large message looks like silence. */
+    public final int messagePages = shrink(16, 1);
+
+    /** The rate of all of a node's copies together. The lanes' fsyncs share its disk and its network. */
+    public final long copyBytesPerMilli = 150_000;
+
+    /** Copies from another site take at most this share of the link, divided among this site's nodes. */
+    public final double copyLinkShare = 0.4;
+
+    /** A replica that is silent for this long is left for the next one. */
+    public final long silenceMillis = deadlines.refusalMillis;
+
+    /** The time allowed for a piece of a log doubles up to this, so that a large epoch can cross a narrow link. */
+    public final long maxPatchMillis = 4 * deadlines.freshMillis;
+
+    /** A replaced file stays readable for this long after another replica last asked for its pages. */
+    public final long lingerMillis = 2 * silenceMillis;
+
+    /** The pause before a repair, a copy or a rewrite that failed is tried again. */
+    public final long retryMillis = vary(1_000, 500, 1_500);
+
+    /** A follower whose feed has been quiet for this long asks the replicas what they have. */
+    public final long quietMillis = deadlines.lateMillis;
+
+    /** How soon a follower notices that it should stop. */
+    public final long followLookMillis = 50;
+
+    /** How often replicas compare their content. */
+    public final long compareMillis = shrink(10_000, 3_000);
+
+    /** A replica remembers its checksum at this many epochs, for replicas that are behind it. */
+    public final int rememberedChecksums = 600;
+
+    StoreTuning(Draw draw, Deadlines deadlines) {
+        super(draw, deadlines);
+        requireOrder("a larger shard waits for more changes", leastRewriteEntries, replayEntries);
+    }
+}

@@ -1,0 +1,35 @@
+package dev.tercet.store;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tercet.feed.Gap;
+import dev.tercet.feed.Patch;
+import dev.tercet.model.Part;
+import dev.tercet.platform.Rpc;
+
+/** The calls between replicas of a graph. New epochs travel as a feed instead. */
+final class Calls {
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Epochs(Part part, Gap gap) {}
+
+    /** The shard's file at the end of the epoch. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record File(Part part, int shard, long epoch) {}
+
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Range(File file, int firstPage, int count) {}
+
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Pages(byte[] bytes) {}
+
+    static final Rpc<Part, Inventory> INVENTORY = new Rpc<>("store.inventory", Part.class, Inventory.class);
+
+    static final Rpc<Epochs, Patch> PATCH = new Rpc<>("store.patch", Epochs.class, Patch.class);
+
+    /** A stream of pages as they are on the disk. The receiver checks them. */
+    static final Rpc<Range, Pages> PAGES = new Rpc<>("store.pages", Range.class, Pages.class);
+
+    /** Asks for a file of that epoch or a later one. The reply says whether one will be written. */
+    static final Rpc<File, Boolean> REWRITE = new Rpc<>("store.rewrite", File.class, Boolean.class);
+
+    private Calls() {}
+}

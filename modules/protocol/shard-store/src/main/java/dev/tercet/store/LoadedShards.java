@@ -1,0 +1,245 @@
+package dev.tercet.store;
+
+import dev.tercet.graph.Changes;
+import dev.tercet.graph.PageCache;
+import dev.tercet.graph.PageReader;
+import dev.tercet.graph.Shard;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Signal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's shards in memory, and their page cache. Neither is thread-safe, so whatever touches them holds the lock:
+ * the methods that say so expect it, and the others take it.
+ */
+final class LoadedShards implements AutoCloseable {
+    static final long LEAST_CACHE_BYTES = 5L * PageReader.PAGE_BYTES;
+
+    private final Scheduler scheduler;
+    private final PageReader pages;
+    private final RewriteRule rule;
+    private final Permits lock;
+    private final Signal rewriteDue;
+    private final TreeMap<Integer, LoadedShard> shards = new TreeMap<>();
+    /** Dropped while a rewrite was reading them. */
+    private final List<LoadedShard> abandoned = new ArrayList<>();
+
+    private final List<Changes> staged = new ArrayList<>();
+    private PageCache cache;
+    private long cacheBudgetBytes = LEAST_CACHE_BYTES;
+
+    LoadedShards(Scheduler scheduler, PageReader pages, RewriteRule rule) {
+        this.scheduler = scheduler;
+        this.pages = pages;
+        this.rule = rule;
+        this.lock = new Permits(scheduler, 1);
+        this.rewriteDue = new Signal(scheduler);
+        this.cache = new PageCache(pages, cacheBudgetBytes);
+    }
+
+    <T> T locked(Supplier<T> work) {
+        return lock.get(work);
+    }
+
+    void locked(Runnable work) {
+        lock.run(work);
+    }
+
+    Collection<LoadedShard> all() {
+        return shards.values();
+    }
+
+    @Nullable
+    LoadedShard find(int shard) {
+        return shards.get(shard);
+    }
+
+    Shard shard(int number) {
+        return Objects.requireNonNull(shards.get(number), "the shard is not loaded").shard;
+    }
+
+    List<Changes> staged() {
+        return List.copyOf(staged);
+    }
+
+    long deltaBytes() {
+        long bytes = 0;
+        for (LoadedShard loaded : shards.values()) {
+            bytes += loaded.deltaBytes;
+        }
+        return bytes;
+    }
+
+    long indexBytes() {
+        return shards.values().stream().mapToLong(loaded -> loaded.indexBytes).sum();
+    }
+
+    long cacheBytes() {
+        return cacheBudgetBytes;
+    }
+
+    /** Of all entries. Needs the lock. */
+    long checksum() {
+        long sum = 0;
+        for (LoadedShard loaded : shards.values()) {
+            sum += loaded.shard.digest().checksum();
+        }
+        return sum;
+    }
+
+    /** Needs the lock. */
+    void load(StoredFile file) {
+        file.users++;
+        shards.put(file.shard, new LoadedShard(new Shard(file.content(), cache), file));
+    }
+
+    /** Needs the lock. */
+    void drop(int shard) {
+        LoadedShard loaded = shards.remove(shard);
+        if (loaded != null) {
+            staged.removeIf(changes -> changes.shard() == shard);
+            loaded.isDropped = true;
+            abandoned.add(loaded);
+            closeAbandoned();
+        }
+    }
+
+    /** Needs the lock. */
+    void closeAbandoned() {
+        for (LoadedShard loaded : List.copyOf(abandoned)) {
+            if (!loaded.isBeingRewritten) {
+                abandoned.remove(loaded);
+                loaded.shard.close();
+                loaded.file.users--;
+            }
+        }
+    }
+
+    /**
+     * Applies changes that come next in one epoch. Needs the lock.
+     *
+     * @param moving the shards that are on their way to that epoch
+     * @throws Mismatch if a shard does not stand just before its changes; those before them stay staged
+     */
+    void stage(Collection<LoadedShard> moving, List<Changes> changes) {
+        if (changes.isEmpty()) {
+            return;
+        }
+        if (staged.isEmpty()) {
+            long before = changes.getFirst().half().epoch() - 1;
+            moving.forEach(loaded -> freezeIfScheduled(loaded, before));
+        }
+        List<Changes> applied = new ArrayList<>();
+        try {
+            scheduler.offload(() -> {
+                for (Changes ofShard : changes) {
+                    Mismatch.guard(ofShard, () -> shard(ofShard.shard()).apply(ofShard));
+                    applied.add(ofShard);
+                }
+            });
+        } finally {
+            staged.addAll(applied);
+            moving.forEach(LoadedShard::measure);
+        }
+    }
+
+    /** Moves shards to the end of an epoch, whose changes are the staged ones. Needs the lock. */
+    void reach(Collection<LoadedShard> moving, long epoch) {
+        for (Changes changes : staged) {
+            LoadedShard loaded = Objects.requireNonNull(shards.get(changes.shard()));
+            loaded.changedEntries += epoch > loaded.countedThrough ? changes.size() : 0;
+        }
+        for (LoadedShard loaded : moving) {
+            if (staged.isEmpty()) {
+                freezeIfScheduled(loaded, epoch);
+            }
+            loaded.epoch = epoch;
+            loaded.countedThrough = Math.max(loaded.countedThrough, epoch);
+            freezeIfScheduled(loaded, epoch);
+            if (loaded.canFreeze() && (loaded.isWanted || hasChangedEnough(loaded))) {
+                loaded.freeze(epoch);
+            }
+            if (loaded.isFrozen() && !loaded.isBeingRewritten) {
+                rewriteDue.fire();
+            }
+        }
+        staged.clear();
+    }
+
+    /** Needs the lock. */
+    void dropStaged() {
+        List<Changes> dropped = staged();
+        staged.clear();
+        undo(dropped);
+    }
+
+    /** Undoes the changes, newest first. Needs the lock. */
+    void undo(List<Changes> changes) {
+        if (!changes.isEmpty()) {
+            scheduler.offload(() -> changes.reversed()
+                    .forEach(ofShard ->
+                            Mismatch.guard(ofShard, () -> shard(ofShard.shard()).undo(ofShard))));
+            shards.values().forEach(LoadedShard::measure);
+        }
+    }
+
+    /** Asks for a rewrite that the rule does not call for. Does not wait. */
+    void want(LoadedShard loaded) {
+        loaded.isWanted = true;
+        rewriteDue.fire();
+    }
+
+    /** Whether a rewrite of the shard could run now, if the log reaches so far. */
+    boolean isDue(LoadedShard loaded, long logged) {
+        return !loaded.file.isDamaged
+                && (loaded.isFrozen()
+                        ? loaded.frozenAt <= logged
+                        : loaded.isWanted && loaded.canFreeze() && staged.isEmpty() && loaded.epoch <= logged);
+    }
+
+    Signal rewriteDue() {
+        return rewriteDue;
+    }
+
+    /** The new cache starts empty. */
+    void resizeCache(long budgetBytes) {
+        locked(() -> {
+            closeAbandoned();
+            // A shard that is still being rewritten gives its frames back to the old cache when it closes.
+            if (abandoned.isEmpty()) {
+                PageCache old = cache;
+                cache = new PageCache(pages, budgetBytes);
+                cacheBudgetBytes = budgetBytes;
+                shards.values().forEach(loaded -> loaded.shard.useCache(cache));
+                old.close();
+            }
+        });
+    }
+
+    /** Only once no task uses the shards any more. */
+    @Override
+    public void close() {
+        shards.values().forEach(loaded -> loaded.shard.close());
+        abandoned.forEach(loaded -> loaded.shard.close());
+        cache.close();
+    }
+
+    /** @param unchangedThrough the shard does not change between its own epoch and the end of this one */
+    private void freezeIfScheduled(LoadedShard loaded, long unchangedThrough) {
+        long scheduled = rule.lastScheduled(loaded.number, unchangedThrough);
+        if (!loaded.isFrozen() && scheduled > loaded.file.epoch) {
+            loaded.freeze(Math.max(scheduled, loaded.epoch));
+        }
+    }
+
+    private boolean hasChangedEnough(LoadedShard loaded) {
+        return rule.hasChangedEnough(
+                loaded.number, loaded.file.content().digest().entries(), loaded.changedEntries);
+    }
+}

@@ -1,0 +1,111 @@
+package dev.tercet.store;
+
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Signal;
+import dev.tercet.platform.tuning.StoreTuning;
+import java.util.Collection;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Divides a node's memory among its replicas. The tallies take what they need. Deltas are kept within their share by
+ * rewriting the largest, and the page caches get the rest, so a graph that outgrows the memory only gets slower.
+ */
+final class MemoryShares {
+    private final StoreTuning tuning;
+    private final long budgetBytes;
+    private final long pollMillis;
+    private final LongSupplier tallyBytes;
+    private final Supplier<Collection<Replica>> replicas;
+    private final Signal freed;
+
+    MemoryShares(Platform platform, LongSupplier tallyBytes, Supplier<Collection<Replica>> replicas) {
+        this.tuning = platform.tuning().store();
+        this.budgetBytes = platform.memoryBytes();
+        this.pollMillis = platform.tuning().deadlines().pollMillis;
+        this.tallyBytes = tallyBytes;
+        this.replicas = replicas;
+        this.freed = new Signal(platform.scheduler());
+    }
+
+    /**
+     * Asks for rewrites if the deltas are large, and waits for them if they are too large. It waits only while one can
+     * run, so it never waits for what cannot happen.
+     *
+     * @return false if there is no room because the disk is full
+     */
+    boolean awaitRoom() {
+        while (deltaBytes() > tuning.rewriteShare * graphBytes()) {
+            wantLargest();
+            if (deltaBytes() <= tuning.deltaShare * graphBytes()) {
+                break;
+            }
+            if (replicas.get().stream().noneMatch(replica -> replica.rewriter.isAtWork())) {
+                return replicas.get().stream().noneMatch(replica -> replica.rewriter.lacksDisk());
+            }
+            long before = deltaBytes();
+            freed.await(() -> deltaBytes() < before, pollMillis);
+        }
+        return true;
+    }
+
+    void freed() {
+        freed.fire();
+    }
+
+    /** Resizing empties a cache, so its size changes only in large steps. */
+    void resizeCache(Replica replica) {
+        long allFileBytes = 0;
+        long indexBytes = 0;
+        for (Replica other : replicas.get()) {
+            allFileBytes += other.files.bytes();
+            indexBytes += other.shards.indexBytes();
+        }
+        long fileBytes = replica.files.bytes();
+        double allCacheBytes = (1 - tuning.deltaShare) * graphBytes() - indexBytes;
+        long allowed = Math.max(
+                LoadedShards.LEAST_CACHE_BYTES, (long) (allCacheBytes * fileBytes / Math.max(1, allFileBytes)));
+        long wanted = Math.max(LoadedShards.LEAST_CACHE_BYTES, Math.min(2 * fileBytes, allowed - allowed / 10));
+        long size = replica.shards.cacheBytes();
+        boolean isOutgrown = size < fileBytes + fileBytes / 10 && wanted > size + size / 4;
+        if (size > allowed || isOutgrown) {
+            replica.shards.resizeCache(wanted);
+        }
+    }
+
+    private void wantLargest() {
+        while (true) {
+            long unclaimedBytes = 0;
+            Replica owner = null;
+            LoadedShard largest = null;
+            for (Replica replica : replicas.get()) {
+                for (LoadedShard loaded : replica.shards.all()) {
+                    if (loaded.isWanted || loaded.isFrozen()) {
+                        continue;
+                    }
+                    unclaimedBytes += loaded.deltaBytes;
+                    if (loaded.changedEntries > 0 && (largest == null || loaded.deltaBytes > largest.deltaBytes)) {
+                        owner = replica;
+                        largest = loaded;
+                    }
+                }
+            }
+            if (owner == null || largest == null || unclaimedBytes <= tuning.rewriteShare * graphBytes()) {
+                return;
+            }
+            owner.shards.want(largest);
+        }
+    }
+
+    private long deltaBytes() {
+        long bytes = 0;
+        for (Replica replica : replicas.get()) {
+            bytes += replica.shards.deltaBytes();
+        }
+        return bytes;
+    }
+
+    private double graphBytes() {
+        return Math.max(tuning.leastGraphShare * budgetBytes, (double) (budgetBytes - tallyBytes.getAsLong()));
+    }
+}

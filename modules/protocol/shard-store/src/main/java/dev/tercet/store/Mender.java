@@ -1,0 +1,216 @@
+package dev.tercet.store;
+
+import static dev.tercet.graph.PageReader.PAGE_BYTES;
+
+import dev.tercet.feed.Gap;
+import dev.tercet.feed.Patch;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Signal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets a replica whatever its disk lacks: the gaps in its log, and for each shard an intact file whose epoch lies within
+ * the log. It does not ask why something is lacking, so it serves a move, a new disk, an old disk and damage alike.
+ */
+final class Mender {
+    private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
+
+    private final Replica replica;
+    private final Stores node;
+    private final Scheduler scheduler;
+    private final ChangeLog log;
+    private final ShardFolder files;
+    private final OtherReplicas others;
+    private final Signal woken;
+    private final Map<Integer, Long> missingBytes = new TreeMap<>();
+
+    Mender(Replica replica, Stores node) {
+        this.replica = replica;
+        this.node = node;
+        this.scheduler = node.platform.scheduler();
+        this.log = replica.log;
+        this.files = replica.files;
+        this.others = replica.others;
+        this.woken = new Signal(scheduler);
+    }
+
+    long missingBytes() {
+        return missingBytes.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Makes it look for work. Does not wait. */
+    void wake() {
+        if (hasWork()) {
+            woken.fire();
+        }
+    }
+
+    void run() {
+        while (true) {
+            woken.await(this::hasWork);
+            try {
+                mendLog();
+                mendFiles();
+            } catch (TercetException e) {
+                LOG.warn("{}: a repair failed, and will be repeated: {}", replica.folder, e.getMessage());
+            }
+            if (hasWork()) {
+                scheduler.sleep(node.tuning.retryMillis);
+            } else {
+                missingBytes.clear();
+            }
+        }
+    }
+
+    private boolean hasWork() {
+        return !replica.isCompleteOnDisk();
+    }
+
+    /** A gap that no replica can fill is given up once neither a shard nor a rewind can need it. */
+    private void mendLog() {
+        if (log.gaps().isEmpty()) {
+            return;
+        }
+        replica.reportDamage("its change log has gaps: " + log.gaps());
+        log.fillGaps(gap -> {
+            Patch own = log.patch(gap);
+            return own.fits(gap) ? own : own.or(others.patch(gap));
+        });
+        long unneeded =
+                Math.min(files.oldestEpoch(), node.membership.state().progress().archived());
+        for (Gap gap : log.gaps()) {
+            if (gap.through() <= unneeded) {
+                log.forget(gap.through());
+            }
+        }
+    }
+
+    private void mendFiles() {
+        List<Integer> lacking = files.all().stream()
+                .filter(file -> !replica.isUsable(file))
+                .map(file -> file.shard)
+                .toList();
+        missingBytes.keySet().retainAll(lacking);
+        if (lacking.isEmpty()) {
+            return;
+        }
+        List<Inventory> inventories = others.survey();
+        for (int shard : lacking) {
+            inventories.stream()
+                    .flatMap(inventory -> inventory.file(shard).stream())
+                    .findFirst()
+                    .ifPresent(file -> missingBytes.putIfAbsent(shard, (long) file.pages() * PAGE_BYTES));
+        }
+        long surveyedMillis = scheduler.monotonicMillis();
+        for (int shard : lacking) {
+            if (scheduler.monotonicMillis() - surveyedMillis > node.tuning.retryMillis) {
+                inventories = others.survey();
+                surveyedMillis = scheduler.monotonicMillis();
+            }
+            mend(files.current(shard), inventories);
+        }
+    }
+
+    private void mend(StoredFile old, List<Inventory> inventories) {
+        if (replica.isUsable(old)) {
+            return;
+        }
+        boolean logIsComing = inventories.stream().anyMatch(other -> other.logged() > log.through());
+        if (old.epoch > log.through() && logIsComing) {
+            return;
+        }
+        LoadedShard loaded = replica.shards.find(old.shard);
+        if (!old.isDamaged && loaded != null && loaded.epoch >= log.unbrokenAfter()) {
+            // Only the log behind the file is broken, and the memory still has what that held.
+            replica.shards.want(loaded);
+            return;
+        }
+        List<Inventory.File> targets = targets(old, inventories);
+        if (!inventories.isEmpty()) {
+            files.deleteDrafts(
+                    old.shard,
+                    ShardFolder.COPY,
+                    targets.stream().map(Inventory.File::epoch).toList());
+        }
+        for (Inventory.File target : targets) {
+            if (target.epoch() <= log.through() && copy(old, target, inventories)) {
+                return;
+            }
+        }
+        if (log.unbrokenAfter() == replica.shape.origin()
+                && log.through()
+                        >= Math.min(
+                                old.epoch, node.membership.state().progress().archived())) {
+            files.startFromOrigin(old);
+            replica.unload(old.shard);
+        } else if (targets.stream().noneMatch(Inventory.File::isIntact)) {
+            askForNewerFile(old.shard, inventories);
+        }
+    }
+
+    /** The files that would do, best first: the damaged one itself, since most of its pages are here, then the nearest. */
+    private List<Inventory.File> targets(StoredFile old, List<Inventory> inventories) {
+        List<Inventory.File> known = new ArrayList<>();
+        if (old.isOnDisk()) {
+            known.add(old.describe());
+        }
+        inventories.forEach(inventory -> inventory.file(old.shard).ifPresent(known::add));
+        return known.stream()
+                .filter(file -> file.epoch() >= log.unbrokenAfter())
+                .map(file -> known.stream()
+                        .filter(file::matches)
+                        .max(Comparator.comparing(Inventory.File::isIntact)
+                                .thenComparing(same -> same.checksum() != null)
+                                .thenComparing(Inventory.File::pages))
+                        .orElseThrow())
+                .filter(file -> file.pages() > 0)
+                .distinct()
+                .toList();
+    }
+
+    private boolean copy(StoredFile old, Inventory.File target, List<Inventory> inventories) {
+        List<String> sources = inventories.stream()
+                .filter(other -> other.file(old.shard).filter(target::matches).isPresent())
+                .map(Inventory::node)
+                .toList();
+        FileCopy copy = new FileCopy(replica, node, target, sources);
+        if (!node.copies.get(() -> copy.run(bytes -> missingBytes.put(old.shard, bytes)))) {
+            return false;
+        }
+        // Otherwise a power cut could leave a file that the log does not reach.
+        log.syncThrough(target.epoch());
+        try {
+            if (files.place(old, target.epoch(), ShardFolder.COPY).isPresent()) {
+                replica.unload(old.shard);
+            }
+        } catch (TercetException e) {
+            LOG.warn("{}: a copy is of no use: {}", replica.folder, e.getMessage());
+            files.deleteDrafts(old.shard, ShardFolder.COPY, List.of());
+            return false;
+        }
+        missingBytes.remove(old.shard);
+        files.deleteDrafts(old.shard, ShardFolder.COPY, List.of());
+        if (!old.isDamaged && old.epoch < target.epoch()) {
+            // It is only out of date, and a disk that is nearly full has no room for two files of every shard.
+            files.deleteLeftover(old.name());
+        }
+        return true;
+    }
+
+    /** The others' files are older than this log, but any of them can write a newer one. */
+    private void askForNewerFile(int shard, List<Inventory> inventories) {
+        Calls.File wanted = new Calls.File(replica.shape.part(), shard, log.unbrokenAfter());
+        for (Inventory other : inventories) {
+            if (others.ask(other.node(), Calls.REWRITE, wanted).orElse(false)) {
+                return;
+            }
+        }
+    }
+}

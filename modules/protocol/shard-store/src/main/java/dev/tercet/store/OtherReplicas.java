@@ -1,0 +1,94 @@
+package dev.tercet.store;
+
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Membership;
+import dev.tercet.feed.Gap;
+import dev.tercet.feed.Patch;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.StoreTuning;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Calls the other replicas of one part. One that is down, silent or refuses simply gives nothing. */
+final class OtherReplicas {
+    private final Scheduler scheduler;
+    private final StoreTuning tuning;
+    private final Membership membership;
+    private final ClusterState state;
+    private final Part part;
+    private long patchMillis;
+
+    OtherReplicas(Platform platform, Membership membership, Part part) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().store();
+        this.membership = membership;
+        this.state = membership.state();
+        this.part = part;
+        this.patchMillis = tuning.silenceMillis;
+    }
+
+    /** The live ones, nearest first. */
+    List<String> nodes() {
+        Topology topology = state.record().topology();
+        return state.record().replicas(part).stream()
+                .filter(node -> !node.equals(state.self()) && membership.peers().isAlive(node))
+                .sorted(Comparator.comparingDouble(
+                        node -> isRemote(node) ? topology.roundTripMs(state.site(), topology.siteOf(node)) : -1))
+                .toList();
+    }
+
+    boolean isRemote(String node) {
+        return !state.record().topology().nodeNames(state.site()).contains(node);
+    }
+
+    /** Nearest first. */
+    List<Inventory> survey() {
+        List<CompletableFuture<Inventory>> replies = nodes().stream()
+                .map(node -> membership.crossSite().call(node, Calls.INVENTORY, part, tuning.silenceMillis))
+                .toList();
+        return replies.stream().map(this::await).flatMap(Optional::stream).toList();
+    }
+
+    /** From the nearest replica that has the start of the gap. */
+    Patch patch(Gap gap) {
+        Patch best = Patch.NONE;
+        for (String node : nodes()) {
+            if (!best.fits(gap) && membership.peers().isAlive(node)) {
+                best = best.or(patch(node, gap));
+            }
+        }
+        return best;
+    }
+
+    <Q, R> Optional<R> ask(String node, Rpc<Q, R> rpc, Q request) {
+        return await(membership.crossSite().call(node, rpc, request, tuning.silenceMillis));
+    }
+
+    private Patch patch(String node, Gap gap) {
+        long askedMillis = scheduler.monotonicMillis();
+        Optional<Patch> patch =
+                await(membership.crossSite().call(node, Calls.PATCH, new Calls.Epochs(part, gap), patchMillis));
+        if (patch.isPresent()) {
+            patchMillis = Math.max(tuning.silenceMillis, 2 * (scheduler.monotonicMillis() - askedMillis));
+        } else if (scheduler.monotonicMillis() - askedMillis >= patchMillis
+                && membership.peers().isAlive(node)) {
+            patchMillis = Math.min(2 * patchMillis, tuning.maxPatchMillis);
+        }
+        return patch.orElse(Patch.NONE);
+    }
+
+    private <R> Optional<R> await(CompletableFuture<R> reply) {
+        try {
+            return Optional.of(scheduler.await(reply));
+        } catch (TercetException unavailable) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package dev.tercet.store;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.graph.FileIdentity;
+import dev.tercet.graph.Grouping;
+import dev.tercet.graph.Sharding;
+import dev.tercet.model.Numbers;
+import dev.tercet.model.Part;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * What all replicas of a part's graph have in common.
+ *
+ * @param classes a bit for each edge class that it holds
+ * @param origin the epoch after which the cluster's history begins
+ */
+record PartShape(Part part, Grouping grouping, long classes, long origin) {
+    static PartShape of(ClusterRecord record, Part part) {
+        int parts = record.layout().parts();
+        Sharding sharding =
+                new Sharding(record.seed(), parts * record.settings().shardsPerPart());
+        return new PartShape(
+                part,
+                Grouping.ofParts(sharding, parts),
+                record.layout().plan().counted(part.duty()),
+                record.firstEpoch());
+    }
+
+    Sharding sharding() {
+        return grouping.sharding();
+    }
+
+    /** The numbers of its shards, which are consecutive. */
+    List<Integer> shards() {
+        int count = sharding().shards() / grouping.groups();
+        return IntStream.range(part.index() * count, (part.index() + 1) * count)
+                .boxed()
+                .toList();
+    }
+
+    FileIdentity identity(int shard, long epoch) {
+        return new FileIdentity(sharding(), shard, classes, epoch);
+    }
+
+    /** Different for each part of each cluster. */
+    long hash() {
+        return Numbers.hash(
+                (long) part.duty() << Integer.SIZE | part.index(), sharding().seed());
+    }
+}

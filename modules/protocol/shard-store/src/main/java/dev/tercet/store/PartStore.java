@@ -1,0 +1,347 @@
+package dev.tercet.store;
+
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.feed.Chunk;
+import dev.tercet.feed.Patch;
+import dev.tercet.graph.Changes;
+import dev.tercet.graph.DamagedPageException;
+import dev.tercet.graph.Duty;
+import dev.tercet.graph.Grouping;
+import dev.tercet.graph.Shard;
+import dev.tercet.graph.ShardGroup;
+import dev.tercet.graph.Sharding;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Scope;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a part's graph: a change log, a file for each shard, and in memory the difference between those files
+ * and one epoch, the <i>position</i>. It syncs, rewrites, trims, scrubs and repairs by itself.
+ *
+ * <p>One task of its scope makes all the calls that change it. Whenever one of them fails with CORRUPT, or the store is
+ * not whole, that task calls {@link #makeWhole}. Any task may {@link #read}, {@link #scan} and ask for figures.
+ */
+public final class PartStore implements AutoCloseable {
+    /** What was read while the shards stood at the end of {@code position}, with the staged changes on top. */
+    public record Reading<T>(T value, long position, List<Changes> staged) {}
+
+    private final Stores node;
+    private final Scheduler scheduler;
+    private final PartShape shape;
+    private final Scope scope;
+    private final String folder;
+    private final DiskPages pages;
+    private @Nullable Replica opened;
+    private @Nullable ShardGroup group;
+
+    PartStore(Stores node, PartShape shape, Scope scope, String folder) {
+        this.node = node;
+        this.scheduler = node.platform.scheduler();
+        this.shape = shape;
+        this.scope = scope;
+        this.folder = folder;
+        this.pages = new DiskPages(node.platform.disk());
+    }
+
+    public Grouping grouping() {
+        return shape.grouping();
+    }
+
+    public Sharding sharding() {
+        return shape.sharding();
+    }
+
+    public boolean isWhole() {
+        return opened != null && opened.isWhole();
+    }
+
+    /** The log holds the epochs after this one. */
+    public long start() {
+        return opened == null ? shape.origin() : opened.log.start();
+    }
+
+    public long logged() {
+        return opened == null ? shape.origin() : opened.log.through();
+    }
+
+    /** The disk holds every shard through this epoch. It is 0 while any is missing or damaged. */
+    public long durable() {
+        return opened != null && opened.isWhole() && opened.isCompleteOnDisk() ? opened.log.durable() : 0;
+    }
+
+    /** The epoch at whose end the shards stand. It has a meaning only while the store is whole. */
+    public long position() {
+        return opened == null || opened.shards.all().isEmpty()
+                ? shape.origin()
+                : opened.shards.all().iterator().next().epoch;
+    }
+
+    public long memoryBytes() {
+        return opened == null
+                ? 0
+                : opened.shards.deltaBytes()
+                        + opened.shards.indexBytes()
+                        + Math.min(opened.shards.cacheBytes(), opened.files.bytes())
+                        + opened.log.memoryBytes();
+    }
+
+    public long diskBytes() {
+        return opened == null ? 0 : opened.files.bytes() + opened.log.diskBytes();
+    }
+
+    /** What it still has to copy from other replicas, as far as it knows. */
+    public long missingBytes() {
+        return opened == null ? 0 : opened.mender.missingBytes();
+    }
+
+    /** Returns when every shard is loaded and stands at the end of the log, however long the copies and repairs take. */
+    public void makeWhole() {
+        if (opened == null) {
+            opened = new Replica(node, shape, scope, folder, pages);
+        }
+        group = null;
+        new Loader(opened, node).run();
+    }
+
+    /**
+     * Drops what is staged, and moves the shards to the end of an epoch.
+     *
+     * @throws TercetException TRIMMED if that is outside the log
+     */
+    public void seek(long epoch) {
+        Replica replica = whole();
+        if (epoch < start() || epoch > logged()) {
+            throw new TercetException(ErrorCode.TRIMMED, folder + " cannot go to epoch " + epoch);
+        }
+        group = null;
+        guarded(replica, () -> {
+            replica.shards.locked(replica.shards::dropStaged);
+            Replayer replayer = new Replayer(replica, node);
+            if (epoch < position()) {
+                node.platform.counters().increment(Counter.SHARD_REWINDS);
+                replayer.undo(position(), epoch);
+            } else if (epoch > position()) {
+                replayer.redo(List.copyOf(replica.shards.all()), epoch);
+            }
+            return whole();
+        });
+    }
+
+    /** Runs offloaded, and alone. It gets the same group until the next {@link #makeWhole} or {@link #seek}. */
+    public <T> T compute(Function<ShardGroup, T> work) {
+        return exclusively(replica -> {
+            ShardGroup shards = group == null ? newGroup(replica) : group;
+            group = shards;
+            return scheduler.offload(() -> work.apply(shards));
+        });
+    }
+
+    /** Applies a half-epoch in memory. Its epoch is the next one after the position that changes anything. */
+    public void stage(List<Changes> changes) {
+        exclusively(replica -> {
+            replica.shards.stage(replica.shards.all(), changes);
+            return true;
+        });
+    }
+
+    /**
+     * Logs what is staged, perhaps nothing, as this epoch, and the epochs between the position and it as empty. What the
+     * log already has is compared instead, and a difference halts the node. It may wait for a rewrite to free memory.
+     *
+     * @throws TercetException DISK_FULL, after which the caller seeks and tries again
+     */
+    public void commit(long epoch) {
+        Replica replica = whole();
+        List<Changes> staged = replica.shards.staged();
+        commit(replica, epoch, staged.isEmpty() ? new byte[0] : scheduler.offload(() -> ChangeCodec.encode(staged)));
+    }
+
+    /** Seeks to the end of the log, and then copies and applies the epochs of other replicas for as long as it is told. */
+    public void follow(BooleanSupplier goOn) {
+        seek(logged());
+        Replica replica = whole();
+        try (LogFollower follower = new LogFollower(replica, node)) {
+            while (goOn.getAsBoolean()) {
+                Patch patch = follower.next();
+                whole();
+                if (patch.after() > logged()) {
+                    replica.markIncomplete();
+                    replica.log.skipTo(patch.after());
+                    throw new TercetException(ErrorCode.CORRUPT, folder + " is too far behind, and needs new files");
+                }
+                apply(replica, patch.chunk());
+            }
+        }
+    }
+
+    /**
+     * Runs offloaded, and alone.
+     *
+     * @param work is given the shards by their numbers
+     * @throws TercetException NOT_READY unless the store is whole
+     */
+    public <T> Reading<T> read(Function<IntFunction<Shard>, T> work) {
+        return forVisitor(() -> exclusively(replica -> new Reading<>(
+                scheduler.offload(() -> work.apply(replica.shards::shard)), position(), replica.shards.staged())));
+    }
+
+    /**
+     * Visits some shards' changes in the order of the log. The visitor runs offloaded, while epochs go on.
+     *
+     * @throws TercetException HISTORY_GONE if the log starts too late
+     */
+    public void scan(long after, long through, IntPredicate shards, Consumer<Changes> visitor) {
+        List<Integer> wanted = shape.shards().stream().filter(shards::test).toList();
+        forVisitor(() -> {
+            if (through > logged()) {
+                throw new TercetException(ErrorCode.NOT_READY, folder + " has not reached epoch " + through);
+            }
+            whole().log
+                    .forEach(
+                            after,
+                            through,
+                            items -> scheduler.offload(() -> items.forEach(item ->
+                                    ChangeCodec.decode(item.payload(), wanted).forEach(visitor))));
+            return true;
+        });
+    }
+
+    /** Frees the memory and closes the files, once all tasks of the scope have unwound. */
+    @Override
+    public void close() {
+        if (opened != null) {
+            opened.shards.close();
+        }
+        pages.close();
+    }
+
+    /** Null until the disk has been read, and once the scope is closed. */
+    @Nullable
+    Replica opened() {
+        return scope.isClosed() ? null : opened;
+    }
+
+    boolean isClosed() {
+        return scope.isClosed();
+    }
+
+    /** Applies each epoch before it is logged, so that changes which do not fit these shards never reach the log. */
+    private void apply(Replica replica, Chunk chunk) {
+        for (Chunk.Item item : chunk.items()) {
+            stage(scheduler.offload(() -> ChangeCodec.decode(item.payload(), shape.shards())));
+            commit(replica, item.epoch(), item.payload());
+        }
+        if (chunk.through() > position()) {
+            commit(replica, chunk.through(), new byte[0]);
+        }
+    }
+
+    private void commit(Replica replica, long epoch, byte[] payload) {
+        long position = position();
+        whole();
+        if (epoch < position || epoch == position && payload.length > 0) {
+            throw new IllegalStateException(folder + " is past epoch " + epoch);
+        }
+        List<Chunk.Item> items = payload.length == 0 ? List.of() : List.of(new Chunk.Item(epoch, payload));
+        long logged = logged();
+        if (position < logged) {
+            guarded(
+                    replica,
+                    () -> requireLogged(
+                            replica, position, Math.min(epoch, logged), epoch <= logged ? items : List.of()));
+        }
+        if (epoch > logged) {
+            replica.log.append(new Chunk(epoch, items));
+        }
+        exclusively(_ -> {
+            replica.shards.reach(replica.shards.all(), epoch);
+            return true;
+        });
+        new Replayer(replica, node).awaitRoom();
+    }
+
+    private boolean requireLogged(Replica replica, long after, long through, List<Chunk.Item> computed) {
+        List<Chunk.Item> logged = new ArrayList<>();
+        replica.log.forEach(after, through, logged::addAll);
+        boolean agrees = logged.size() == computed.size()
+                && (logged.isEmpty()
+                        || logged.getFirst().epoch() == computed.getFirst().epoch()
+                                && Arrays.equals(
+                                        logged.getFirst().payload(),
+                                        computed.getFirst().payload()));
+        if (!agrees) {
+            throw scheduler.halt(folder + " has computed other changes than it had logged, after epoch " + after
+                    + " and through " + through);
+        }
+        return true;
+    }
+
+    private <T> T exclusively(Function<Replica, T> work) {
+        Replica replica = whole();
+        return replica.shards.locked(() -> {
+            whole();
+            return guarded(replica, () -> work.apply(replica));
+        });
+    }
+
+    /** Turns every kind of damage into CORRUPT, and sets its repair going. */
+    private <T> T guarded(Replica replica, Supplier<T> work) {
+        try {
+            return work.get();
+        } catch (DamagedPageException damage) {
+            replica.shards.all().stream()
+                    .filter(loaded -> loaded.file.handle == damage.file())
+                    .forEach(loaded -> replica.markDamaged(loaded.file, String.valueOf(damage.getMessage())));
+            throw incomplete(replica, damage);
+        } catch (Mismatch mismatch) {
+            replica.shards.all().forEach(loaded -> loaded.isSuspect = true);
+            throw incomplete(replica, mismatch);
+        }
+    }
+
+    private TercetException incomplete(Replica replica, RuntimeException cause) {
+        replica.markIncomplete();
+        return new TercetException(ErrorCode.CORRUPT, folder + ": " + cause.getMessage());
+    }
+
+    /** Runs in the store's scope, so that its memory is not freed meanwhile. To a visitor, damage is only a delay. */
+    private <T> T forVisitor(Supplier<T> work) {
+        try {
+            return scheduler.await(scope.async(work));
+        } catch (TercetException e) {
+            throw switch (e.code()) {
+                case CORRUPT -> new TercetException(ErrorCode.NOT_READY, String.valueOf(e.getMessage()));
+                case TRIMMED -> new TercetException(ErrorCode.HISTORY_GONE, String.valueOf(e.getMessage()));
+                default -> e;
+            };
+        }
+    }
+
+    private Replica whole() {
+        if (opened == null || !opened.isWhole()) {
+            throw new TercetException(ErrorCode.CORRUPT, folder + " is being loaded, copied or repaired");
+        }
+        return opened;
+    }
+
+    private ShardGroup newGroup(Replica replica) {
+        ClusterState state = node.membership.state();
+        Duty duty = new Duty(
+                state.homes(), state.record().layout().plan(), shape.part().duty());
+        List<Shard> shards =
+                replica.shards.all().stream().map(loaded -> loaded.shard).toList();
+        return new ShardGroup(shape.grouping(), shape.part().index(), duty, shards);
+    }
+}

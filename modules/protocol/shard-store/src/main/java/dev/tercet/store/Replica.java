@@ -1,0 +1,176 @@
+package dev.tercet.store;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.feed.FeedId;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scope;
+import dev.tercet.platform.Scrubber;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The pieces of an open {@link PartStore}, what is known about their health, and the tasks that look after them. */
+final class Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+
+    final PartShape shape;
+    final Scope scope;
+    final String folder;
+    final DiskPages pages;
+    final ChangeLog log;
+    final ShardFolder files;
+    final LoadedShards shards;
+    final OtherReplicas others;
+    final Rewriter rewriter;
+    final Mender mender;
+
+    private final Stores node;
+    private final ClusterState state;
+    private final Scrubber.Item scrub;
+    /** Every shard is loaded, and all stand at one epoch. */
+    private boolean isWhole;
+
+    /** Waits for the disk, and starts the tasks. */
+    Replica(Stores node, PartShape shape, Scope scope, String folder, DiskPages pages) {
+        Platform platform = node.platform;
+        this.node = node;
+        this.state = node.membership.state();
+        this.shape = shape;
+        this.scope = scope;
+        this.folder = folder;
+        this.pages = pages;
+        log = new ChangeLog(platform, shape, folder + "/changes");
+        files = new ShardFolder(platform, pages, shape, folder + "/shards", log.through());
+        RewriteRule rule = new RewriteRule(node.tuning, state.record().epochs(node.tuning.rewriteMillis), shape.hash());
+        shards = new LoadedShards(platform.scheduler(), pages, rule);
+        others = new OtherReplicas(platform, node.membership, shape.part());
+        rewriter = new Rewriter(this, node);
+        mender = new Mender(this, node);
+        scrub = node.membership.scrubber().register(scope, folder, this::scrub);
+        files.all().stream()
+                .filter(file -> file.isDamaged)
+                .forEach(file -> markDamaged(file, "its last pages cannot be read, or are of another file"));
+        node.feeds.offer(scope, FeedId.changes(shape.part()), log);
+        scope.spawn("rewrite " + folder, rewriter::run);
+        scope.spawn("mend " + folder, mender::run);
+        scope.spawn("upkeep " + folder, this::keepUp);
+    }
+
+    boolean isWhole() {
+        return isWhole;
+    }
+
+    void markWhole() {
+        isWhole = true;
+    }
+
+    void markIncomplete() {
+        isWhole = false;
+        mender.wake();
+    }
+
+    /** Whether the log, as far as is known, leads from this file to the present. */
+    boolean isUsable(StoredFile file) {
+        return !file.isDamaged && file.epoch >= log.unbrokenAfter() && file.epoch <= log.through();
+    }
+
+    boolean isCompleteOnDisk() {
+        return log.gaps().isEmpty() && files.all().stream().allMatch(this::isUsable);
+    }
+
+    void markDamaged(StoredFile file, String why) {
+        if (file.isOnDisk()) {
+            file.isDamaged = true;
+        }
+        LOG.error("{}/shards/{} is damaged: {}", folder, file.name(), why);
+        reportDamage("shards/" + file.name() + " is damaged: " + why);
+        mender.wake();
+    }
+
+    void reportDamage(String what) {
+        scrub.damaged(what);
+    }
+
+    /** Forgets what the memory has of a shard, so that it is loaded again from its current file. */
+    void unload(int shard) {
+        shards.locked(() -> {
+            markIncomplete();
+            shards.drop(shard);
+        });
+    }
+
+    Inventory inventory() {
+        List<Inventory.File> described = files.all().stream()
+                .filter(StoredFile::isOnDisk)
+                .map(StoredFile::describe)
+                .toList();
+        return new Inventory(state.self(), log.start(), log.through(), isCompleteOnDisk(), described);
+    }
+
+    private void keepUp() {
+        while (true) {
+            node.platform.scheduler().sleep(node.tuning.syncMillis);
+            mender.wake();
+            files.closeUnused();
+            node.memory.resizeCache(this);
+            try {
+                log.sync();
+                trim();
+            } catch (TercetException full) {
+                LOG.warn("{}: could not sync or trim the change log: {}", folder, full.getMessage());
+            }
+        }
+    }
+
+    /** The log keeps what any file, any rewind and any question about the recent past may need. */
+    private void trim() {
+        ClusterRecord record = state.record();
+        long historyEpochs = record.epochs(1_000L * record.settings().historyS());
+        long unasked = Math.min(state.progress().archived(), state.progress().watermark() - historyEpochs);
+        long needed = Math.min(files.oldestEpoch(), Math.max(log.start(), unasked));
+        for (LoadedShard loaded : shards.all()) {
+            needed = Math.min(needed, loaded.epoch);
+        }
+        log.trim(isCompleteOnDisk() ? needed : Long.MIN_VALUE, record.epochs(node.tuning.logFileMillis));
+    }
+
+    /** Succeeds only if what is on the device has been read, and makes up every shard. */
+    private void scrub(LongConsumer throttle) {
+        requireComplete();
+        List<String> leftovers = files.leftovers();
+        List<String> setAside = log.setAside();
+        log.verify(throttle);
+        for (int shard : shape.shards()) {
+            StoredFile file = files.current(shard);
+            if (!file.isDamaged && !files.check(file, throttle)) {
+                markDamaged(file, "a page fails its checksum");
+            }
+        }
+        mender.wake();
+        requireComplete();
+        if ((!leftovers.isEmpty() || !setAside.isEmpty()) && isSafeAtTwoSites()) {
+            leftovers.forEach(files::deleteLeftover);
+            log.deleteSetAside(setAside);
+        }
+    }
+
+    private void requireComplete() {
+        if (!isWhole || !isCompleteOnDisk()) {
+            throw new TercetException(ErrorCode.NOT_READY, "it is still being loaded, copied or repaired");
+        }
+    }
+
+    private boolean isSafeAtTwoSites() {
+        long archived = state.progress().archived();
+        return log.durable() >= archived
+                && node.membership.peers().graphs(shape.part()).stream()
+                        .filter(other ->
+                                others.isRemote(other.node()) && other.report().durable() >= archived)
+                        .flatMap(other -> node.membership.peers().report(other.node()).stream())
+                        .anyMatch(report -> report.isVerified(folder));
+    }
+}

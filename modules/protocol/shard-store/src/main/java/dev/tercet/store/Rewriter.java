@@ -1,0 +1,184 @@
+package dev.tercet.store;
+
+import dev.tercet.graph.DamagedPageException;
+import dev.tercet.graph.PageReader;
+import dev.tercet.graph.PageSink;
+import dev.tercet.graph.Rewrite;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.Scheduler;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Merges one shard after another with its frozen delta into a new file, while later epochs go on. */
+final class Rewriter {
+    private static final Logger LOG = LoggerFactory.getLogger(Rewriter.class);
+
+    private final Replica replica;
+    private final Stores node;
+    private final Scheduler scheduler;
+    private final LoadedShards shards;
+    private final ShardFolder files;
+    private boolean lacksDisk;
+
+    Rewriter(Replica replica, Stores node) {
+        this.replica = replica;
+        this.node = node;
+        this.scheduler = node.platform.scheduler();
+        this.shards = replica.shards;
+        this.files = replica.files;
+    }
+
+    /** Whether it is about to give memory back. */
+    boolean isAtWork() {
+        return !lacksDisk && hasWork();
+    }
+
+    boolean lacksDisk() {
+        return lacksDisk && hasWork();
+    }
+
+    void run() {
+        while (true) {
+            shards.rewriteDue().await(this::hasWork);
+            try {
+                node.rewrites.run(() -> shards.locked(this::beginNext).ifPresent(this::rewrite));
+                lacksDisk = false;
+            } catch (TercetException e) {
+                LOG.warn("{}: a rewrite failed, and will be repeated: {}", replica.folder, e.getMessage());
+                lacksDisk = e.code() == ErrorCode.DISK_FULL;
+                scheduler.sleep(node.tuning.retryMillis);
+            }
+        }
+    }
+
+    private boolean hasWork() {
+        for (LoadedShard loaded : shards.all()) {
+            if (shards.isDue(loaded, replica.log.through())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Optional<LoadedShard> beginNext() {
+        Optional<LoadedShard> next = shards.all().stream()
+                .filter(loaded -> shards.isDue(loaded, replica.log.through()))
+                .min(Comparator.comparingLong(loaded -> loaded.isFrozen() ? loaded.frozenAt : loaded.epoch));
+        next.ifPresent(loaded -> {
+            if (!loaded.isFrozen()) {
+                loaded.freeze(loaded.epoch);
+            }
+            loaded.isBeingRewritten = true;
+        });
+        return next;
+    }
+
+    private void rewrite(LoadedShard loaded) {
+        StoredFile old = loaded.file;
+        try {
+            if (writeDraft(loaded)) {
+                // Otherwise a power cut could leave a file that the log does not reach.
+                replica.log.syncThrough(loaded.frozenAt);
+                files.place(old, loaded.frozenAt, ShardFolder.REWRITE).ifPresent(file -> install(loaded, file));
+            }
+        } catch (DamagedPageException damage) {
+            replica.markDamaged(old, String.valueOf(damage.getMessage()));
+            replica.markIncomplete();
+        } catch (TercetException e) {
+            files.deleteDrafts(loaded.number, ShardFolder.REWRITE, List.of());
+            throw e;
+        } finally {
+            loaded.isBeingRewritten = false;
+        }
+        if (loaded.isFrozen()) {
+            files.deleteDrafts(loaded.number, ShardFolder.REWRITE, List.of());
+        } else {
+            files.deleteLeftover(old.name());
+        }
+        shards.locked(shards::closeAbandoned);
+        files.closeUnused();
+    }
+
+    /** Returns false if the shard was dropped meanwhile. */
+    private boolean writeDraft(LoadedShard loaded) {
+        String path = files.path(loaded.number, loaded.frozenAt, ShardFolder.REWRITE);
+        int handle = scheduler.offload(() -> replica.pages.open(path));
+        try {
+            Draft draft = new Draft(replica.pages.file(handle));
+            scheduler.offload(() -> draft.file.truncate(0));
+            Rewrite rewrite = shards.locked(() -> loaded.shard.rewrite(replica.pages, draft));
+            while (!loaded.isDropped) {
+                if (!advance(loaded, rewrite)) {
+                    scheduler.offload(draft::finish);
+                    return true;
+                }
+            }
+            return false;
+        } finally {
+            scheduler.offload(() -> replica.pages.close(handle));
+        }
+    }
+
+    /** If the entries do not add up, the memory may be at fault, so the shard is loaded again from its file and log. */
+    private boolean advance(LoadedShard loaded, Rewrite rewrite) {
+        try {
+            return scheduler.offload(rewrite::advance);
+        } catch (TercetException e) {
+            if (e.code() == ErrorCode.CORRUPT) {
+                replica.unload(loaded.number);
+            }
+            throw e;
+        }
+    }
+
+    private void install(LoadedShard loaded, StoredFile file) {
+        file.users++;
+        shards.locked(() -> {
+            StoredFile unused = file;
+            if (!loaded.isDropped) {
+                loaded.shard.install(file.content());
+                unused = loaded.file;
+                loaded.file = file;
+                loaded.frozenAt = LoadedShard.NOT_FROZEN;
+                loaded.measure();
+            }
+            unused.users--;
+        });
+        node.platform.counters().increment(Counter.SHARD_REWRITES);
+        node.memory.freed();
+    }
+
+    /** Gathers pages, so that the disk gets large writes. */
+    private static final class Draft implements PageSink {
+        private static final int BUFFER_PAGES = 16;
+
+        private final Disk.File file;
+        private final byte[] buffer = new byte[BUFFER_PAGES * PageReader.PAGE_BYTES];
+        private int buffered;
+
+        Draft(Disk.File file) {
+            this.file = file;
+        }
+
+        @Override
+        public void append(byte[] page) {
+            if (buffered == buffer.length) {
+                file.append(buffer, 0, buffered);
+                buffered = 0;
+            }
+            System.arraycopy(page, 0, buffer, buffered, page.length);
+            buffered += page.length;
+        }
+
+        void finish() {
+            file.append(buffer, 0, buffered);
+            file.sync();
+        }
+    }
+}

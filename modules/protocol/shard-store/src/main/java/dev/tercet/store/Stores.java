@@ -1,0 +1,147 @@
+package dev.tercet.store;
+
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.TallyReport;
+import dev.tercet.feed.Feeds;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scope;
+import dev.tercet.platform.tuning.StoreTuning;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** A node's replicas of the graph, and what they share: its memory, its rate of copying, and the calls from other nodes. */
+public final class Stores {
+    private static final double BYTES_PER_MILLI_IN_MBIT_S = 125;
+
+    final Platform platform;
+    final Membership membership;
+    final Feeds feeds;
+    final StoreTuning tuning;
+    final MemoryShares memory;
+    final Permits rewrites;
+    final Permits copies;
+
+    private final Throttle allCopies;
+    private final Throttle remoteCopies;
+    private final Map<Part, PartStore> stores = new LinkedHashMap<>();
+
+    public Stores(Platform platform, Membership membership, Feeds feeds) {
+        this.platform = platform;
+        this.membership = membership;
+        this.feeds = feeds;
+        tuning = platform.tuning().store();
+        memory = new MemoryShares(platform, this::tallyBytes, this::replicas);
+        rewrites = new Permits(platform.scheduler(), Math.max(1, platform.threads() / tuning.threadsPerRewrite));
+        copies = new Permits(platform.scheduler(), tuning.concurrentCopies);
+        allCopies = new Throttle(platform.scheduler());
+        remoteCopies = new Throttle(platform.scheduler());
+        Network network = membership.network();
+        network.serve(Calls.INVENTORY, part -> serve(part, Replica::inventory));
+        network.serve(Calls.PATCH, epochs -> serve(epochs.part(), replica -> replica.log.patch(epochs.gap())));
+        network.serve(Calls.REWRITE, file -> serve(file.part(), replica -> rewrite(replica, file)));
+        network.serveStream(Calls.PAGES, this::sendPages);
+    }
+
+    /** Does not wait. */
+    public PartStore create(Part part, Scope scope, String folder) {
+        PartStore store = new PartStore(this, PartShape.of(membership.state().record(), part), scope, folder);
+        stores.values().removeIf(PartStore::isClosed);
+        stores.put(part, store);
+        return store;
+    }
+
+    /** Fails with NOT_READY if the part is not running here. */
+    public PartStore get(Part part) {
+        PartStore store = stores.get(part);
+        if (store == null || store.isClosed()) {
+            throw notHere(part);
+        }
+        return store;
+    }
+
+    /** Waits until the bytes that have just come from the source fit the node's rate, and the link's. */
+    void throttleCopy(String source, long bytes, long beganMillis) {
+        allCopies.pay(bytes, tuning.copyBytesPerMilli, beganMillis);
+        ClusterState state = membership.state();
+        Topology topology = state.record().topology();
+        if (topology.node(source).isPresent() && topology.siteOf(source) != state.site()) {
+            double linkBytesPerMilli =
+                    topology.link(state.site(), topology.siteOf(source)).mbitS() * BYTES_PER_MILLI_IN_MBIT_S;
+            int nodes = Math.max(1, topology.nodeNames(state.site()).size());
+            remoteCopies.pay(bytes, tuning.copyLinkShare * linkBytesPerMilli / nodes, beganMillis);
+        }
+    }
+
+    private Collection<Replica> replicas() {
+        List<Replica> open = new ArrayList<>(stores.size());
+        for (PartStore store : stores.values()) {
+            Replica replica = store.opened();
+            if (replica != null) {
+                open.add(replica);
+            }
+        }
+        return open;
+    }
+
+    private long tallyBytes() {
+        long bytes = 0;
+        for (TallyReport tally : membership
+                .peers()
+                .report(membership.state().self())
+                .map(report -> report.tallies())
+                .orElse(List.of())) {
+            bytes += tally.memoryBytes();
+        }
+        return bytes;
+    }
+
+    /** Runs in the replica's scope, so that its files are not closed meanwhile. */
+    private <T> T serve(Part part, Function<Replica, T> work) {
+        Replica replica = get(part).opened();
+        if (replica == null) {
+            throw notHere(part);
+        }
+        return platform.scheduler().await(replica.scope.async(() -> work.apply(replica)));
+    }
+
+    private static boolean rewrite(Replica replica, Calls.File wanted) {
+        LoadedShard loaded = replica.shards.find(wanted.shard());
+        if (loaded == null || loaded.file.isDamaged || loaded.epoch < wanted.epoch()) {
+            return false;
+        }
+        if (Math.max(loaded.file.epoch, loaded.frozenAt) < wanted.epoch()) {
+            replica.shards.want(loaded);
+        }
+        return true;
+    }
+
+    private void sendPages(Calls.Range range, Consumer<Calls.Pages> out) {
+        Calls.File name = range.file();
+        for (int done = 0; done < range.count(); done += tuning.messagePages) {
+            int first = range.firstPage() + done;
+            int count = Math.min(tuning.messagePages, range.count() - done);
+            out.accept(serve(name.part(), replica -> {
+                StoredFile file = replica.files
+                        .find(name.shard(), name.epoch())
+                        .orElseThrow(() -> new TercetException(ErrorCode.TRIMMED, name + " has been replaced"));
+                file.wantedUntilMillis = platform.scheduler().monotonicMillis() + tuning.lingerMillis;
+                return new Calls.Pages(replica.files.read(file, first, count));
+            }));
+        }
+    }
+
+    private TercetException notHere(Part part) {
+        return new TercetException(ErrorCode.NOT_READY, membership.state().self() + " has no graph of " + part);
+    }
+}
