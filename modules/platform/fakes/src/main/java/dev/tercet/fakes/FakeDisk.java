@@ -22,6 +22,7 @@ final class FakeDisk implements Disk {
     @Override
     public File open(String path) {
         beforeWrite();
+        machine.opening(path);
         perhapsFail(DiskOperation.OPEN, path);
         return new OpenFile(path, drive.open(path));
     }

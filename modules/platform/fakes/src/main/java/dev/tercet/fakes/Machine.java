@@ -202,6 +202,10 @@ public final class Machine {
         }
     }
 
+    void opening(String path) {
+        world.openListener.accept(this, path);
+    }
+
     void deleted(String what) {
         world.deletionListener.accept(this, what);
     }

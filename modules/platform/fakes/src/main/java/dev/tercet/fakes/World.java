@@ -37,6 +37,7 @@ public final class World implements AutoCloseable {
     private final FakeScheduler outside;
     final Map<Long, Ledgers.Author> ledgerAuthors = new TreeMap<>();
     BiConsumer<Machine, String> deletionListener = (_, _) -> {};
+    BiConsumer<Machine, String> openListener = (_, _) -> {};
     private long nextLedgerId;
 
     public World(long seed, Topology topology) {
@@ -186,6 +187,11 @@ public final class World implements AutoCloseable {
     /** The listener hears at once of each file, folder or ledger that a node has deleted. It may cut the power. */
     public void onDeletion(BiConsumer<Machine, String> listener) {
         deletionListener = listener;
+    }
+
+    /** The listener hears of each file that a node is about to open, and may prepare a fault for what follows. */
+    public void onOpen(BiConsumer<Machine, String> listener) {
+        openListener = listener;
     }
 
     /** What the registry holds, whether or not any node could read it now. */

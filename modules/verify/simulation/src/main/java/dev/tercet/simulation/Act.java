@@ -18,7 +18,7 @@ enum Act {
     SITE_DISKS(1),
     /** A site is down for long enough that logs roll and pile up, and fails again as it replays. */
     OUTAGE(1),
-    /** A new plan, perhaps with a new node, and perhaps in a storm. */
+    /** A new plan, mostly with a node more or less, and perhaps in a storm. */
     REPLAN(2),
     /** A site is lost and retired. It may reappear, and may be restored. */
     RETIRE(3),
@@ -31,9 +31,9 @@ enum Act {
     BAD_DISKS_AT_A_COLD_START(Family.COMBINED, 3),
     /** One site's files and ledgers are damaged while it runs. Once status says redundant, another is destroyed. */
     DAMAGE_THEN_LOSS(Family.COMBINED, 2),
-    /** All replicas at one site are damaged, in different records, and another site is destroyed at once. */
+    /** All replicas at one site are damaged, in different places, and another site is destroyed at once. */
     DAMAGE_IN_EVERY_REPLICA(Family.COMBINED, 2),
-    /** Every site loses records and ledger entries that the others keep. Then all restart, replan, or meet a storm. */
+    /** Every site loses records and ledger entries that the others keep. Then all restart, move, or meet a storm. */
     DAMAGE_AT_EVERY_SITE(Family.COMBINED, 2),
     /** An old backup is copied over the files of one site, while it runs or before a cold start. */
     OLD_FILES_AMONG_NEW(Family.COMBINED, 2),
@@ -41,10 +41,21 @@ enum Act {
     WRONG_DISK(Family.COMBINED, 3),
     /** A minority of sites agree on a wrong time while the sites are split, and nodes may restart. */
     WRONG_CLOCKS_IN_A_SPLIT(Family.COMBINED, 3),
-    /** A storm that includes the faults of running disks, during a repair or a change of plan. */
+    /** A storm that includes the faults of running disks, during a repair or a move. */
     STORM_DURING_REPAIR(Family.COMBINED, 4),
     /** All power fails and a site is destroyed at the instant when some node deletes something. */
-    LOSS_AT_A_DELETION(Family.COMBINED, 2);
+    LOSS_AT_A_DELETION(Family.COMBINED, 2),
+
+    /** Nodes are added or removed, one change after another, and nothing fails. */
+    RESIZE(Family.MOVES, 2),
+    /** A node never returns. Its replicas must be replaced with no operator, and then a site is destroyed. */
+    DEAD_NODE(Family.MOVES, 2),
+    /** While replicas move, the nodes change again, or one of them dies, or a site is retired. */
+    SECOND_CHANGE(Family.MOVES, 3),
+    /** Nodes crash, or their disks fail or fill up, just as they rewrite or copy a shard. */
+    FAULTS_IN_MID_WRITE(Family.MOVES, 3),
+    /** The nodes of one or two sites stop and return so fast that each handover of a part cuts into the last. */
+    HANDOVERS(Family.MOVES, 3);
 
     final Family family;
     private final int weight;

@@ -1,5 +1,9 @@
 package dev.tercet.simulation;
 
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
 import dev.tercet.model.ErrorCode;
@@ -91,6 +95,14 @@ final class Analysts {
 
     List<Question> oneOfEachKind() {
         return IntStream.range(0, 6).mapToObj(this::question).toList();
+    }
+
+    /** The counts of the whole crowd, and a listing for someone in each region. */
+    List<Question> aboutEveryRegion() {
+        List<Long> crowd = traffic.crowd(Answers.MAX_SUBSCRIBERS);
+        Map<Character, Question> listings = new TreeMap<>();
+        crowd.forEach(number -> listings.put(number.toString().charAt(0), new Question.Triangles(number, Answers.MAX_LIMIT)));
+        return Stream.concat(Stream.of(new Question.Subscribers(crowd)), listings.values().stream()).toList();
     }
 
     private Question anyQuestion() {

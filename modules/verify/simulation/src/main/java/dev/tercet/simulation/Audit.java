@@ -15,7 +15,6 @@ import java.util.function.Supplier;
  */
 final class Audit {
     static final String PROMISE = "answers when whole";
-    private static final long TIMEOUT_MILLIS = 15_000;
 
     private final Cluster cluster;
     private final History history;
@@ -40,57 +39,14 @@ final class Audit {
                 inquiries.add(() -> settle(batch, counts, watermark, producers));
             }
         }
-        for (Question question : analysts.oneOfEachKind()) {
-            inquiries.add(() -> demand(question, analysts));
-        }
-        inquiries.stream()
-                .map(inquiry -> cluster.world.scope().async(() -> {
-                    inquiry.run();
-                    return true;
-                }))
-                .toList()
-                .forEach(cluster.world.scheduler()::await);
+        inquiries.add(new Inquiry(cluster, analysts, PROMISE, cluster.liveMachines(), Moment.LATEST)::demandEverything);
+        cluster.runSideBySide(inquiries);
         history.isAudited = true;
-    }
-
-    private void demand(Question question, Analysts analysts) {
-        if (question instanceof Question.Triangles listing && Shapes.hasShortHistory(cluster.topology())) {
-            retryUntilAnswered(listing.toString(), () -> failureWithinHistory(listing, analysts));
-            // A cramped tuning looks at so few neighbours for each page that even a large one may outlast the history.
-            if (!cluster.scenario.cramped()) {
-                demandLargePages(listing.number(), analysts);
-            }
-        } else {
-            retryUntilAnswered(question.toString(), () -> failure(ask(question, analysts)));
-        }
-    }
-
-    private void demandLargePages(long number, Analysts analysts) {
-        Question listing = new Question.Triangles(number, Answers.MAX_LIMIT);
-        retryUntilAnswered(listing.toString(), () -> failure(ask(listing, analysts)));
-    }
-
-    /** A walk through many pages may rightly get a 410, but only if T has moved on by the whole history meanwhile. */
-    private Optional<String> failureWithinHistory(Question listing, Analysts analysts) {
-        long before = watermark(Moment.LATEST);
-        Cluster.Reply<?> reply = ask(listing, analysts);
-        boolean hasExpired = reply.error() == ErrorCode.HISTORY_GONE
-                && watermark(Moment.LATEST) - before
-                        > 1_000L * cluster.topology().settings().historyS();
-        return hasExpired ? Optional.empty() : failure(reply);
-    }
-
-    private Cluster.Reply<?> ask(Question question, Analysts analysts) {
-        return analysts.ask(cluster.pick(cluster.liveMachines()), question, Moment.LATEST);
-    }
-
-    private static Optional<String> failure(Cluster.Reply<?> reply) {
-        return reply.isOk() ? Optional.empty() : Optional.of(reply.error() + ", " + reply.detail());
     }
 
     private long watermark(Moment moment) {
         return cluster.askUntilAnswered(
-                        PROMISE, TIMEOUT_MILLIS, engine -> engine.answers().count(moment))
+                        PROMISE, Cluster.RETRY_MILLIS, engine -> engine.answers().count(moment))
                 .watermark();
     }
 
@@ -116,7 +72,7 @@ final class Audit {
         if (!cluster.liveMachines().contains(any)) {
             producers.lookUp(batch, any);
         }
-        retryUntilAnswered("the look-up of " + batch, () -> {
+        cluster.retryUntilAnswered(PROMISE, "the look-up of " + batch, () -> {
             boolean isAnswered = producers.lookUp(batch, cluster.pick(cluster.liveMachines()));
             return isAnswered ? Optional.empty() : Optional.of("it cannot tell");
         });
@@ -139,18 +95,7 @@ final class Audit {
 
     private List<Answers.Subscriber> rows(List<Long> numbers, Moment moment) {
         return cluster.askUntilAnswered(
-                        PROMISE, TIMEOUT_MILLIS, engine -> engine.answers().subscribers(numbers, moment))
+                        PROMISE, Cluster.RETRY_MILLIS, engine -> engine.answers().subscribers(numbers, moment))
                 .subscribers();
-    }
-
-    /** @param attempt gives the reason if it failed */
-    private void retryUntilAnswered(String what, Supplier<Optional<String>> attempt) {
-        long deadline = cluster.now() + TIMEOUT_MILLIS;
-        for (Optional<String> failure = attempt.get(); failure.isPresent(); failure = attempt.get()) {
-            if (cluster.now() > deadline) {
-                throw new Violation(PROMISE, "no node answers " + what + ": " + failure.get());
-            }
-            cluster.sleep(100);
-        }
     }
 }

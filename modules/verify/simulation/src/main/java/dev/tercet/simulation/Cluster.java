@@ -1,5 +1,12 @@
 package dev.tercet.simulation;
 
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
 import dev.tercet.api.Operations;
 import dev.tercet.engine.Engine;
 import dev.tercet.fakes.Machine;
@@ -42,6 +49,7 @@ final class Cluster {
     }
 
     static final long CLIENT_TIMEOUT_MILLIS = 20_000;
+    static final long RETRY_MILLIS = 15_000;
     static final long OPERATOR_TIMEOUT_MILLIS = 60_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
@@ -53,13 +61,24 @@ final class Cluster {
     private final UnaryOperator<Platform> plantedBug;
     private final Map<String, Engine> engines = new HashMap<>();
     private final Set<Integer> lostSites = new TreeSet<>();
+    private final Set<String> goneForGood = new TreeSet<>();
+
+    /** The configuration file of each removed node, which still lists it. */
+    private final Map<String, Topology> lastTopologies = new HashMap<>();
+    private final List<Counters> counters = new ArrayList<>();
+
+    /** As the operator wants it. */
     private Topology topology;
+
+    /** The last one that the cluster is known to have accepted. */
+    private Topology accepted;
 
     Cluster(World world, Scenario scenario, UnaryOperator<Platform> plantedBug) {
         this.scenario = scenario;
         this.world = world;
         this.random = world.random();
         this.topology = world.topology();
+        this.accepted = topology;
         this.plantedBug = plantedBug;
         if (scenario.hasFallibleVoters()) {
             world.makeVotersFallible(new ProductVoterRule(this));
@@ -84,8 +103,13 @@ final class Cluster {
 
     List<Machine> liveMachines() {
         return world.machines().stream()
-                .filter(machine -> !lostSites.contains(machine.site()))
+                .filter(machine -> !lostSites.contains(machine.site()) && !goneForGood.contains(machine.name()))
                 .toList();
+    }
+
+    /** All but those that have left or died for good. */
+    List<Machine> machines(int site) {
+        return world.machines(site).stream().filter(machine -> !goneForGood.contains(machine.name())).toList();
     }
 
     /** Whether one more site can go and leave both a quorum and two sites for copies. */
@@ -101,9 +125,49 @@ final class Cluster {
         lostSites.remove(site);
     }
 
+    void giveUp(Machine machine) {
+        goneForGood.add(machine.name());
+    }
+
+    /** Only the configuration file changes. The cluster hears of it through {@link #orderChanges}. */
     Machine addNode(int site) {
-        topology = Shapes.withOneMoreNode(topology, site);
-        return world.addMachine(topology.nodeNames(site).getLast(), site);
+        Topology.Node node = Topologies.node(site, world.machines(site).size());
+        configure(site, Stream.concat(topology.sites().get(site).nodes().stream(), Stream.of(node)));
+        return world.addMachine(node.name(), site);
+    }
+
+    /** Like {@link #addNode}. The node stays among the live machines until it has stopped by itself. */
+    void removeNode(Machine machine) {
+        lastTopologies.putIfAbsent(machine.name(), topology);
+        configure(machine.site(), topology.sites().get(machine.site()).nodes().stream()
+                .filter(node -> !node.name().equals(machine.name())));
+    }
+
+    private void configure(int site, Stream<Topology.Node> nodes) {
+        List<Topology.Site> sites = new ArrayList<>(topology.sites());
+        sites.set(site, sites.get(site).withNodes(nodes.toList()));
+        topology = new Topology(sites, topology.links(), topology.settings());
+    }
+
+    boolean isLeaving(Machine machine) {
+        return topology.node(machine.name()).isEmpty();
+    }
+
+    boolean hasUnorderedChanges() {
+        return !topology.equals(accepted);
+    }
+
+    void orderChanges() {
+        Topology wanted = topology;
+        if (hasUnorderedChanges()) {
+            order("accepts a change of nodes", operations -> operations.replan(wanted));
+            accepted = wanted;
+        }
+    }
+
+    /** The sum over every process that has run so far. */
+    long count(Counter counter) {
+        return counters.stream().mapToLong(some -> some.get(counter)).sum();
     }
 
     void boot(Machine machine) {
@@ -114,8 +178,11 @@ final class Cluster {
                             + machine.haltReason().get());
         }
         LOG.info("Booting {}", machine.name());
+        machine.setMemoryBytes(scenario.memoryBytes());
         Platform platform = machine.boot(scenario.tuning());
-        Engine engine = new Engine(plantedBug.apply(platform), topology, machine.name());
+        counters.add(platform.counters());
+        Engine engine = new Engine(
+                plantedBug.apply(platform), lastTopologies.getOrDefault(machine.name(), topology), machine.name());
         engines.put(machine.name(), engine);
         platform.scope().spawn("main", () -> {
             try {
@@ -126,6 +193,9 @@ final class Cluster {
             }
             // The real process takes a moment to end, and serves meanwhile.
             platform.scheduler().sleep(random.nextLong(1_000));
+            if (isLeaving(machine)) {
+                giveUp(machine);
+            }
             machine.kill();
         });
     }
@@ -186,6 +256,27 @@ final class Cluster {
             }
             sleep(200);
         }
+    }
+
+    /** @param attempt gives the reason if it failed */
+    void retryUntilAnswered(String promise, Object what, Supplier<Optional<String>> attempt) {
+        long deadline = now() + RETRY_MILLIS;
+        for (Optional<String> failure = attempt.get(); failure.isPresent(); failure = attempt.get()) {
+            if (now() > deadline) {
+                throw new Violation(promise, "no node answers " + what + ": " + failure.get());
+            }
+            sleep(100);
+        }
+    }
+
+    void runSideBySide(List<Runnable> tasks) {
+        tasks.stream()
+                .map(task -> world.scope().async(() -> {
+                    task.run();
+                    return true;
+                }))
+                .toList()
+                .forEach(world.scheduler()::await);
     }
 
     /** Gives an operator's order, which some node must accept in time. */

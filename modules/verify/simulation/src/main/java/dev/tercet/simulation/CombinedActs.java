@@ -34,6 +34,7 @@ final class CombinedActs {
     private final Faults faults;
     private final DiskHarm harm;
     private final Recovery recovery;
+    private final NodeChanges changes;
     private boolean hasHiddenDamage;
 
     CombinedActs(Cluster cluster, Faults faults) {
@@ -42,6 +43,7 @@ final class CombinedActs {
         this.faults = faults;
         this.harm = new DiskHarm(cluster);
         this.recovery = new Recovery(cluster);
+        this.changes = new NodeChanges(cluster);
     }
 
     /** Waits until damage that nobody was told about must have been found, and then takes status at its word. */
@@ -82,7 +84,7 @@ final class CombinedActs {
             pause(8_000);
         }
         coldStart(() -> {
-            world.machines(anySite()).forEach(machine -> announce(faults.replaceOrCorruptDisk(machine)));
+            cluster.machines(anySite()).forEach(machine -> announce(faults.replaceOrCorruptDisk(machine)));
             if (cluster.oneIn(3)) {
                 announce(harm.failCalls(someMachines()));
             }
@@ -93,7 +95,7 @@ final class CombinedActs {
     void damageThenLoss() {
         int site = anySite();
         for (int step = 1 + cluster.random.nextInt(6); step > 0; step--) {
-            announce(harm.damage(cluster.pick(world.machines(site))));
+            announce(harm.damage(cluster.pick(cluster.machines(site))));
             pause(3_000);
         }
         hasHiddenDamage = true;
@@ -104,9 +106,9 @@ final class CombinedActs {
     /** Between them, the replicas at one site still have every record. */
     void damageInEveryReplica() {
         int site = anySite();
-        damageInDifferentRecords(world.machines(site).stream().map(List::of).toList(), 1);
+        damageInDifferentRecords(cluster.machines(site).stream().map(List::of).toList(), 1);
         if (cluster.oneIn(2)) {
-            world.machines(site).forEach(cluster::boot);
+            cluster.machines(site).forEach(cluster::boot);
         }
         destroySite(anySiteBut(site));
     }
@@ -114,7 +116,7 @@ final class CombinedActs {
     /** The replicas at a site lose the same records, so only another site can repair them, and that one is damaged too. */
     void damageAtEverySite() {
         damageInDifferentRecords(
-                cluster.liveSites().stream().map(world::machines).toList(), 30);
+                cluster.liveSites().stream().map(cluster::machines).toList(), 30);
         if (cluster.oneIn(2)) {
             announce("every site loses ledger entries that no other site loses");
             cluster.liveMachines()
@@ -123,7 +125,7 @@ final class CombinedActs {
         }
         switch (cluster.random.nextInt(3)) {
             case 0 -> coldStart(() -> {});
-            case 1 -> replan();
+            case 1 -> changes.orderAny();
             default -> new Storm(cluster, faults, false).run();
         }
     }
@@ -156,13 +158,13 @@ final class CombinedActs {
         int site = anySite();
         pause(20_000);
         List<Runnable> restores = new ArrayList<>();
-        for (Machine machine : world.machines(site)) {
+        for (Machine machine : cluster.machines(site)) {
             Map<String, byte[]> oldFiles = harm.copyFiles(machine);
             restores.add(() -> announce(harm.mixIn(machine, oldFiles)));
         }
         switch (cluster.random.nextInt(4)) {
-            case 0 -> replan();
-            case 1 -> world.machines(site).forEach(cluster::boot);
+            case 0 -> changes.orderAny();
+            case 1 -> cluster.machines(site).forEach(cluster::boot);
             default -> {}
         }
         pause(45_000);
@@ -172,7 +174,7 @@ final class CombinedActs {
         } else {
             restore.run();
             pause(10_000);
-            world.machines(site).stream().filter(_ -> !cluster.oneIn(4)).forEach(cluster::boot);
+            cluster.machines(site).stream().filter(_ -> !cluster.oneIn(4)).forEach(cluster::boot);
         }
         hasHiddenDamage = true;
     }
@@ -252,9 +254,9 @@ final class CombinedActs {
     }
 
     void stormDuringRepair() {
-        List<Machine> doomed = world.machines(anySite());
+        List<Machine> doomed = cluster.machines(anySite());
         if (cluster.oneIn(2)) {
-            replan();
+            changes.orderAny();
         } else {
             doomed.stream()
                     .filter(_ -> !cluster.oneIn(3))
@@ -285,7 +287,7 @@ final class CombinedActs {
                     cluster.pick(List.of(5_000L, 40_000L, 120_000L))));
         }
         if (cluster.oneIn(2)) {
-            replan();
+            changes.orderAny();
         }
         pause(30_000);
         CompletableFuture<String> deletion = new CompletableFuture<>();
@@ -304,9 +306,9 @@ final class CombinedActs {
     }
 
     /** The site either gets empty disks at once, or is retired, and restored once the others are whole. */
-    private void destroySite(int site) {
-        world.machines(site).forEach(Machine::losePower);
-        world.machines(site).forEach(Machine::wipe);
+    void destroySite(int site) {
+        cluster.machines(site).forEach(Machine::losePower);
+        cluster.machines(site).forEach(Machine::wipe);
         announce("site " + site + " is destroyed");
         if (cluster.canSpareASite() && cluster.oneIn(2)) {
             String name = cluster.topology().siteName(site);
@@ -331,15 +333,10 @@ final class CombinedActs {
         }
     }
 
-    private void replan() {
-        cluster.order("replans", operations -> operations.replan(null));
-        announce("a new plan is ordered");
-    }
-
     /** All of them, those of one site, or one. */
     private List<Machine> someMachines() {
         return switch (cluster.random.nextInt(4)) {
-            case 0 -> world.machines(anySite());
+            case 0 -> cluster.machines(anySite());
             case 1 -> List.of(cluster.pick(cluster.liveMachines()));
             default -> cluster.liveMachines();
         };

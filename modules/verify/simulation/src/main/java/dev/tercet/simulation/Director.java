@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.api.Moment;
 import static dev.tercet.simulation.Faults.announce;
 
 import dev.tercet.fakes.Machine;
@@ -26,14 +27,18 @@ final class Director {
     private final Faults faults;
     private final Recovery recovery;
     private final CombinedActs combined;
+    private final MoveActs moves;
+    private final Analysts analysts;
 
-    Director(Cluster cluster, History history) {
+    Director(Cluster cluster, History history, Analysts analysts) {
         this.cluster = cluster;
         this.world = cluster.world;
         this.history = history;
         this.faults = new Faults(cluster);
         this.recovery = new Recovery(cluster);
         this.combined = new CombinedActs(cluster, faults);
+        this.moves = new MoveActs(cluster, faults);
+        this.analysts = analysts;
     }
 
     /** Starts the cluster. In one run in ten, faults begin before it has been founded. */
@@ -61,16 +66,10 @@ final class Director {
             case CUT -> cut();
             case STORM -> new Storm(cluster, faults, true).run();
             case SITE_DISKS ->
-                world.machines(anySite()).forEach(machine -> announce(faults.replaceOrCorruptDisk(machine)));
+                cluster.machines(anySite()).forEach(machine -> announce(faults.replaceOrCorruptDisk(machine)));
             case OUTAGE -> outage();
             case REPLAN -> replan();
-            case RETIRE -> {
-                if (cluster.canSpareASite()) {
-                    new Retirement(cluster, faults, history).play();
-                } else {
-                    new Storm(cluster, faults, true).run();
-                }
-            }
+            case RETIRE -> retire(true);
             case IO_ERRORS -> combined.ioErrors();
             case BAD_DISKS_AT_A_COLD_START -> combined.badDisksAtAColdStart();
             case DAMAGE_THEN_LOSS -> combined.damageThenLoss();
@@ -81,9 +80,17 @@ final class Director {
             case WRONG_CLOCKS_IN_A_SPLIT -> combined.wrongClocksInASplit();
             case STORM_DURING_REPAIR -> combined.stormDuringRepair();
             case LOSS_AT_A_DELETION -> combined.lossAtADeletion();
+            case RESIZE -> resize();
+            case DEAD_NODE -> {
+                demandFreshness(moves::loseNodeForGood);
+                combined.destroySite(anySite());
+            }
+            case SECOND_CHANGE -> moves.secondChange(() -> retire(false));
+            case FAULTS_IN_MID_WRITE -> moves.faultsInMidWrite();
+            case HANDOVERS -> moves.handovers();
         }
         recovery.healAndAwait();
-        if (act.family == Family.COMBINED) {
+        if (act.family != Family.BASIC) {
             awaitAcknowledgements();
         }
     }
@@ -156,7 +163,8 @@ final class Director {
                 ? Stream.generate(this::anySite).distinct().limit(2).toList()
                 : List.of(anySite());
         long fromMillis = cluster.now();
-        String what = lasting(faults.split(side));
+        String what = announce(faults.split(side));
+        outlast(LASTING_FAULT_MILLIS, side);
         history.cuts.add(new History.Span(what, fromMillis, cluster.now(), side));
         List<Integer> others = cluster.liveSites().stream()
                 .filter(site -> !side.contains(site))
@@ -167,28 +175,48 @@ final class Director {
     }
 
     private void outage() {
-        List<Machine> down =
-                cluster.oneIn(2) ? world.machines(anySite()) : List.of(cluster.pick(cluster.liveMachines()));
+        int site = anySite();
+        List<Machine> down = cluster.oneIn(2) ? cluster.machines(site) : List.of(cluster.pick(cluster.machines(site)));
         announce(faults.cutPower(down));
-        cluster.sleep(OUTAGE_MILLIS);
+        outlast(OUTAGE_MILLIS, List.of(site));
         cluster.heal();
         cluster.sleep(cluster.random.nextLong(6_000));
         announce(faults.cutPower(down));
     }
 
+    /** Lets a fault of these sites last. If it is only one, the others must answer every question at the end. */
+    private void outlast(long millis, List<Integer> away) {
+        cluster.sleep(millis);
+        if (away.size() == 1) {
+            List<Machine> others = cluster.liveMachines().stream()
+                    .filter(machine -> !away.contains(machine.site()))
+                    .toList();
+            Moment moment = new Moment(!cluster.canSpareASite(), 0, null, Moment.DEFAULT_TIMEOUT_MS);
+            new Inquiry(cluster, analysts, Inquiry.ANSWERS_WITHOUT_A_SITE, others, moment).demandEverything();
+        }
+    }
+
+    private void retire(boolean isWhole) {
+        if (cluster.canSpareASite()) {
+            new Retirement(cluster, faults, history).play(isWhole);
+        } else {
+            new Storm(cluster, faults, true).run();
+        }
+    }
+
+    private void resize() {
+        long fromMillis = cluster.now();
+        moves.resize();
+        history.mildFaults.add(new History.Span("a change of nodes", fromMillis, cluster.now(), cluster.liveSites()));
+    }
+
     private void replan() {
         long fromMillis = cluster.now();
-        Machine added = cluster.oneIn(2) ? cluster.addNode(anySite()) : null;
-        if (added != null && cluster.oneIn(2)) {
-            cluster.boot(added);
+        if (cluster.oneIn(4)) {
+            cluster.order("replans", operations -> operations.replan(null));
+        } else {
+            new NodeChanges(cluster).orderAny();
         }
-        Topology wanted = added == null ? null : cluster.topology();
-        announce("generation "
-                + cluster.askUntilAnswered(
-                        "replans",
-                        Cluster.OPERATOR_TIMEOUT_MILLIS,
-                        engine -> engine.operations().replan(wanted))
-                + " is planned");
         if (cluster.oneIn(2)) {
             new Storm(cluster, faults, true).run();
         } else {

@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import java.util.stream.Stream;
 import java.util.stream.LongStream;
 
 /** The kinds of run. Each has a range of seeds of its own, so that a new kind leaves the runs of the others as they are. */
@@ -9,7 +10,9 @@ enum Family {
     /** Two or three faults of disks, voters and clocks at once. Every other seed draws its tuning. */
     COMBINED(1_000_000, 768, 4),
     /** The basic faults, with a tuning that is drawn from the seed. */
-    TUNED(2_000_000, 256, 2);
+    TUNED(2_000_000, 256, 2),
+    /** Faults during rewrites, moves and handovers. Every other seed draws its tuning. */
+    MOVES(3_000_000, 256, 2);
 
     private final long firstSeed;
     private final int defaultSeeds;
@@ -27,6 +30,6 @@ enum Family {
     }
 
     static Family of(long seed) {
-        return seed >= TUNED.firstSeed ? TUNED : seed >= COMBINED.firstSeed ? COMBINED : BASIC;
+        return Stream.of(values()).filter(family -> seed >= family.firstSeed).reduce(BASIC, (_, later) -> later);
     }
 }

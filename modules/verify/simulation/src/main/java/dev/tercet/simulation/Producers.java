@@ -102,7 +102,7 @@ final class Producers {
         long sentMillis = cluster.now();
         batch.awaited.add(sentMillis);
         Ingest.Batch request = new Ingest.Batch(batch.producer, batch.sequence, Edges.wrap(batch.ends.clone()));
-        Machine machine = cluster.pick(cluster.world.machines(batch.site));
+        Machine machine = cluster.pick(cluster.machines(batch.site));
         BooleanSupplier keptRunning = machine.watchRunning();
         Cluster.Reply<Ingest.Receipt> reply =
                 cluster.ask(machine, engine -> engine.ingest().save(request));

@@ -26,6 +26,7 @@ final class Recovery {
         LOG.info("Healing");
         cluster.heal();
         long healedMillis = cluster.now();
+        cluster.orderChanges();
         cluster.sleep(GOSSIP_MILLIS);
         for (Optional<String> lack = lack(healedMillis); lack.isPresent(); lack = lack(healedMillis)) {
             if (cluster.now() - healedMillis > TIMEOUT_MILLIS) {
@@ -59,6 +60,9 @@ final class Recovery {
                                 status.heldBackBy(),
                                 status.repairs(),
                                 status.moves()));
+            }
+            if (cluster.isLeaving(machine)) {
+                return Optional.of(machine.name() + " was removed, and has not stopped");
             }
         }
         return Optional.empty();

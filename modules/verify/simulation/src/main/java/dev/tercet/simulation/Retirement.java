@@ -7,12 +7,13 @@ import java.util.List;
 
 /** A site is lost, perhaps during a storm, and retired. It may reappear, and may be restored. */
 final class Retirement {
+    private static final long FRESH_AFTER_MILLIS = 30_000;
+
     private final Cluster cluster;
     private final Faults faults;
     private final History history;
     private final int site;
     private final String name;
-    private final List<Machine> machines;
 
     Retirement(Cluster cluster, Faults faults, History history) {
         this.cluster = cluster;
@@ -20,10 +21,14 @@ final class Retirement {
         this.history = history;
         this.site = cluster.pick(cluster.liveSites());
         this.name = cluster.topology().siteName(site);
-        this.machines = cluster.world.machines(site);
     }
 
-    void play() {
+    /** @param isWhole whether the cluster is without faults and moves to begin with */
+    void play(boolean isWhole) {
+        boolean beginsInAStorm = cluster.oneIn(2);
+        if (beginsInAStorm) {
+            new Storm(cluster, faults, false).run();
+        }
         lose();
         cluster.order("retires", operations -> operations.retire(name));
         long retiredMillis = cluster.now();
@@ -34,6 +39,8 @@ final class Retirement {
         if (cluster.oneIn(3)) {
             new Storm(cluster, faults, false).run();
             cluster.heal();
+        } else if (isWhole && !beginsInAStorm) {
+            demandFreshness(retiredMillis);
         }
         boolean restores = cluster.oneIn(2);
         if (!restores || !cluster.oneIn(3)) {
@@ -42,22 +49,31 @@ final class Retirement {
         history.retirements.add(
                 new History.Span(name, retiredMillis, restores ? cluster.now() : Long.MAX_VALUE, List.of(site)));
         if (restores) {
-            machines.forEach(cluster.oneIn(3) ? Machine::kill : Machine::wipe);
+            cluster.machines(site).forEach(cluster.oneIn(3) ? Machine::kill : Machine::wipe);
             cluster.order("restores", operations -> operations.restore(name));
             announce("site " + name + " is restored");
             cluster.takeBack(site);
         }
     }
 
-    private void lose() {
-        if (cluster.oneIn(2)) {
-            new Storm(cluster, faults, false).run();
+    private void demandFreshness(long retiredMillis) {
+        for (int other : cluster.liveSites()) {
+            while (history.answers.stream().noneMatch(answer -> answer.isDefault() && answer.site() == other
+                    && answer.watermark() >= Math.max(retiredMillis, answer.receivedMillis() - ServiceChecks.FRESH_MILLIS))) {
+                if (cluster.now() - retiredMillis > FRESH_AFTER_MILLIS) {
+                    throw new Violation("fresh soon after a retirement", "no fresh answer at site " + other);
+                }
+                cluster.sleep(200);
+            }
         }
+    }
+
+    private void lose() {
         cluster.giveUp(site);
         cluster.heal();
         announce(
                 switch (cluster.random.nextInt(5)) {
-                    case 0, 1 -> faults.cutPower(machines);
+                    case 0, 1 -> faults.cutPower(cluster.machines(site));
                     case 2, 3 -> faults.split(List.of(site));
                     default -> "the operator gives up site " + name + ", which may be healthy";
                 });
@@ -68,6 +84,6 @@ final class Retirement {
         cluster.sleep(cluster.random.nextLong(5_000));
         announce("site " + name + " reappears");
         cluster.world.heal();
-        machines.forEach(faults::reviveNode);
+        cluster.machines(site).forEach(faults::reviveNode);
     }
 }

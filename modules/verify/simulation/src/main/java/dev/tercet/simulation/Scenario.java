@@ -19,6 +19,8 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
     /** Two sites have no minority of clocks, and only five have a minority of two. */
     private static final List<Integer> CLOCK_SITES = List.of(3, 4, 5, 5);
 
+    private static final List<Long> MEMORY_BYTES = List.of(256L << 10, 256L << 10, 1L << 20, 256L << 20);
+
     /** With the shipped tuning. */
     Scenario(long seed, Topology topology, List<Act> acts) {
         this(seed, topology, acts, Tuning.SHIPPED, false);
@@ -29,7 +31,7 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
         return switch (Family.of(seed)) {
             case BASIC -> basic(seed, random);
             case TUNED -> basic(seed, random).tuned(random);
-            case COMBINED ->
+            case COMBINED, MOVES ->
                 seed % 2 == 0 ? combined(seed, random) : combined(seed, random).tuned(random);
         };
     }
@@ -45,7 +47,7 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
     }
 
     private static Scenario combined(long seed, RandomGenerator random) {
-        List<Act> acts = Stream.generate(() -> Act.draw(random, Family.COMBINED))
+        List<Act> acts = Stream.generate(() -> Act.draw(random, Family.of(seed)))
                 .limit(Shapes.pick(random, List.of(1, 1, 2)))
                 .toList();
         return new Scenario(
@@ -57,6 +59,11 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
     private Scenario tuned(RandomGenerator random) {
         boolean tiny = random.nextBoolean();
         return new Scenario(seed, topology, acts, Tuning.from(Draw.random(random, tiny)), tiny);
+    }
+
+    /** Of each node. Mostly it is so little that the graph spills, and its files are rewritten within a run. */
+    long memoryBytes() {
+        return Shapes.pick(new SplittableRandom(seed), MEMORY_BYTES);
     }
 
     /** Tiny buffers limit throughput, so a cramped tuning keeps every promise except the 15 s. */

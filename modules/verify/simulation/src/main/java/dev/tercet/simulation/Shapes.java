@@ -45,24 +45,8 @@ final class Shapes {
                 .map(link -> new Topology.Link(
                         link.between(), pick(random, List.of(10, 40, 90, 170, 250)), pick(random, List.of(300, 1_000))))
                 .toList();
-        List<Topology.Site> sliced = line.sites().stream()
-                .map(site -> new Topology.Site(
-                        site.name(),
-                        site.prefix(),
-                        site.subscribers(),
-                        site.recordsPerS(),
-                        pick(random, List.of(0, 0, 0, 2)),
-                        site.nodes()))
-                .toList();
-        return new Topology(sliced, links, settings);
-    }
-
-    static Topology withOneMoreNode(Topology topology, int site) {
-        List<Topology.Site> sites = new ArrayList<>(topology.sites());
-        List<Topology.Node> nodes = new ArrayList<>(sites.get(site).nodes());
-        nodes.add(Topologies.node(site, nodes.size()));
-        sites.set(site, sites.get(site).withNodes(nodes));
-        return new Topology(sites, topology.links(), topology.settings());
+        int parts = pick(random, List.of(1, 1, 2, 2, 3));
+        return new Topology(line.sites(), links, settings.withParts(parts, pick(random, List.of(1, 2, 3))));
     }
 
     static <T> T pick(RandomGenerator random, List<T> choices) {

@@ -1,5 +1,7 @@
 package dev.tercet.simulation;
 
+import java.util.Set;
+import dev.tercet.platform.Counter;
 import dev.tercet.fakes.World;
 import dev.tercet.platform.Platform;
 import java.util.List;
@@ -16,6 +18,7 @@ final class Simulation {
     /**
      * @param trace the same whenever the seed is run again
      * @param worstAgeMillis of T at any site, while only one node or link was at fault
+     * @param correctiveActs those that some node took
      */
     record Outcome(
             Scenario scenario,
@@ -24,7 +27,8 @@ final class Simulation {
             long virtualMillis,
             int batches,
             int answers,
-            long worstAgeMillis) {
+            long worstAgeMillis,
+            Set<Counter> correctiveActs) {
         @Override
         public String toString() {
             return scenario + ": "
@@ -68,7 +72,8 @@ final class Simulation {
                     world.elapsedMillis(),
                     history.batches.size(),
                     history.answers.size(),
-                    ServiceChecks.worstAgeMillis(history));
+                    ServiceChecks.worstAgeMillis(history),
+ Stream.of(Counter.values()).filter(counter -> simulation.cluster.count(counter) > 0).collect(Collectors.toSet()));
         }
     }
 
@@ -103,7 +108,7 @@ final class Simulation {
         Analysts analysts = new Analysts(cluster, traffic, history);
         producers.start();
         analysts.start();
-        Director director = new Director(cluster, history);
+        Director director = new Director(cluster, history, analysts);
         director.open();
         acts.forEach(director::play);
         producers.stop();

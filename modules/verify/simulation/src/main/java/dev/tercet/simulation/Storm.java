@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.model.Topology;
 import dev.tercet.fakes.Machine;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,7 +36,7 @@ final class Storm {
         perhaps(
                 4,
                 machine -> faults.cutPower(
-                        cluster.oneIn(3) ? cluster.liveMachines() : cluster.world.machines(machine.site())));
+                        cluster.oneIn(3) ? cluster.liveMachines() : cluster.machines(machine.site())));
         perhaps(2, _ -> faults.loseMessages());
         perhaps(6, this::replanMeanwhile);
         perhaps(5, faults::fillDisk);
@@ -46,7 +47,7 @@ final class Storm {
         }
         if (mayDestroy) {
             Machine unlucky = cluster.pick(targets);
-            List<Machine> doomed = cluster.oneIn(3) ? cluster.world.machines(unlucky.site()) : List.of(unlucky);
+            List<Machine> doomed = cluster.oneIn(3) ? cluster.machines(unlucky.site()) : List.of(unlucky);
             perhaps(
                     2,
                     _ -> doomed.stream()
@@ -76,11 +77,12 @@ final class Storm {
     }
 
     private String replanMeanwhile(Machine machine) {
-        cluster.world
-                .scope()
-                .spawn(
-                        "operator",
-                        () -> cluster.ask(machine, engine -> engine.operations().replan(null)));
+        // The order may be lost. Recovery gives it again, so one change at a time keeps them in order.
+        if (!cluster.hasUnorderedChanges()) {
+            new NodeChanges(cluster).add(machine.site());
+        }
+        Topology wanted = cluster.topology();
+        cluster.world.scope().spawn("operator", () -> cluster.ask(machine, engine -> engine.operations().replan(wanted)));
         return machine.name() + " is asked for a new plan";
     }
 

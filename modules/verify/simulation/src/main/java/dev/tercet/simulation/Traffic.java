@@ -71,6 +71,11 @@ final class Traffic {
                 2L * (cluster.scenario.cramped() ? CRAMPED_GIANT_EDGES : GIANT_EDGES), Numbers.MAX / 10, Numbers.MAX);
     }
 
+    /** The oldest of the numbers among which triangles close. */
+    List<Long> crowd(int limit) {
+        return numbers.stream().limit(limit).toList();
+    }
+
     /** The first number is a hub, which everybody calls. */
     long anyNumber() {
         return switch (cluster.random.nextInt(12)) {
