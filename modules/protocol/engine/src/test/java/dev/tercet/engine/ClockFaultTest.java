@@ -34,7 +34,7 @@ class ClockFaultTest {
             world.heal();
             world.machines().forEach(cluster::start);
             world.runFor(8_000);
-            cluster.awaitWhole(0);
+            cluster.awaitWhole();
             List.of("a-1", "b-1", "c-1", "d-1", "e-1").forEach(node -> assertStampsTrueTime(cluster, node));
             assertThat(cluster.status().watermark()).isLessThan(world.nowMillis());
         }
@@ -50,7 +50,7 @@ class ClockFaultTest {
             assertRefusedForTheClock(cluster, "too few clocks agree");
 
             setClocks(cluster.world.machines(1), 0);
-            cluster.awaitWhole(0);
+            cluster.awaitWhole();
             assertStampsTrueTime(cluster, "a-1");
         }
     }
@@ -68,7 +68,7 @@ class ClockFaultTest {
             world.runFor(10_000);
             assertRefusedForTheClock(cluster, "behind epochs that were sealed");
 
-            cluster.awaitWhole(0);
+            cluster.awaitWhole();
             assertStampsTrueTime(cluster, "a-1");
         }
     }

@@ -1,5 +1,12 @@
 package dev.tercet.engine;
 
+import java.util.Optional;
+import java.util.stream.IntStream;
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.model.Json;
+import dev.tercet.model.Part;
+import dev.tercet.model.Settings;
+import dev.tercet.platform.Counter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -31,6 +38,11 @@ import java.util.stream.Stream;
 
 /** Whole engines on the simulated runtime: by default four sites of two nodes, and a random graph whose counts are known. */
 final class Cluster implements AutoCloseable {
+    static final long LITTLE_MEMORY_BYTES = 1 << 20;
+
+    /** Two parts of two shards each, so that even a small graph has files of many pages. */
+    static final Settings FEW_SHARDS = Settings.DEFAULT.withParts(2, 2);
+
     private static final int SUBSCRIBERS = 1_500;
     private static final int BATCH_RECORDS = 1_000;
 
@@ -44,6 +56,7 @@ final class Cluster implements AutoCloseable {
     /** By stamp: the triangles, the edges, and the contacts of a subscriber who lives at site b. */
     private final TreeMap<Long, List<Long>> truth = new TreeMap<>(Map.of(0L, List.of(0L, 0L, 0L)));
 
+    private final List<Edges> saved = new ArrayList<>();
     private long triangles;
     private long edges;
     private long lastStamp;
@@ -53,12 +66,18 @@ final class Cluster implements AutoCloseable {
     }
 
     Cluster(long seed) {
-        this(seed, Topologies.of(4, 2));
+        this(seed, Topologies.of(4, 2, FEW_SHARDS));
     }
 
     Cluster(long seed, Topology topology) {
         this.topology = topology;
         this.world = new World(seed, topology);
+    }
+
+    /** With so little memory, graphs spill to their files as they grow. It takes effect at each node's next start. */
+    Cluster withLittleMemory() {
+        world.machines().forEach(machine -> machine.setMemoryBytes(LITTLE_MEMORY_BYTES));
+        return this;
     }
 
     Cluster startAll() {
@@ -69,7 +88,11 @@ final class Cluster implements AutoCloseable {
 
     /** Kills what ran there before. */
     void start(Machine machine) {
-        start(machine, topology);
+        start(machine, configurationOf(machine));
+    }
+
+    Topology configurationOf(Machine machine) {
+        return topology.node(machine.name()).isPresent() ? topology : record().topology();
     }
 
     void start(Machine machine, Topology configured) {
@@ -124,6 +147,7 @@ final class Cluster implements AutoCloseable {
         Ingest ingest = engines.get("a-1").ingest();
         return world.machine("a-1").start(() -> {
             long stamp = ingest.save(new Ingest.Batch(null, 0, records)).stamp();
+            saved.add(records);
             for (int i = 0; i < ends.length; i += 2) {
                 count(ends[i], ends[i + 1]);
             }
@@ -143,6 +167,15 @@ final class Cluster implements AutoCloseable {
         return call("a-1", engine -> engine.operations().status());
     }
 
+    /** For tasks of the world, which cannot run it. Status never waits. */
+    Optional<Status> statusIfUp() {
+        try {
+            return world.machine("a-1").isUp() ? Optional.of(engines.get("a-1").operations().status()) : Optional.empty();
+        } catch (TercetException notJoined) {
+            return Optional.empty();
+        }
+    }
+
     Status.Node node(String name) {
         return status().nodes().stream()
                 .filter(node -> node.name().equals(name))
@@ -159,29 +192,97 @@ final class Cluster implements AutoCloseable {
         }
     }
 
-    void awaitWhole(int generation) {
+    /** T must have passed the moment of the call, so that status cannot be from before a change. */
+    void awaitWhole() {
+        long sinceMillis = world.nowMillis();
         await(
-                status -> status.moves().isEmpty() && status.redundant() && status.state() == Status.State.FRESH,
+                status -> status.watermark() >= sinceMillis && status.moves().isEmpty() && status.redundant() && status.state() == Status.State.FRESH,
                 120_000);
     }
 
-    /** The totals, and one subscriber's, have every acknowledged edge. */
+    /** The totals, and every subscriber's counts, have every acknowledged edge. */
     void assertExact() {
         Moment moment = Moment.atLeast(lastStamp);
         Answers.Count count = call("a-2", engine -> engine.answers().count(moment));
         assertThat(count)
                 .extracting(Answers.Count::triangles, Answers.Count::edges)
                 .containsExactly(triangles, edges);
-        assertThat(call("a-2", engine -> engine.answers().subscribers(List.of(number(0)), moment))
-                        .subscribers())
-                .singleElement()
-                .matches(row -> row.contacts() == neighbours.getFirst().cardinality());
+        for (int first = 0; first < SUBSCRIBERS; first += SUBSCRIBERS / 2) {
+            int[] some = IntStream.range(first, first + SUBSCRIBERS / 2).toArray();
+            List<Long> numbers = Arrays.stream(some).mapToObj(Cluster::number).toList();
+            assertThat(call("a-2", engine -> engine.answers().subscribers(numbers, moment)).subscribers())
+                    .map(row -> List.of(row.contacts(), row.triangles()))
+                    .isEqualTo(Arrays.stream(some)
+                            .mapToObj(one -> List.of((long) neighbours.get(one).cardinality(), trianglesOf(one)))
+                            .toList());
+        }
+    }
+
+    /** Sends every record again. An edge that a graph had lost would pass for a new one, and be counted twice. */
+    void assertGraphsHoldEveryEdge() {
+        saved.forEach(records -> call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records))));
+        grow(2);
+        assertExact();
+    }
+
+    /** The same after a power cut, so that only what is on the disks counts. */
+    void assertDisksHoldEveryEdge() {
+        List<Machine> running = world.machines().stream().filter(Machine::isUp).toList();
+        running.forEach(Machine::losePower);
+        running.forEach(this::start);
+        world.runFor(8_000);
+        awaitWhole();
+        assertGraphsHoldEveryEdge();
+    }
+
+    ClusterRecord record() {
+        return Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class);
+    }
+
+    List<Machine> replicas(Part part) {
+        return record().replicas(part).stream().map(world::machine).toList();
+    }
+
+    /** Starts more nodes at a site, and orders the change. */
+    List<Machine> addNodes(int site, int count) {
+        List<Topology.Node> added = IntStream.range(0, count)
+                .mapToObj(i -> Topologies.node(site, world.machines(site).size() + i))
+                .toList();
+        Topology larger = withNodes(site, Stream.concat(nodesAt(site), added.stream()));
+        List<Machine> machines = added.stream().map(node -> world.addMachine(node.name(), site)).toList();
+        machines.forEach(machine -> machine.setMemoryBytes(world.machine("a-1").platform().memoryBytes()));
+        machines.forEach(machine -> start(machine, larger));
+        operate(operations -> operations.replan(larger));
+        return machines;
+    }
+
+    void remove(Machine machine) {
+        Topology smaller = withNodes(machine.site(), nodesAt(machine.site()).filter(node -> !node.name().equals(machine.name())));
+        operate(operations -> operations.replan(smaller));
+    }
+
+    private Stream<Topology.Node> nodesAt(int site) {
+        return record().topology().sites().get(site).nodes().stream();
+    }
+
+    private Topology withNodes(int site, Stream<Topology.Node> nodes) {
+        Topology present = record().topology();
+        List<Topology.Site> sites = new ArrayList<>(present.sites());
+        sites.set(site, sites.get(site).withNodes(nodes.toList()));
+        return new Topology(sites, present.links(), present.settings());
+    }
+
+    /** Over the latest process of each machine. */
+    long count(Counter counter) {
+        return world.machines().stream().mapToLong(machine -> machine.platform().counters().get(counter)).sum();
     }
 
     void assertListsTriangles(String node) {
-        BitSet own = neighbours.getFirst();
-        long sides = own.stream().mapToLong(other -> common(0, other)).sum();
-        assertThat(listTriangles(node, 0)).isNotEmpty().hasSize((int) sides / 2);
+        assertThat(listTriangles(node, 0)).isNotEmpty().hasSize((int) trianglesOf(0));
+    }
+
+    private long trianglesOf(int subscriber) {
+        return neighbours.get(subscriber).stream().mapToLong(other -> common(subscriber, other)).sum() / 2;
     }
 
     /** Subscribers 0 to 3 live at sites a to d. */

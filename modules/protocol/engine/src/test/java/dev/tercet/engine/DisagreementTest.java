@@ -69,7 +69,7 @@ class DisagreementTest {
 
         cluster.start(victim);
         cluster.operate(operations -> operations.replan(null));
-        cluster.awaitWhole(1);
+        cluster.awaitWhole();
         cluster.grow(5);
         cluster.assertExact();
         assertThat(cluster.answersExactlyIfAtAll("b-1", Moment.atLeast(cluster.lastStamp())))

@@ -127,28 +127,15 @@ class EngineTest {
     }
 
     @Test
-    void aNewGenerationRecountsFromTheArchives() {
+    void aNewPlanKeepsWhatTheLanesHaveDropped() {
         growClique(20, "a-1", "b-1", "c-1", "d-1");
         world.runFor(90_000);
+
         world.machine("b-2").run(() -> engines.get("b-2").operations().replan(null));
         growClique(5, "c-2");
-        awaitGeneration(1);
-        assertExact(growClique(5, "d-3"));
-    }
+        awaitWhole();
 
-    @Test
-    void aRecountThatWouldNotFitIsRefused() {
-        growClique(20, "a-1", "b-1", "c-1", "d-1");
-        world.runFor(3_000);
-        Operations operations = engines.get("a-1").operations();
-        long usedBytes =
-                world.machine("a-1").call(operations::status).nodes().get(4).memoryBytes();
-        world.machine("b-2").setMemoryBytes(usedBytes * 3 / 2);
-        world.machine("b-2").boot();
-        startEngine("b-2");
-        world.runFor(20_000);
-        assertThatThrownBy(() -> world.machine("a-1").run(() -> operations.replan(null)))
-                .hasMessageContaining("b-2 has no room");
+        assertExact(growClique(5, "d-3"));
     }
 
     @Test
@@ -159,7 +146,7 @@ class EngineTest {
         topology.nodeNames(2).forEach(name -> world.machine(name).wipe());
         world.runFor(10_000);
         world.machine("a-1").run(() -> engines.get("a-1").operations().retire("c"));
-        awaitGeneration(1);
+        awaitWhole();
         assertExact(growClique(5, "d-3"));
 
         for (String name : topology.nodeNames(2)) {
@@ -167,12 +154,12 @@ class EngineTest {
             startEngine(name);
         }
         world.machine("a-1").run(() -> engines.get("a-1").operations().restore("c"));
-        awaitGeneration(2);
+        awaitWhole();
         assertExact(growClique(5, "c-2"));
     }
 
     @Test
-    void totalsAreRecountedWhenOneReplicaIsDownAndTheOtherHasLostItsDisk() {
+    void totalsSurviveWhenOneReplicaIsDownAndTheOtherHasLostItsDisk() {
         growClique(20, "a-1", "b-1", "c-1", "d-1");
         world.runFor(40_000);
         world.machine("c-2").losePower();
@@ -186,7 +173,7 @@ class EngineTest {
 
     @Test
     void theOtherSitesCountOnWhileOneIsDown() {
-        growClique(10, "a-1", "b-1", "c-1", "d-1");
+        assertExact(growClique(10, "a-1", "b-1", "c-1", "d-1"));
         world.machines(2).forEach(Machine::losePower);
         long lostMillis = world.nowMillis();
         long stamp = 0;
@@ -198,6 +185,14 @@ class EngineTest {
 
         Status status = world.machine("a-1").call(engines.get("a-1").operations()::status);
         assertThat(status.watermark()).isLessThanOrEqualTo(lostMillis);
+        List<Long> counted = members.subList(0, 10);
+        assertThat(ask("a-1", answers -> answers.subscribers(counted, Moment.LATEST)).subscribers())
+                .as("every subscriber at the frozen T")
+                .allMatch(row -> row.contacts() == 9 && row.triangles() == 36);
+        assertThat(ask("b-1", answers -> answers.surges(900, 20, Moment.LATEST)).subscribers()).hasSize(10);
+        for (long number : counted) {
+            assertThat(ask("d-1", answers -> answers.triangles(number, 100, null, Moment.LATEST)).triangles()).hasSize(36);
+        }
         for (int site : List.of(0, 1, 3)) {
             assertThat(status.sites().get(site).counted()).isGreaterThanOrEqualTo(stamp);
         }
@@ -231,7 +226,7 @@ class EngineTest {
         platform.scope().spawn("start", engines.get(name)::start);
     }
 
-    private void awaitGeneration(int id) {
+    private void awaitWhole() {
         Status status = null;
         for (int seconds = 0;
                 seconds < 120
@@ -244,7 +239,7 @@ class EngineTest {
             status = world.machine("a-1")
                     .call(() -> engines.get("a-1").operations().status());
         }
-        assertThat(status.moves().size()).isEqualTo(id);
+        assertThat(status.moves()).isEmpty();
         assertThat(status.repairs()).isEmpty();
     }
 

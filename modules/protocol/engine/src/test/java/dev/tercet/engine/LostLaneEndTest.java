@@ -34,7 +34,7 @@ class LostLaneEndTest {
 
         holders.getLast().rollBack(disk);
         cluster.start(holders.getLast());
-        cluster.awaitWhole(0);
+        cluster.awaitWhole();
         cluster.grow(2);
         cluster.assertExact();
     }
@@ -58,7 +58,7 @@ class LostLaneEndTest {
         int partnerSite = holders.getLast().site();
         cluster.operate(operations -> operations.retire(cluster.topology.siteName(partnerSite)));
         world.machines(partnerSite).forEach(Machine::losePower);
-        cluster.awaitWhole(1);
+        cluster.awaitWhole();
     }
 
     /** The leader of the lane that has taken the batches, and its partner. */

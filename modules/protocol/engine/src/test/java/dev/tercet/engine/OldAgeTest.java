@@ -56,7 +56,7 @@ class OldAgeTest {
             machine.wipe();
             cluster.start(machine);
             cluster.world.runFor(5_000);
-            cluster.awaitWhole(0);
+            cluster.awaitWhole();
 
             assertThat(machine.platform().counters().get(Counter.TALLY_HISTORY_FETCHES))
                     .isPositive();

@@ -1,39 +1,54 @@
 package dev.tercet.engine;
 
+import dev.tercet.cluster.HostedParts;
 import dev.tercet.fakes.Machine;
+import dev.tercet.model.Part;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
-/** Where a machine keeps the edges for good. It is all that the tests of repair know about the layout of files. */
-record PermanentRecord(Machine machine, int generation) {
-    static PermanentRecord on(Machine machine) {
-        return new PermanentRecord(machine, 0);
+/** One kind of file in which a machine keeps a part for good. It is all that the tests know about the layout of files. */
+record PermanentRecord(Machine machine, Part part, Kind kind) {
+    enum Kind {
+        /** Of the part's shards only the first, so that damage to two replicas hits the same one. */
+        SHARD_FILE(HostedParts.GRAPHS, "shards/%d-.*"),
+        CHANGE_LOG(HostedParts.GRAPHS, "changes/\\d+"),
+        TALLY(HostedParts.TALLIES, ".*");
+
+        final String role;
+        final String pattern;
+
+        Kind(String role, String pattern) {
+            this.role = role;
+            this.pattern = pattern;
+        }
+    }
+
+    static List<String> allFiles(Machine machine, Part part) {
+        return machine.disk().files().stream()
+                .filter(path -> path.startsWith(HostedParts.folder(HostedParts.GRAPHS, part) + "/")
+                        || path.startsWith(HostedParts.folder(HostedParts.TALLIES, part) + "/"))
+                .toList();
     }
 
     boolean includes(String path) {
-        return path.matches(folder() + "\\d+");
-    }
-
-    boolean isSnapshot(String path) {
-        return path.matches(folder() + "snapshots/.*");
+        return path.matches(HostedParts.folder(kind.role, part) + "/"
+                + kind.pattern.formatted(part.index() * Cluster.FEW_SHARDS.shardsPerPart()));
     }
 
     List<String> files() {
         return machine.disk().files().stream().filter(this::includes).toList();
     }
 
-    List<String> setAside() {
-        return machine.disk().files().stream()
-                .filter(path -> path.matches(folder() + "\\d+\\..*"))
-                .toList();
-    }
-
-    /** The one with the most edges. */
+    /** The largest one. */
     String mainFile() {
         return files().stream()
                 .max(Comparator.comparingInt(path -> machine.disk().read(path).length))
                 .orElseThrow();
+    }
+
+    long bytes() {
+        return files().stream().mapToLong(path -> machine.disk().read(path).length).sum();
     }
 
     /** @param where from 0, the start of the main file, to 1, its end */
@@ -42,18 +57,11 @@ record PermanentRecord(Machine machine, int generation) {
         machine.disk().flipBit(path, (int) (where * machine.disk().read(path).length));
     }
 
-    /** Wide enough damage hits the same epochs at every site, although their files differ. */
+    /** Wide enough damage hits the same edges at every replica, although their files differ. */
     void erase(double from, double to) {
-        erase(mainFile(), from, to);
-    }
-
-    void erase(String path, double from, double to) {
+        String path = mainFile();
         byte[] bytes = machine.disk().read(path);
         Arrays.fill(bytes, (int) (from * bytes.length), (int) (to * bytes.length), (byte) 0);
         machine.disk().write(path, bytes);
-    }
-
-    private String folder() {
-        return "slices/" + generation + "-\\d+/";
     }
 }

@@ -23,7 +23,7 @@ class RemedyTest {
     @BeforeEach
     void fill() {
         cluster.grow(10);
-        cluster.awaitWhole(0);
+        cluster.awaitWhole();
     }
 
     @AfterEach
@@ -44,7 +44,7 @@ class RemedyTest {
     void aSiteThatCannotBeRetiredIsStartedAgain() {
         world.machines(2).forEach(Machine::wipe);
         cluster.operate(operations -> operations.retire("c"));
-        cluster.awaitWhole(1);
+        cluster.awaitWhole();
         world.machines(3).forEach(Machine::isolate);
         assertThat(awaitRemedy("d")).contains("d-1, d-2, d-3").doesNotContain("retire");
 

@@ -1,25 +1,28 @@
 package dev.tercet.engine;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.tercet.api.Status;
-import dev.tercet.cluster.ClusterRecord;
-import dev.tercet.fakes.Machine;
-import dev.tercet.fakes.Topologies;
-import dev.tercet.fakes.World;
-import dev.tercet.model.Json;
-import dev.tercet.model.Plan;
-import dev.tercet.model.Settings;
-import dev.tercet.platform.Registry;
-import java.util.Arrays;
-import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Part;
+import java.util.List;
+import dev.tercet.api.Status;
+import dev.tercet.engine.PermanentRecord.Kind;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import java.util.Arrays;
+import dev.tercet.api.Moment;
+import dev.tercet.platform.Registry;
+import dev.tercet.cluster.ClusterRecord;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
- * Damage to the permanent record, mostly together with a second fault. Most tests end with a recount, which reads every
- * edge from the disks again. Site b has more nodes than the others, so its edges are split differently.
+ * Damage to the permanent record of one part, mostly together with a second fault. Most tests end with a power cut, after
+ * which every edge is looked up on the disks again.
  */
 @Tag("slow")
 class RepairTest {
@@ -27,11 +30,11 @@ class RepairTest {
     private static final long COLD_MILLIS = 30_000;
 
     private static final long SCRUB_MILLIS = 40_000;
-    private static final int KEEPER = 2;
-    /** Without this site, the keeper has the only copies of some edges. */
-    private static final int OTHER_HOLDER = 1;
+    private static final int HOME = 2;
+    private static final int SHADOW = 1;
+    private static final Part PART = new Part(HOME, 0);
 
-    private final Cluster cluster = new Cluster(5, Topologies.of(List.of(2, 3, 2), Settings.DEFAULT)).startAll();
+    private final Cluster cluster = new Cluster(5, Topologies.of(List.of(2, 3, 2), Cluster.FEW_SHARDS));
     private final World world = cluster.world;
     private final Machine first = world.machine("c-1");
     private final Machine second = world.machine("c-2");
@@ -41,298 +44,257 @@ class RepairTest {
         cluster.close();
     }
 
-    @Test
-    void aFlippedBitInColdDataIsReportedAndRepairedWhileTheNodeRuns() {
-        growCold();
-        PermanentRecord record = PermanentRecord.on(first);
-
+    @ParameterizedTest
+    @EnumSource
+    void aFlippedBitInColdDataIsReportedAndRepairedWhileTheNodeRuns(Kind kind) {
+        growCold(kind);
         long flippedMillis = world.nowMillis();
-        record.flipBit(0.5);
+        on(first, kind).flipBit(0.5);
 
-        cluster.await(status -> !status.redundant(), SCRUB_MILLIS);
-        assertThat(cluster.status().repairs()).singleElement().asString().contains("c-1", "damaged");
-        cluster.awaitWhole(0);
-        world.runFor(SCRUB_MILLIS);
-        assertThat(record.setAside()).isEmpty();
+        awaitRepair(first);
         assertThat(cluster.node("c-1").scrubs())
                 .filteredOn(scrub -> scrub.timesDamaged() > 0)
                 .singleElement()
                 .matches(scrub -> scrub.problem() == null && scrub.checked() >= flippedMillis);
 
         // Leave the repaired copy as the only one.
-        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
+        world.machines(SHADOW).forEach(Machine::losePower);
         second.kill();
-        PermanentRecord.on(second).files().forEach(second.disk()::delete);
+        PermanentRecord.allFiles(second, PART).forEach(second.disk()::delete);
         cluster.start(second);
         cluster.start(first);
-        retire(OTHER_HOLDER);
-        cluster.assertExact();
+        retireShadow();
     }
 
-    @Test
-    void twoReplicasRepairEachOtherAfterTheOtherHolderIsRetired() {
-        growCold();
+    @ParameterizedTest
+    @EnumSource
+    void twoReplicasRepairEachOtherAfterTheThirdIsRetired(Kind kind) {
+        growCold(kind);
+        world.machines(SHADOW).forEach(Machine::losePower);
+        on(first, kind).flipBit(0.3);
+        on(second, kind).flipBit(0.6);
 
-        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
-        PermanentRecord.on(first).flipBit(0.3);
-        PermanentRecord.on(second).flipBit(0.6);
-
-        retire(OTHER_HOLDER);
-        cluster.assertExact();
+        retireShadow();
     }
 
-    @Test
-    void theyDoSoAfterAColdStartToo() {
-        growCold();
-
+    @ParameterizedTest
+    @EnumSource
+    void theyDoSoAfterAColdStartToo(Kind kind) {
+        growCold(kind);
         world.machines().forEach(Machine::losePower);
-        PermanentRecord.on(first).erase(0.1, 0.3);
-        PermanentRecord.on(second).erase(0.5, 0.7);
-        world.machines().stream()
-                .filter(machine -> machine.site() != OTHER_HOLDER)
-                .forEach(cluster::start);
+        on(first, kind).erase(0.1, 0.3);
+        on(second, kind).erase(0.5, 0.7);
+        world.machines().stream().filter(machine -> machine.site() != SHADOW).forEach(cluster::start);
 
-        retire(OTHER_HOLDER);
-        cluster.assertExact();
+        retireShadow();
     }
 
-    @Test
-    void aFileThatHasLostItsFirstSectorStillRepairsTheOtherReplica() {
-        growCold();
+    @ParameterizedTest
+    @EnumSource(names = {"SHARD_FILE", "CHANGE_LOG"})
+    void aFileThatHasLostItsFirstSectorStillRepairsTheOtherReplica(Kind kind) {
+        growCold(kind);
+        world.machines(SHADOW).forEach(Machine::losePower);
+        on(first, kind).erase(0, 0.1);
+        on(second, kind).flipBit(0.6);
+        world.machines(HOME).forEach(cluster::start);
 
-        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
-        PermanentRecord.on(first).erase(0, 0.1);
-        PermanentRecord.on(second).flipBit(0.6);
-        world.machines(KEEPER).forEach(cluster::start);
-
-        retire(OTHER_HOLDER);
-        cluster.assertExact();
+        retireShadow();
     }
 
-    /** A log that has lost its last file is only shorter, and has no gap. */
-    @Test
-    void theEndOfALogIsSalvagedAlthoughNoOtherLogReachesIt() {
-        growCold();
-        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
-        world.machines(KEEPER).forEach(Machine::kill);
-        PermanentRecord.on(first).erase(0, 0.1);
-        PermanentRecord.on(second).erase(0.6, 1);
-        world.machines(KEEPER).forEach(cluster::start);
+    /** A log that has lost its end is only shorter, and has no gap. */
+    @ParameterizedTest
+    @EnumSource(names = {"SHARD_FILE", "CHANGE_LOG"})
+    void theEndOfAFileIsSalvagedAlthoughNoOtherReplicaHasIt(Kind kind) {
+        growCold(kind);
+        world.machines(SHADOW).forEach(Machine::losePower);
+        world.machines(HOME).forEach(Machine::kill);
+        on(first, kind).erase(0, 0.1);
+        on(second, kind).erase(0.6, 1);
+        world.machines(HOME).forEach(cluster::start);
 
-        retire(OTHER_HOLDER);
-        cluster.assertExact();
+        retireShadow();
     }
 
-    @Test
-    void aRetiredSiteThatHasTheLastCopyCanBeRestored() {
-        growCold();
-        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
-        world.machines(KEEPER).forEach(machine -> PermanentRecord.on(machine).erase(0.3, 0.7));
+    @ParameterizedTest
+    @EnumSource(names = {"SHARD_FILE", "CHANGE_LOG"})
+    void aRetiredSiteThatHasTheLastCopyCanBeRestored(Kind kind) {
+        growCold(kind);
+        world.machines(SHADOW).forEach(Machine::losePower);
+        world.machines(HOME).forEach(machine -> on(machine, kind).erase(0.3, 0.7));
+        world.machines(HOME).forEach(cluster::start);
         world.runFor(10_000);
         cluster.operate(operations -> operations.retire("b"));
         world.runFor(SCRUB_MILLIS);
-        assertThat(cluster.status().moves().size()).isZero();
+        assertThat(cluster.status().redundant()).isFalse();
 
         cluster.operate(operations -> operations.restore("b"));
-        world.machines(OTHER_HOLDER).forEach(cluster::start);
+        world.machines(SHADOW).forEach(cluster::start);
 
-        cluster.awaitWhole(2);
-        cluster.assertExact();
+        cluster.awaitWhole();
+        cluster.assertDisksHoldEveryEdge();
     }
 
-    @Test
-    void whatBothReplicasLostComesFromOtherSitesHoweverTheyAreSplit() {
-        growCold();
+    @ParameterizedTest
+    @EnumSource
+    void whatOneSiteLostComesFromTheOther(Kind kind) {
+        growCold(kind);
+        world.machines(HOME).forEach(machine -> on(machine, kind).erase(0.3, 0.7));
+        awaitRepair(first);
+        on(shadow(), kind).erase(0.3, 0.7);
+        awaitRepair(shadow());
 
-        world.machines(KEEPER).forEach(machine -> PermanentRecord.on(machine).erase(0.3, 0.7));
-        awaitRepair();
-
-        world.machines(OTHER_HOLDER)
-                .forEach(machine -> PermanentRecord.on(machine).erase(0.3, 0.7));
-        awaitRepair();
-        assertRecountIsExact();
-    }
-
-    /** A recount would hide the other slices' edges as repeats, so this looks at the size. */
-    @Test
-    void aPatchFromASiteThatIsSplitDifferentlyHasOnlyTheSlicesOwnEdges() {
-        growCold();
-        long bytes = permanentBytes();
-        for (Machine machine : world.machines(OTHER_HOLDER)) {
-            PermanentRecord record = PermanentRecord.on(machine);
-            record.files().forEach(path -> record.erase(path, 0.2, 0.8));
-        }
-        awaitRepair();
-
-        assertThat(permanentBytes()).isBetween(bytes, bytes * 11 / 10);
+        cluster.assertDisksHoldEveryEdge();
     }
 
     @Test
     void whatEveryReplicaLostComesFromTheLanes() {
         // While a site is away the lanes keep everything, and the other sites count on.
-        cluster.grow(5);
-        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
+        cluster.startAll().grow(5);
+        world.machines(SHADOW).forEach(Machine::losePower);
         world.runFor(10_000);
         cluster.grow(55);
         world.runFor(COLD_MILLIS);
-
         world.machines().forEach(Machine::losePower);
-        world.machines().stream()
-                .filter(machine -> machine.site() != OTHER_HOLDER)
-                .forEach(machine -> PermanentRecord.on(machine).erase(0.4, 0.8));
-        cluster.startAll().awaitWhole(0);
+        world.machines(HOME).forEach(machine -> on(machine, Kind.CHANGE_LOG).erase(0.4, 0.8));
 
-        assertRecountIsExact();
+        cluster.startAll().awaitWhole();
+
+        cluster.assertDisksHoldEveryEdge();
     }
 
-    @Test
-    void whatNobodyHasIsReportedAndNothingIsDeleted() {
-        growCold();
-        byte[] intact = first.disk().read(PermanentRecord.on(first).mainFile());
-        long bytes = permanentBytes();
+    @ParameterizedTest
+    @EnumSource(names = {"SHARD_FILE", "CHANGE_LOG"})
+    void whatNobodyHasIsReportedAndNothingIsDeleted(Kind kind) {
+        growCold(kind);
+        byte[] intact = first.disk().read(on(first, kind).mainFile());
+        long bytes = bytesOf(kind);
+        cluster.replicas(PART).forEach(machine -> on(machine, kind).erase(0.3, 0.7));
+        cluster.replicas(PART).forEach(cluster::start);
 
-        world.machines().forEach(machine -> PermanentRecord.on(machine).erase(0.3, 0.7));
         world.runFor(2 * SCRUB_MILLIS);
 
         Status status = cluster.status();
         assertThat(status.redundant()).isFalse();
-        assertThat(status.repairs()).anyMatch(repair -> repair.contains("no replica within reach has them"));
-        assertThat(permanentBytes()).isGreaterThanOrEqualTo(bytes);
-        assertThat(first.disk().read(PermanentRecord.on(first).mainFile()))
-                .startsWith(Arrays.copyOf(intact, intact.length / 4));
+        assertThat(status.repairs()).anyMatch(repair -> repair.contains("c-1") && repair.contains("no replica"));
+        assertThat(bytesOf(kind)).isGreaterThanOrEqualTo(bytes);
+        assertThat(first.disk().read(on(first, kind).mainFile())).startsWith(Arrays.copyOf(intact, intact.length / 4));
         cluster.grow(2);
-        cluster.assertExact();
+        world.runFor(5_000);
+        assertThat(cluster.answersExactlyIfAtAll("a-2", Moment.LATEST)).isTrue();
     }
 
-    @Test
-    void aDamagedFileIsKeptUntilASecondSiteHasGoodCopies() {
-        growCold();
-        world.cutSite(OTHER_HOLDER);
-
-        PermanentRecord record = PermanentRecord.on(first);
-        record.flipBit(0.5);
-        world.runFor(3 * SCRUB_MILLIS);
-        assertThat(record.setAside()).hasSize(1);
-
-        world.heal();
-        assertThat(world.runUntil(() -> record.setAside().isEmpty(), 3 * SCRUB_MILLIS))
-                .isTrue();
-    }
-
-    @Test
-    void aReplicaWithAFullDiskWaitsAndStillRepairsTheOther() {
-        growCold();
-        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
-
-        // The node gives up its snapshot for room, which is then taken too.
+    @ParameterizedTest
+    @EnumSource(names = {"SHARD_FILE", "CHANGE_LOG"})
+    void aReplicaWithAFullDiskWaitsAndStillRepairsTheOther(Kind kind) {
+        growCold(kind);
+        world.machines(SHADOW).forEach(Machine::losePower);
+        // The node may give up something for room, which is then taken too.
         first.fillDisk(0);
         world.runFor(15_000);
         first.fillDisk(0);
-        PermanentRecord.on(first).flipBit(0.3);
-        PermanentRecord.on(second).flipBit(0.6);
+        on(first, kind).flipBit(0.3);
+        on(second, kind).flipBit(0.6);
+
         world.runFor(2 * SCRUB_MILLIS);
+
         assertThat(cluster.status().repairs())
                 .anyMatch(repair -> repair.contains("on c-1 is not verified") && repair.contains("no room"))
                 .noneMatch(repair -> repair.contains("on c-2 is not verified"));
-
         first.freeDisk();
-        retire(OTHER_HOLDER);
-        cluster.assertExact();
+        retireShadow();
     }
 
-    @Test
-    void damageToBothGenerationsDuringAChangeOfPlanIsRepaired() {
-        growCold();
+    @ParameterizedTest
+    @EnumSource
+    void damageToBothEndsOfAMoveIsRepaired(Kind kind) {
+        growCold(kind);
+        on(first, kind).flipBit(0.3);
+        on(second, kind).flipBit(0.6);
+        Machine successor = replaceSecond();
+        PermanentRecord copy = on(successor, kind);
+        assertThat(world.runUntil(() -> copy.bytes() > 5_000, 60_000)).isTrue();
+        copy.erase(0.3, 0.7);
 
-        PermanentRecord.on(first).flipBit(0.3);
-        PermanentRecord.on(second).flipBit(0.6);
-        PermanentRecord.on(world.machine("a-1")).erase(0.1, 0.9);
-        PermanentRecord.on(world.machine("b-1")).erase(0.1, 0.9);
-        cluster.operate(operations -> operations.replan(null));
-        for (Machine machine : List.of(first, second)) {
-            PermanentRecord next = new PermanentRecord(machine, 1);
-            world.runUntil(
-                    () -> !next.files().isEmpty() && machine.disk().read(next.mainFile()).length > 10_000, 60_000);
-            next.erase(0.3, 0.7);
-        }
-        cluster.awaitWhole(1);
+        cluster.awaitWhole();
         world.runFor(SCRUB_MILLIS);
-
-        assertRecountIsExact();
+        cluster.assertDisksHoldEveryEdge();
     }
 
     @Test
-    void aNodeThatWasAwayKeepsItsOldGenerationWhileTheNewOneLacksACopy() {
-        growCold();
-        first.losePower();
-        cluster.operate(operations -> operations.replan(null));
-        cluster.await(status -> status.moves().isEmpty(), 120_000);
+    void aNodeThatWasAwayKeepsItsReplicasWhileTheirSuccessorsLackACopy() {
+        growCold(Kind.SHARD_FILE);
+        Machine away = shadow();
+        away.losePower();
+        cluster.await(_ -> !cluster.replicas(PART).contains(away), 300_000);
         world.runFor(10_000);
 
-        world.machines(OTHER_HOLDER).forEach(Machine::losePower);
+        world.machines(HOME).forEach(Machine::losePower);
         world.runFor(10_000);
-        cluster.start(first);
+        cluster.start(away);
         world.runFor(30_000);
-        assertThat(PermanentRecord.on(first).files()).isNotEmpty();
+        assertThat(on(away, Kind.SHARD_FILE).files()).isNotEmpty();
 
-        world.machines(OTHER_HOLDER).forEach(cluster::start);
-        assertThat(world.runUntil(() -> PermanentRecord.on(first).files().isEmpty(), 120_000))
-                .isTrue();
+        world.machines(HOME).forEach(cluster::start);
+        cluster.awaitWhole();
+        world.runFor(30_000);
+        assertThat(PermanentRecord.allFiles(away, PART).isEmpty()).isEqualTo(!cluster.replicas(PART).contains(away));
     }
 
     @Test
-    void aRegistryThatHasForgottenAGenerationDoesNotMakeNodesDeleteIt() {
-        cluster.grow(10);
+    void aRegistryThatHasForgottenAMoveDoesNotMakeNodesDeleteTheirReplicas() {
+        growCold(Kind.SHARD_FILE);
         Registry.Document old = world.document(ClusterRecord.KEY);
-        assertRecountIsExact();
+        List<Machine> before = cluster.replicas(PART);
+        cluster.remove(shadow());
+        cluster.awaitWhole();
+        Machine successor = shadow();
+        assertThat(before).doesNotContain(successor);
+        List<Machine> holders = cluster.replicas(PART);
 
         world.putDocument(ClusterRecord.KEY, old);
         world.machines().forEach(Machine::losePower);
-        cluster.startAll();
+        holders.forEach(cluster::start);
+        world.machines(0).forEach(cluster::start);
+        world.runFor(60_000);
 
-        assertThat(world.machines())
-                .allMatch(machine -> !new PermanentRecord(machine, 1).files().isEmpty())
-                .anyMatch(machine -> machine.haltReason().orElse("").contains("newer than any generation"));
+        assertThat(holders).allMatch(machine -> !on(machine, Kind.SHARD_FILE).files().isEmpty());
     }
 
-    private void growCold() {
-        assertThat(classesOnlyAtKeeperAndOtherHolder()).isNotZero();
-        cluster.grow(60);
+    /** The edges end up in shard files if memory is short, and otherwise in the change log alone. */
+    private void growCold(Kind kind) {
+        (kind == Kind.SHARD_FILE ? cluster.withLittleMemory() : cluster).startAll().grow(kind == Kind.SHARD_FILE ? 200 : 60);
+        assertThat(cluster.replicas(PART)).map(Machine::site).containsExactlyInAnyOrder(HOME, HOME, SHADOW);
         world.runFor(COLD_MILLIS);
     }
 
-    private void awaitRepair() {
-        cluster.await(status -> !status.redundant(), SCRUB_MILLIS);
+    private Machine replaceSecond() {
+        Machine added = cluster.addNodes(HOME, 1).getFirst();
+        cluster.remove(second);
+        return added;
+    }
+
+    private Machine shadow() {
+        return cluster.replicas(PART).stream().filter(machine -> machine.site() == SHADOW).findFirst().orElseThrow();
+    }
+
+    private static PermanentRecord on(Machine machine, Kind kind) {
+        return new PermanentRecord(machine, PART, kind);
+    }
+
+    private void awaitRepair(Machine machine) {
+        cluster.await(_ -> cluster.node(machine.name()).scrubs().stream().anyMatch(scrub -> scrub.timesDamaged() > 0), SCRUB_MILLIS);
         world.runFor(SCRUB_MILLIS);
-        cluster.awaitWhole(0);
+        cluster.awaitWhole();
     }
 
-    private void retire(int site) {
+    private void retireShadow() {
         world.runFor(10_000);
-        cluster.operate(operations -> operations.retire(cluster.topology.siteName(site)));
-        cluster.awaitWhole(1);
+        cluster.operate(operations -> operations.retire(cluster.topology.siteName(SHADOW)));
+        cluster.awaitWhole();
+        cluster.assertGraphsHoldEveryEdge();
     }
 
-    private void assertRecountIsExact() {
-        int next = cluster.status().moves().size() + 1;
-        cluster.operate(operations -> operations.replan(null));
-        cluster.awaitWhole(next);
-        cluster.grow(2);
-        cluster.assertExact();
-    }
-
-    private long classesOnlyAtKeeperAndOtherHolder() {
-        Plan plan = Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class)
-                .layout()
-                .plan();
-        return plan.counted(KEEPER) & plan.counted(OTHER_HOLDER) & ~plan.counted(0);
-    }
-
-    private long permanentBytes() {
-        return world.machines().stream()
-                .mapToLong(machine -> PermanentRecord.on(machine).files().stream()
-                        .mapToLong(path -> machine.disk().read(path).length)
-                        .sum())
-                .sum();
+    private long bytesOf(Kind kind) {
+        return cluster.replicas(PART).stream().mapToLong(machine -> on(machine, kind).bytes()).sum();
     }
 }

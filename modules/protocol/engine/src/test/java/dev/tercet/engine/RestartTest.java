@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.cluster.HostedParts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Status;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.Test;
 /** What a restart costs. The graph is small, so the tests count work, or make it slow. */
 @Tag("slow")
 class RestartTest {
-    private static final long SNAPSHOT_MILLIS = 35_000;
+    private static final long ARCHIVE_MILLIS = 35_000;
     private static final long LOAD_MILLIS = 120_000;
 
     private final Cluster cluster = new Cluster().startAll();
@@ -40,40 +41,45 @@ class RestartTest {
     @Test
     void afterPowerLossEverywhereOnlyTheLastMomentsAreCountedAgain() {
         cluster.grow(100);
-        world.runFor(SNAPSHOT_MILLIS);
-        long oldWork = cluster.node("a-1").work();
+        world.runFor(ARCHIVE_MILLIS);
+        long oldWork = work();
         cluster.grow(1);
         cluster.assertExact();
-        long recentWork = cluster.node("a-1").work() - oldWork;
+        long recentWork = work() - oldWork;
 
         world.machines().forEach(Machine::losePower);
-        cluster.startAll().awaitWhole(0);
+        cluster.startAll().awaitWhole();
 
-        // Loading an edge puts it in two rows. A snapshot may lack an eighth of the edges.
-        assertThat(cluster.node("a-1").work()).isLessThanOrEqualTo(recentWork + 2 * cluster.edges() / 8);
-        cluster.assertExact();
-        cluster.grow(5);
-        cluster.assertExact();
+        // Loading files and logs intersects nothing. A leader that takes over may compute the last epoch once more.
+        assertThat(recentWork).isPositive();
+        assertThat(work()).isLessThanOrEqualTo(2 * recentWork);
+        cluster.assertGraphsHoldEveryEdge();
+    }
+
+    private long work() {
+        return cluster.status().nodes().stream().mapToLong(Status.Node::work).sum();
     }
 
     @Test
-    void aDamagedSnapshotCostsOnlyALoadFromTheLogs() {
-        cluster.grow(50);
-        world.runFor(SNAPSHOT_MILLIS);
-
+    void damageToEveryFileOfOneSiteCostsOnlyACopy() {
+        cluster.withLittleMemory().startAll().grow(100);
+        world.runFor(ARCHIVE_MILLIS);
         for (Machine machine : world.machines(0)) {
-            damage(machine, "slices/0-0/snapshots");
+            machine.kill();
+            machine.disk().files().stream()
+                    .filter(path -> path.startsWith(HostedParts.GRAPHS + "/"))
+                    .forEach(path -> machine.disk().flipBit(path, machine.disk().read(path).length / 2));
         }
-        cluster.startAll().awaitWhole(0);
 
-        assertThat(cluster.node("a-1").work()).isBetween(cluster.edges(), 2 * cluster.edges());
-        cluster.grow(5);
-        cluster.assertExact();
+        cluster.startAll().awaitWhole();
+
+        assertThat(work()).isZero();
+        cluster.assertGraphsHoldEveryEdge();
     }
 
-    /** With a cramped tuning, a snapshot is spread over many files, as that of a large graph is. */
+    /** With a cramped tuning, shards are rewritten and logs begin new files all the time. */
     @Test
-    void anOldBackupCopiedOverTheFolderDoesNotMixTwoSnapshots() {
+    void anOldBackupCopiedOverTheFolderDoesNotMixTwoStatesOfAGraph() {
         Tuning cramped = Tuning.from(Draw.random(new SplittableRandom(1), true));
         Machine machine = world.machine("b-1");
         cluster.start("b-1", machine.boot(cramped), cluster.topology);
@@ -81,11 +87,6 @@ class RestartTest {
         world.runFor(15_000);
         Map<String, byte[]> backup = new TreeMap<>();
         machine.disk().files().forEach(path -> backup.put(path, machine.disk().read(path)));
-        // Without its last file, the old snapshot has no end of its own.
-        backup.keySet().stream()
-                .filter(path -> path.contains("snapshots"))
-                .max(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
-                .ifPresent(backup::remove);
 
         for (int round = 0; round < 4; round++) {
             cluster.grow(2);
@@ -94,25 +95,10 @@ class RestartTest {
             Machine.Backup present = machine.backUp();
             backup.forEach(machine.disk()::write);
             cluster.start("b-1", machine.boot(cramped), cluster.topology);
-            cluster.awaitWhole(0);
-            cluster.assertExact();
+            cluster.awaitWhole();
+            cluster.assertGraphsHoldEveryEdge();
             machine.rollBack(present);
             cluster.start("b-1", machine.boot(cramped), cluster.topology);
-        }
-    }
-
-    /** Changes the middle byte of every file. */
-    private static void damage(Machine machine, String path) {
-        Disk disk = machine.platform().disk();
-        List<String> names = disk.list(path);
-        names.forEach(name -> damage(machine, path + "/" + name));
-        if (names.isEmpty()) {
-            try (Disk.File file = disk.open(path)) {
-                byte[] bytes = file.read(0, (int) file.size());
-                bytes[bytes.length / 2] ^= 1;
-                file.truncate(0);
-                file.append(bytes, 0, bytes.length);
-            }
         }
     }
 
@@ -134,21 +120,21 @@ class RestartTest {
             cluster.assertListsTriangles("b-1");
         }
 
-        cluster.awaitWhole(0);
+        cluster.awaitWhole();
         world.machine("b-2").losePower();
         world.runFor(8_000);
         cluster.grow(1);
         cluster.assertExact();
     }
 
-    /** The first piece of work that the node's closer does lasts for minutes. */
+    /** The first piece of work that each of the node's graphs does lasts for minutes. */
     private Platform slowToLoad(Platform real) {
         Scheduler scheduler = real.scheduler();
         long loadedMillis = world.elapsedMillis() + LOAD_MILLIS + 10_000;
         Scheduler slow = new Scheduler() {
             @Override
             public <T> T offload(Supplier<T> work) {
-                if (world.whoRuns().endsWith(" closer") && world.elapsedMillis() < loadedMillis) {
+                if (world.whoRuns().contains(" " + HostedParts.GRAPHS + "/") && world.elapsedMillis() < loadedMillis) {
                     sleep(loadedMillis - world.elapsedMillis());
                 }
                 return scheduler.offload(work);

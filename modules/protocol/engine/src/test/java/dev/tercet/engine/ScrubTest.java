@@ -1,5 +1,8 @@
 package dev.tercet.engine;
 
+import dev.tercet.model.Part;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.fakes.DiskFaults;
@@ -9,24 +12,19 @@ import org.junit.jupiter.api.Test;
 
 class ScrubTest {
     /** The page cache keeps good copies of files that the device has damaged, until the next power cut. */
-    @Test
-    void theLogAndTheSnapshotAreScrubbedFromTheDevice() {
-        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2)).startAll()) {
-            cluster.grow(20);
+    @ParameterizedTest
+    @EnumSource
+    void everyPermanentFileIsScrubbedFromTheDevice(PermanentRecord.Kind kind) {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS)).withLittleMemory().startAll()) {
+            cluster.grow(100);
             cluster.world.runFor(30_000);
-            DiskFaults disk = cluster.world.machine("b-2").disk();
-            for (String path : disk.files()) {
-                if (disk.read(path).length > 500) {
-                    disk.flipBitBehindCache(path, disk.read(path).length / 2);
-                }
-            }
+            PermanentRecord record = new PermanentRecord(cluster.world.machine("b-2"), new Part(1, 0), kind);
+            DiskFaults disk = record.machine().disk();
+            disk.flipBitBehindCache(record.mainFile(), disk.read(record.mainFile()).length / 2);
+
             cluster.world.runFor(40_000);
 
-            List<String> damaged = cluster.node("b-2").scrubs().stream()
-                    .filter(scrub -> scrub.timesDamaged() > 0)
-                    .map(scrub -> scrub.name())
-                    .toList();
-            assertThat(damaged).contains("slices/0-0", "slices/0-0/snapshots");
+            assertThat(cluster.node("b-2").scrubs()).filteredOn(scrub -> scrub.timesDamaged() > 0).hasSize(1);
         }
     }
 }

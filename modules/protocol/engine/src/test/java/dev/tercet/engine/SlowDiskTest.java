@@ -1,5 +1,10 @@
 package dev.tercet.engine;
 
+import dev.tercet.cluster.HostedParts;
+import dev.tercet.model.Part;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.fakes.DiskOperation;
@@ -21,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class SlowDiskTest {
     private static final long DAY_MILLIS = 86_400_000;
 
-    private final Cluster cluster = new Cluster(5, Topologies.of(3, 2));
+    private final Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS));
     private final World world = cluster.world;
 
     @AfterEach
@@ -29,76 +34,84 @@ class SlowDiskTest {
         cluster.close();
     }
 
-    @Test
-    void lanesKeepWhatIsCountedButNotYetOnDisk() {
-        startWithSyncsThatHang(0);
+    @ParameterizedTest
+    @ValueSource(strings = {HostedParts.GRAPHS, HostedParts.TALLIES})
+    void lanesKeepWhatIsCountedButNotYetOnDisk(String role) {
+        world.machines().forEach(machine -> startWithSyncsThatHang(machine, role));
+        world.runFor(8_000);
         cluster.grow(30);
         world.runFor(60_000);
         cluster.assertExact();
 
-        cutPowerAndRecount(1);
+        cluster.assertDisksHoldEveryEdge();
     }
 
-    @Test
-    void aReplicaThatHasItsEdgesOnlyInMemoryIsNotACopy() {
-        Machine machine = world.machine("b-2");
+    @ParameterizedTest
+    @ValueSource(strings = {HostedParts.GRAPHS, HostedParts.TALLIES})
+    void aReplicaThatIsOnlyInMemoryIsNotACopy(String role) {
         world.machines().forEach(cluster::start);
-        startWithSyncsThatHang(machine, 0);
+        startWithSyncsThatHang(world.machine("b-2"), role);
         world.runFor(8_000);
         cluster.grow(10);
         world.runFor(60_000);
 
         assertThat(cluster.status().redundant()).isFalse();
-        assertThat(cluster.status().repairs()).singleElement().asString().contains("b-2", "disk");
+        assertThat(cluster.status().repairs()).isNotEmpty().allMatch(repair -> repair.contains("b-2") && repair.contains("disk"));
     }
 
-    @Test
-    void theOldGenerationStaysUntilTheNewOneIsOnDisk() {
-        startWithSyncsThatHang(1);
-        cluster.grow(30);
+    @ParameterizedTest
+    @ValueSource(strings = {HostedParts.GRAPHS, HostedParts.TALLIES})
+    void aReplicaStaysUntilItsSuccessorIsOnDisk(String role) {
+        cluster.startAll().grow(30);
         world.runFor(30_000);
-        cluster.operate(operations -> operations.replan(null));
+        Machine leaving = world.machine("b-2");
+        List<Part> parts = cluster.record().partsOf(leaving.name());
+        startWithSyncsThatHang(cluster.addNodes(1, 1).getFirst(), role);
+        cluster.remove(leaving);
         world.runFor(40_000);
 
-        cutPowerAndRecount(2);
+        assertThat(parts).filteredOn(part -> part.duty() == 1).isNotEmpty().allSatisfy(part -> {
+            assertThat(cluster.replicas(part)).contains(leaving);
+            assertThat(PermanentRecord.allFiles(leaving, part)).isNotEmpty();
+        });
+        cluster.assertDisksHoldEveryEdge();
     }
 
-    /** The graph remembers an edge as seen before the log has it. After a restart that edge would pass for a repeat. */
+    /** A shard is rewritten from memory, which is ahead of the log. After a restart the two must still fit together. */
     @Test
-    void aSnapshotHoldsNoEdgeThatTheLogLacks() {
-        Machine machine = world.machine("b-2");
-        PermanentRecord record = PermanentRecord.on(machine);
-        AtomicBoolean hasSnapshotBegun = new AtomicBoolean();
-        world.machines().forEach(cluster::start);
+    void aRewriteThatOvertakesTheLogLosesNothing() {
+        Machine machine = world.machine("b-1");
+        PermanentRecord file = new PermanentRecord(machine, new Part(1, 0), PermanentRecord.Kind.SHARD_FILE);
+        PermanentRecord log = new PermanentRecord(machine, file.part(), PermanentRecord.Kind.CHANGE_LOG);
+        AtomicBoolean isArmed = new AtomicBoolean();
+        AtomicBoolean hasRewriteBegun = new AtomicBoolean();
+        cluster.withLittleMemory().startAll();
         start(machine, (operation, path) -> {
-            if (record.isSnapshot(path) && !hasSnapshotBegun.getAndSet(true)) {
-                // Long enough for new edges to enter the graph, and to get stuck on their way to the log.
+            if (isArmed.get() && file.includes(path) && !hasRewriteBegun.getAndSet(true)) {
+                // Long enough for new edges to enter the graph, and to get stuck on their way to the disk.
                 machine.platform().scheduler().block(500);
-            } else if (operation == DiskOperation.APPEND && record.includes(path) && hasSnapshotBegun.get()) {
+            } else if (operation == DiskOperation.SYNC && log.includes(path) && hasRewriteBegun.get()) {
                 machine.platform().scheduler().block(DAY_MILLIS);
             }
         });
         world.runFor(8_000);
-        assertThat(hasSnapshotBegun).isFalse();
-        cluster.growInEveryEpoch(60);
-        assertThat(hasSnapshotBegun).isTrue();
+        isArmed.set(true);
+        cluster.growInEveryEpoch(150);
+        assertThat(hasRewriteBegun).isTrue();
         world.runFor(30_000);
-
+        machine.losePower();
         cluster.start(machine);
-        cluster.awaitWhole(0);
-        // The other replica now copies this one's log.
-        world.machine("b-1").wipe();
-        cutPowerAndRecount(1);
+        cluster.awaitWhole();
+
+        // The other replica now copies this one's files.
+        world.machine("b-2").wipe();
+        cluster.start(world.machine("b-2"));
+        cluster.assertDisksHoldEveryEdge();
     }
 
-    private void startWithSyncsThatHang(int generation) {
-        world.machines().forEach(machine -> startWithSyncsThatHang(machine, generation));
-        world.runFor(8_000);
-    }
-
-    private void startWithSyncsThatHang(Machine machine, int generation) {
+    private void startWithSyncsThatHang(Machine machine, String role) {
         start(machine, (operation, path) -> {
-            if (operation == DiskOperation.SYNC && new PermanentRecord(machine, generation).includes(path)) {
+            if (operation == DiskOperation.SYNC && path.startsWith(role + "/")) {
                 machine.platform().scheduler().block(DAY_MILLIS);
             }
         });
@@ -107,14 +120,6 @@ class SlowDiskTest {
     private void start(Machine machine, BiConsumer<DiskOperation, String> beforeDiskCall) {
         Platform platform = machine.boot();
         cluster.start(
-                machine.name(), platform.withDisk(new WatchedDisk(platform.disk(), beforeDiskCall)), cluster.topology);
-    }
-
-    private void cutPowerAndRecount(int generation) {
-        world.machines().forEach(Machine::losePower);
-        cluster.startAll().awaitWhole(generation - 1);
-        cluster.operate(operations -> operations.replan(null));
-        cluster.awaitWhole(generation);
-        cluster.assertExact();
+                machine.name(), platform.withDisk(new WatchedDisk(platform.disk(), beforeDiskCall)), cluster.configurationOf(machine));
     }
 }

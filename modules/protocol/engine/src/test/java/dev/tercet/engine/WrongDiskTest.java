@@ -79,7 +79,7 @@ class WrongDiskTest {
         }
         cluster.start(victim);
         world.runFor(5_000);
-        cluster.awaitWhole(0);
+        cluster.awaitWhole();
 
         assertThat(disk.files()).anyMatch(path -> path.startsWith("set-aside/"));
         world.machine("b-2").kill();

@@ -12,22 +12,18 @@ class ChangeTest {
     void theClusterMayGrowAndReplanWhileANodeFails() throws Exception {
         Scenario.run("change-with-tls", Clique.threeSites(), Scenario.TWO_NODES_A_SITE.withTls(), scenario -> {
             scenario.during(Kind.CHANGE, "add", () -> {
-                int before = scenario.status("oslo").orElseThrow().moves().size();
                 String added = scenario.cluster.add("madrid");
+                scenario.awaitWhole();
                 scenario.awaitStatus(
                         "the new node has work",
-                        status -> status.moves().isEmpty()
-                                && status.nodes().stream()
-                                        .anyMatch(node -> node.name().equals(added) && node.work() > 0));
-                scenario.awaitWhole();
+                        status -> status.nodes().stream().anyMatch(node -> node.name().equals(added) && node.work() > 0));
             });
-            scenario.during(Kind.CHANGE, "replan-and-kill:madrid-2", () -> {
-                int next = scenario.cluster.client().replan(null);
+            scenario.during(Kind.CHANGE, "add-and-kill:madrid-2", () -> {
+                scenario.cluster.add("madrid");
                 scenario.cluster.kill("madrid-2");
                 scenario.outlast();
                 scenario.cluster.start("madrid-2");
-                scenario.awaitStatus(
-                        "the new plan answers", status -> status.moves().isEmpty());
+                scenario.cluster.client().replan(null);
                 scenario.awaitWhole();
             });
         });
