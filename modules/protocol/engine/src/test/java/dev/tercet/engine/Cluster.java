@@ -1,12 +1,5 @@
 package dev.tercet.engine;
 
-import java.util.Optional;
-import java.util.stream.IntStream;
-import dev.tercet.cluster.ClusterRecord;
-import dev.tercet.model.Json;
-import dev.tercet.model.Part;
-import dev.tercet.model.Settings;
-import dev.tercet.platform.Counter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -15,25 +8,32 @@ import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.Part;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Whole engines on the simulated runtime: by default four sites of two nodes, and a random graph whose counts are known. */
@@ -170,7 +170,9 @@ final class Cluster implements AutoCloseable {
     /** For tasks of the world, which cannot run it. Status never waits. */
     Optional<Status> statusIfUp() {
         try {
-            return world.machine("a-1").isUp() ? Optional.of(engines.get("a-1").operations().status()) : Optional.empty();
+            return world.machine("a-1").isUp()
+                    ? Optional.of(engines.get("a-1").operations().status())
+                    : Optional.empty();
         } catch (TercetException notJoined) {
             return Optional.empty();
         }
@@ -196,7 +198,10 @@ final class Cluster implements AutoCloseable {
     void awaitWhole() {
         long sinceMillis = world.nowMillis();
         await(
-                status -> status.watermark() >= sinceMillis && status.moves().isEmpty() && status.redundant() && status.state() == Status.State.FRESH,
+                status -> status.watermark() >= sinceMillis
+                        && status.moves().isEmpty()
+                        && status.redundant()
+                        && status.state() == Status.State.FRESH,
                 120_000);
     }
 
@@ -210,7 +215,8 @@ final class Cluster implements AutoCloseable {
         for (int first = 0; first < SUBSCRIBERS; first += SUBSCRIBERS / 2) {
             int[] some = IntStream.range(first, first + SUBSCRIBERS / 2).toArray();
             List<Long> numbers = Arrays.stream(some).mapToObj(Cluster::number).toList();
-            assertThat(call("a-2", engine -> engine.answers().subscribers(numbers, moment)).subscribers())
+            assertThat(call("a-2", engine -> engine.answers().subscribers(numbers, moment))
+                            .subscribers())
                     .map(row -> List.of(row.contacts(), row.triangles()))
                     .isEqualTo(Arrays.stream(some)
                             .mapToObj(one -> List.of((long) neighbours.get(one).cardinality(), trianglesOf(one)))
@@ -249,15 +255,19 @@ final class Cluster implements AutoCloseable {
                 .mapToObj(i -> Topologies.node(site, world.machines(site).size() + i))
                 .toList();
         Topology larger = withNodes(site, Stream.concat(nodesAt(site), added.stream()));
-        List<Machine> machines = added.stream().map(node -> world.addMachine(node.name(), site)).toList();
-        machines.forEach(machine -> machine.setMemoryBytes(world.machine("a-1").platform().memoryBytes()));
+        List<Machine> machines =
+                added.stream().map(node -> world.addMachine(node.name(), site)).toList();
+        machines.forEach(machine ->
+                machine.setMemoryBytes(world.machine("a-1").platform().memoryBytes()));
         machines.forEach(machine -> start(machine, larger));
         operate(operations -> operations.replan(larger));
         return machines;
     }
 
     void remove(Machine machine) {
-        Topology smaller = withNodes(machine.site(), nodesAt(machine.site()).filter(node -> !node.name().equals(machine.name())));
+        Topology smaller = withNodes(
+                machine.site(),
+                nodesAt(machine.site()).filter(node -> !node.name().equals(machine.name())));
         operate(operations -> operations.replan(smaller));
     }
 
@@ -274,7 +284,9 @@ final class Cluster implements AutoCloseable {
 
     /** Over the latest process of each machine. */
     long count(Counter counter) {
-        return world.machines().stream().mapToLong(machine -> machine.platform().counters().get(counter)).sum();
+        return world.machines().stream()
+                .mapToLong(machine -> machine.platform().counters().get(counter))
+                .sum();
     }
 
     void assertListsTriangles(String node) {
@@ -282,7 +294,10 @@ final class Cluster implements AutoCloseable {
     }
 
     private long trianglesOf(int subscriber) {
-        return neighbours.get(subscriber).stream().mapToLong(other -> common(subscriber, other)).sum() / 2;
+        return neighbours.get(subscriber).stream()
+                        .mapToLong(other -> common(subscriber, other))
+                        .sum()
+                / 2;
     }
 
     /** Subscribers 0 to 3 live at sites a to d. */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
-import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
@@ -186,12 +185,16 @@ class EngineTest {
         Status status = world.machine("a-1").call(engines.get("a-1").operations()::status);
         assertThat(status.watermark()).isLessThanOrEqualTo(lostMillis);
         List<Long> counted = members.subList(0, 10);
-        assertThat(ask("a-1", answers -> answers.subscribers(counted, Moment.LATEST)).subscribers())
+        assertThat(ask("a-1", answers -> answers.subscribers(counted, Moment.LATEST))
+                        .subscribers())
                 .as("every subscriber at the frozen T")
                 .allMatch(row -> row.contacts() == 9 && row.triangles() == 36);
-        assertThat(ask("b-1", answers -> answers.surges(900, 20, Moment.LATEST)).subscribers()).hasSize(10);
+        assertThat(ask("b-1", answers -> answers.surges(900, 20, Moment.LATEST)).subscribers())
+                .hasSize(10);
         for (long number : counted) {
-            assertThat(ask("d-1", answers -> answers.triangles(number, 100, null, Moment.LATEST)).triangles()).hasSize(36);
+            assertThat(ask("d-1", answers -> answers.triangles(number, 100, null, Moment.LATEST))
+                            .triangles())
+                    .hasSize(36);
         }
         for (int site : List.of(0, 1, 3)) {
             assertThat(status.sites().get(site).counted()).isGreaterThanOrEqualTo(stamp);

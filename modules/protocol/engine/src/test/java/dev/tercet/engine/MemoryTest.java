@@ -1,6 +1,7 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
@@ -31,7 +32,8 @@ class MemoryTest {
                 cluster.statusIfUp().stream()
                         .flatMap(status -> status.nodes().stream())
                         .filter(Status.Node::up)
-                        .forEach(node -> peakShare = Math.max(peakShare, (double) node.memoryBytes() / node.memoryBudgetBytes()));
+                        .forEach(node -> peakShare =
+                                Math.max(peakShare, (double) node.memoryBytes() / node.memoryBudgetBytes()));
             }
         });
         cluster.grow(100);

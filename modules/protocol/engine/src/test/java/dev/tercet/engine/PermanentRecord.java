@@ -48,7 +48,9 @@ record PermanentRecord(Machine machine, Part part, Kind kind) {
     }
 
     long bytes() {
-        return files().stream().mapToLong(path -> machine.disk().read(path).length).sum();
+        return files().stream()
+                .mapToLong(path -> machine.disk().read(path).length)
+                .sum();
     }
 
     /** @param where from 0, the start of the main file, to 1, its end */

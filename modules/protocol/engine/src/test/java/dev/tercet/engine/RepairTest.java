@@ -1,24 +1,23 @@
 package dev.tercet.engine;
 
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Moment;
+import dev.tercet.api.Status;
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.engine.PermanentRecord.Kind;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Part;
+import dev.tercet.platform.Registry;
+import java.util.Arrays;
 import java.util.List;
-import dev.tercet.api.Status;
-import dev.tercet.engine.PermanentRecord.Kind;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import java.util.Arrays;
-import dev.tercet.api.Moment;
-import dev.tercet.platform.Registry;
-import dev.tercet.cluster.ClusterRecord;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
  * Damage to the permanent record of one part, mostly together with a second fault. Most tests end with a power cut, after
@@ -237,7 +236,8 @@ class RepairTest {
         world.machines(HOME).forEach(cluster::start);
         cluster.awaitWhole();
         world.runFor(30_000);
-        assertThat(PermanentRecord.allFiles(away, PART).isEmpty()).isEqualTo(!cluster.replicas(PART).contains(away));
+        assertThat(PermanentRecord.allFiles(away, PART).isEmpty())
+                .isEqualTo(!cluster.replicas(PART).contains(away));
     }
 
     @Test
@@ -257,12 +257,15 @@ class RepairTest {
         world.machines(0).forEach(cluster::start);
         world.runFor(60_000);
 
-        assertThat(holders).allMatch(machine -> !on(machine, Kind.SHARD_FILE).files().isEmpty());
+        assertThat(holders)
+                .allMatch(machine -> !on(machine, Kind.SHARD_FILE).files().isEmpty());
     }
 
     /** The edges end up in shard files if memory is short, and otherwise in the change log alone. */
     private void growCold(Kind kind) {
-        (kind == Kind.SHARD_FILE ? cluster.withLittleMemory() : cluster).startAll().grow(kind == Kind.SHARD_FILE ? 200 : 60);
+        (kind == Kind.SHARD_FILE ? cluster.withLittleMemory() : cluster)
+                .startAll()
+                .grow(kind == Kind.SHARD_FILE ? 200 : 60);
         assertThat(cluster.replicas(PART)).map(Machine::site).containsExactlyInAnyOrder(HOME, HOME, SHADOW);
         world.runFor(COLD_MILLIS);
     }
@@ -274,7 +277,10 @@ class RepairTest {
     }
 
     private Machine shadow() {
-        return cluster.replicas(PART).stream().filter(machine -> machine.site() == SHADOW).findFirst().orElseThrow();
+        return cluster.replicas(PART).stream()
+                .filter(machine -> machine.site() == SHADOW)
+                .findFirst()
+                .orElseThrow();
     }
 
     private static PermanentRecord on(Machine machine, Kind kind) {
@@ -282,7 +288,9 @@ class RepairTest {
     }
 
     private void awaitRepair(Machine machine) {
-        cluster.await(_ -> cluster.node(machine.name()).scrubs().stream().anyMatch(scrub -> scrub.timesDamaged() > 0), SCRUB_MILLIS);
+        cluster.await(
+                _ -> cluster.node(machine.name()).scrubs().stream().anyMatch(scrub -> scrub.timesDamaged() > 0),
+                SCRUB_MILLIS);
         world.runFor(SCRUB_MILLIS);
         cluster.awaitWhole();
     }
@@ -295,6 +303,8 @@ class RepairTest {
     }
 
     private long bytesOf(Kind kind) {
-        return cluster.replicas(PART).stream().mapToLong(machine -> on(machine, kind).bytes()).sum();
+        return cluster.replicas(PART).stream()
+                .mapToLong(machine -> on(machine, kind).bytes())
+                .sum();
     }
 }

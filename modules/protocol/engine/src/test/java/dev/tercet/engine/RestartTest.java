@@ -1,19 +1,16 @@
 package dev.tercet.engine;
 
-import dev.tercet.cluster.HostedParts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Status;
+import dev.tercet.cluster.HostedParts;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
 import dev.tercet.platform.Cancelled;
-import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;

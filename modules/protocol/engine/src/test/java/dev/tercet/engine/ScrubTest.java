@@ -1,21 +1,21 @@
 package dev.tercet.engine;
 
-import dev.tercet.model.Part;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.fakes.DiskFaults;
 import dev.tercet.fakes.Topologies;
-import java.util.List;
-import org.junit.jupiter.api.Test;
+import dev.tercet.model.Part;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ScrubTest {
     /** The page cache keeps good copies of files that the device has damaged, until the next power cut. */
     @ParameterizedTest
     @EnumSource
     void everyPermanentFileIsScrubbedFromTheDevice(PermanentRecord.Kind kind) {
-        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS)).withLittleMemory().startAll()) {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS))
+                .withLittleMemory()
+                .startAll()) {
             cluster.grow(100);
             cluster.world.runFor(30_000);
             PermanentRecord record = new PermanentRecord(cluster.world.machine("b-2"), new Part(1, 0), kind);
@@ -24,7 +24,9 @@ class ScrubTest {
 
             cluster.world.runFor(40_000);
 
-            assertThat(cluster.node("b-2").scrubs()).filteredOn(scrub -> scrub.timesDamaged() > 0).hasSize(1);
+            assertThat(cluster.node("b-2").scrubs())
+                    .filteredOn(scrub -> scrub.timesDamaged() > 0)
+                    .hasSize(1);
         }
     }
 }

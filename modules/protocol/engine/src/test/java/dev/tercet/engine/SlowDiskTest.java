@@ -1,22 +1,22 @@
 package dev.tercet.engine;
 
-import dev.tercet.cluster.HostedParts;
-import dev.tercet.model.Part;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.cluster.HostedParts;
 import dev.tercet.fakes.DiskOperation;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
+import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Counting runs ahead of the disk. Here the permanent record stays far behind until the power fails, so whatever was
@@ -56,7 +56,9 @@ class SlowDiskTest {
         world.runFor(60_000);
 
         assertThat(cluster.status().redundant()).isFalse();
-        assertThat(cluster.status().repairs()).isNotEmpty().allMatch(repair -> repair.contains("b-2") && repair.contains("disk"));
+        assertThat(cluster.status().repairs())
+                .isNotEmpty()
+                .allMatch(repair -> repair.contains("b-2") && repair.contains("disk"));
     }
 
     @ParameterizedTest
@@ -120,6 +122,8 @@ class SlowDiskTest {
     private void start(Machine machine, BiConsumer<DiskOperation, String> beforeDiskCall) {
         Platform platform = machine.boot();
         cluster.start(
-                machine.name(), platform.withDisk(new WatchedDisk(platform.disk(), beforeDiskCall)), cluster.configurationOf(machine));
+                machine.name(),
+                platform.withDisk(new WatchedDisk(platform.disk(), beforeDiskCall)),
+                cluster.configurationOf(machine));
     }
 }

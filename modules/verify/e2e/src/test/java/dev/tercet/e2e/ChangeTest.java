@@ -16,7 +16,8 @@ class ChangeTest {
                 scenario.awaitWhole();
                 scenario.awaitStatus(
                         "the new node has work",
-                        status -> status.nodes().stream().anyMatch(node -> node.name().equals(added) && node.work() > 0));
+                        status -> status.nodes().stream()
+                                .anyMatch(node -> node.name().equals(added) && node.work() > 0));
             });
             scenario.during(Kind.CHANGE, "add-and-kill:madrid-2", () -> {
                 scenario.cluster.add("madrid");

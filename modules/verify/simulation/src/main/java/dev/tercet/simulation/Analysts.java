@@ -1,8 +1,5 @@
 package dev.tercet.simulation;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
@@ -10,8 +7,11 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Scope;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Asks every kind of question, in every way, at every node, and records the answers. Errors are not recorded. */
 final class Analysts {
@@ -101,8 +101,10 @@ final class Analysts {
     List<Question> aboutEveryRegion() {
         List<Long> crowd = traffic.crowd(Answers.MAX_SUBSCRIBERS);
         Map<Character, Question> listings = new TreeMap<>();
-        crowd.forEach(number -> listings.put(number.toString().charAt(0), new Question.Triangles(number, Answers.MAX_LIMIT)));
-        return Stream.concat(Stream.of(new Question.Subscribers(crowd)), listings.values().stream()).toList();
+        crowd.forEach(
+                number -> listings.put(number.toString().charAt(0), new Question.Triangles(number, Answers.MAX_LIMIT)));
+        return Stream.concat(Stream.of(new Question.Subscribers(crowd)), listings.values().stream())
+                .toList();
     }
 
     private Question anyQuestion() {

@@ -3,12 +3,10 @@ package dev.tercet.simulation;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
-import dev.tercet.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /**
  * After the last fault: finds out which batches count, and puts every kind of question to a cluster that must answer.
@@ -46,7 +44,9 @@ final class Audit {
 
     private long watermark(Moment moment) {
         return cluster.askUntilAnswered(
-                        PROMISE, Cluster.RETRY_MILLIS, engine -> engine.answers().count(moment))
+                        PROMISE,
+                        Cluster.RETRY_MILLIS,
+                        engine -> engine.answers().count(moment))
                 .watermark();
     }
 
@@ -95,7 +95,9 @@ final class Audit {
 
     private List<Answers.Subscriber> rows(List<Long> numbers, Moment moment) {
         return cluster.askUntilAnswered(
-                        PROMISE, Cluster.RETRY_MILLIS, engine -> engine.answers().subscribers(numbers, moment))
+                        PROMISE,
+                        Cluster.RETRY_MILLIS,
+                        engine -> engine.answers().subscribers(numbers, moment))
                 .subscribers();
     }
 }

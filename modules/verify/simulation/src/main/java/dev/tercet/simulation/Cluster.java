@@ -1,32 +1,32 @@
 package dev.tercet.simulation;
 
-import java.util.Optional;
-import java.util.function.Supplier;
-import java.util.ArrayList;
-import java.util.stream.Stream;
-import dev.tercet.fakes.Topologies;
-import dev.tercet.platform.Counter;
-import dev.tercet.platform.Counters;
 import dev.tercet.api.Operations;
 import dev.tercet.engine.Engine;
 import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +65,7 @@ final class Cluster {
 
     /** The configuration file of each removed node, which still lists it. */
     private final Map<String, Topology> lastTopologies = new HashMap<>();
+
     private final List<Counters> counters = new ArrayList<>();
 
     /** As the operator wants it. */
@@ -109,7 +110,9 @@ final class Cluster {
 
     /** All but those that have left or died for good. */
     List<Machine> machines(int site) {
-        return world.machines(site).stream().filter(machine -> !goneForGood.contains(machine.name())).toList();
+        return world.machines(site).stream()
+                .filter(machine -> !goneForGood.contains(machine.name()))
+                .toList();
     }
 
     /** Whether one more site can go and leave both a quorum and two sites for copies. */
@@ -139,8 +142,10 @@ final class Cluster {
     /** Like {@link #addNode}. The node stays among the live machines until it has stopped by itself. */
     void removeNode(Machine machine) {
         lastTopologies.putIfAbsent(machine.name(), topology);
-        configure(machine.site(), topology.sites().get(machine.site()).nodes().stream()
-                .filter(node -> !node.name().equals(machine.name())));
+        configure(
+                machine.site(),
+                topology.sites().get(machine.site()).nodes().stream()
+                        .filter(node -> !node.name().equals(machine.name())));
     }
 
     private void configure(int site, Stream<Topology.Node> nodes) {

@@ -21,8 +21,6 @@ import java.util.stream.Stream;
 final class CombinedActs {
     /** Long enough for the scrubber to have read everything that a simulated node stores. */
     private static final long SCRUB_MILLIS = 45_000;
-    /** Bytes that are written this far apart belong to different records, on whichever replica. */
-    private static final long APART_MILLIS = 4_000;
 
     private static final long DELETION_WAIT_MILLIS = 50_000;
     private static final long YEAR_MILLIS = 365L * 86_400_000;
@@ -103,20 +101,31 @@ final class CombinedActs {
         destroySite(anySiteBut(site));
     }
 
-    /** Between them, the replicas at one site still have every record. */
+    /** Between them, the replicas that outlive the other site still have every record. */
     void damageInEveryReplica() {
         int site = anySite();
-        damageInDifferentRecords(cluster.machines(site).stream().map(List::of).toList(), 1);
+        int doomed = anySiteBut(site);
+        List<Machine> survivors = cluster.liveMachines().stream()
+                .filter(machine -> machine.site() != doomed)
+                .toList();
+        new WideDamage(cluster, survivors)
+                .strike(shuffled(cluster.machines(site).stream().map(List::of).toList()), 1);
+        hasHiddenDamage = true;
         if (cluster.oneIn(2)) {
             cluster.machines(site).forEach(cluster::boot);
         }
-        destroySite(anySiteBut(site));
+        destroySite(doomed);
     }
 
-    /** The replicas at a site lose the same records, so only another site can repair them, and that one is damaged too. */
+    /** The replicas at a site may lose the same records, so only another site can repair them, and that one is damaged too. */
     void damageAtEverySite() {
-        damageInDifferentRecords(
-                cluster.liveSites().stream().map(cluster::machines).toList(), 30);
+        new WideDamage(cluster, cluster.liveMachines())
+                .strike(
+                        shuffled(cluster.liveSites().stream()
+                                .map(cluster::machines)
+                                .toList()),
+                        30);
+        hasHiddenDamage = true;
         if (cluster.oneIn(2)) {
             announce("every site loses ledger entries that no other site loses");
             cluster.liveMachines()
@@ -128,29 +137,6 @@ final class CombinedActs {
             case 1 -> changes.orderAny();
             default -> new Storm(cluster, faults, false).run();
         }
-    }
-
-    /** Each group of machines is damaged in what it wrote during a period of its own. The first period
-     * reaches back to the start of each file. */
-    private void damageInDifferentRecords(List<List<Machine>> groups, int bitsPerFile) {
-        List<Runnable> flips = new ArrayList<>();
-        for (List<Machine> group : shuffled(groups)) {
-            List<Map<String, Integer>> before = group.stream()
-                    .map(machine -> flips.isEmpty() ? Map.<String, Integer>of() : harm.sizes(machine))
-                    .toList();
-            cluster.sleep(APART_MILLIS);
-            for (int i = 0; i < group.size(); i++) {
-                Machine machine = group.get(i);
-                Map<String, Integer> from = before.get(i);
-                Map<String, Integer> to = harm.sizes(machine);
-                flips.add(() -> announce(harm.flipBits(machine, from, to, bitsPerFile)));
-            }
-            cluster.sleep(APART_MILLIS);
-        }
-        // The lanes drop those records meanwhile, or else they would be a further copy.
-        pause(60_000);
-        flips.forEach(Runnable::run);
-        hasHiddenDamage = true;
     }
 
     /** Every file is intact and rightly labelled, but they are from different times. */

@@ -1,11 +1,10 @@
 package dev.tercet.simulation;
 
-import dev.tercet.api.Moment;
 import static dev.tercet.simulation.Faults.announce;
 
+import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
-import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;

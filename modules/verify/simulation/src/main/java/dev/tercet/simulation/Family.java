@@ -1,7 +1,7 @@
 package dev.tercet.simulation;
 
-import java.util.stream.Stream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** The kinds of run. Each has a range of seeds of its own, so that a new kind leaves the runs of the others as they are. */
 enum Family {

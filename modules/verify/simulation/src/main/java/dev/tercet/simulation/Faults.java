@@ -128,7 +128,8 @@ final class Faults {
 
     String stepClocks(int site) {
         long errorMillis = cluster.pick(CLOCK_ERRORS_MILLIS);
-        List<Machine> machines = cluster.oneIn(3) ? List.of(cluster.pick(cluster.machines(site))) : cluster.machines(site);
+        List<Machine> machines =
+                cluster.oneIn(3) ? List.of(cluster.pick(cluster.machines(site))) : cluster.machines(site);
         machines.forEach(machine -> machine.setClockOffset(errorMillis));
         return "the clocks of " + machines.stream().map(Machine::name).toList() + " are off by " + errorMillis + " ms";
     }

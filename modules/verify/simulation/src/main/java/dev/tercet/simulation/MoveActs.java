@@ -1,9 +1,10 @@
 package dev.tercet.simulation;
 
+import static dev.tercet.simulation.Faults.announce;
+
 import dev.tercet.fakes.Machine;
 import java.util.List;
 import java.util.stream.Stream;
-import static dev.tercet.simulation.Faults.announce;
 
 /** Faults and changes that strike while files are rewritten, replicas move, or leaders hand over. */
 final class MoveActs {
@@ -73,7 +74,7 @@ final class MoveActs {
     void faultsInMidWrite() {
         int rarity = cluster.pick(List.of(1, 3, 10));
         cluster.world.onOpen((machine, path) -> {
-            if (StoredFiles.isShardFile(path) && cluster.oneIn(rarity)) {
+            if (StoredFiles.isDraft(path) && cluster.oneIn(rarity)) {
                 announce(ambush(machine) + " as it opens " + path);
             }
         });

@@ -1,8 +1,9 @@
 package dev.tercet.simulation;
 
+import static dev.tercet.simulation.Faults.announce;
+
 import dev.tercet.fakes.Machine;
 import java.util.List;
-import static dev.tercet.simulation.Faults.announce;
 
 /** Changes of a cluster's nodes, each of which moves replicas. None waits for the moves to end. */
 final class NodeChanges {

@@ -58,8 +58,11 @@ final class Retirement {
 
     private void demandFreshness(long retiredMillis) {
         for (int other : cluster.liveSites()) {
-            while (history.answers.stream().noneMatch(answer -> answer.isDefault() && answer.site() == other
-                    && answer.watermark() >= Math.max(retiredMillis, answer.receivedMillis() - ServiceChecks.FRESH_MILLIS))) {
+            while (history.answers.stream()
+                    .noneMatch(answer -> answer.isDefault()
+                            && answer.site() == other
+                            && answer.watermark()
+                                    >= Math.max(retiredMillis, answer.receivedMillis() - ServiceChecks.FRESH_MILLIS))) {
                 if (cluster.now() - retiredMillis > FRESH_AFTER_MILLIS) {
                     throw new Violation("fresh soon after a retirement", "no fresh answer at site " + other);
                 }

@@ -3,7 +3,6 @@ package dev.tercet.simulation;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;

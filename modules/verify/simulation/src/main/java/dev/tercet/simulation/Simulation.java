@@ -1,11 +1,11 @@
 package dev.tercet.simulation;
 
-import java.util.Set;
-import dev.tercet.platform.Counter;
 import dev.tercet.fakes.World;
+import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -73,7 +73,9 @@ final class Simulation {
                     history.batches.size(),
                     history.answers.size(),
                     ServiceChecks.worstAgeMillis(history),
- Stream.of(Counter.values()).filter(counter -> simulation.cluster.count(counter) > 0).collect(Collectors.toSet()));
+                    Stream.of(Counter.values())
+                            .filter(counter -> simulation.cluster.count(counter) > 0)
+                            .collect(Collectors.toSet()));
         }
     }
 

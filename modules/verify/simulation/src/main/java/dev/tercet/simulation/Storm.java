@@ -1,7 +1,7 @@
 package dev.tercet.simulation;
 
-import dev.tercet.model.Topology;
 import dev.tercet.fakes.Machine;
+import dev.tercet.model.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -35,8 +35,8 @@ final class Storm {
         perhaps(3, machine -> faults.split(List.of(machine.site())));
         perhaps(
                 4,
-                machine -> faults.cutPower(
-                        cluster.oneIn(3) ? cluster.liveMachines() : cluster.machines(machine.site())));
+                machine ->
+                        faults.cutPower(cluster.oneIn(3) ? cluster.liveMachines() : cluster.machines(machine.site())));
         perhaps(2, _ -> faults.loseMessages());
         perhaps(6, this::replanMeanwhile);
         perhaps(5, faults::fillDisk);
@@ -82,7 +82,11 @@ final class Storm {
             new NodeChanges(cluster).add(machine.site());
         }
         Topology wanted = cluster.topology();
-        cluster.world.scope().spawn("operator", () -> cluster.ask(machine, engine -> engine.operations().replan(wanted)));
+        cluster.world
+                .scope()
+                .spawn(
+                        "operator",
+                        () -> cluster.ask(machine, engine -> engine.operations().replan(wanted)));
         return machine.name() + " is asked for a new plan";
     }
 

@@ -1,0 +1,111 @@
+package dev.tercet.simulation;
+
+import static dev.tercet.simulation.Faults.announce;
+
+import dev.tercet.fakes.Machine;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Damages groups of machines as widely as it can while one good copy of everything remains. That copy is of one of two
+ * kinds, drawn for each graph:
+ *
+ * <ul>
+ *   <li>One replica is spared, and every file of the others is damaged. It is always so for a tally.
+ *   <li>No replica is spared. Each group's change log is damaged in a period of its own, and each shard's file is damaged
+ *       at all replicas but one.
+ * </ul>
+ */
+final class WideDamage {
+    /** Bytes that are written this far apart belong to different records, on whichever replica. */
+    private static final long APART_MILLIS = 4_000;
+
+    /** The sizes of a machine's files at both ends of its group's period. */
+    private record Period(int group, Map<String, Integer> from, Map<String, Integer> to) {}
+
+    private final Cluster cluster;
+    private final DiskHarm harm;
+    private final List<Machine> survivors;
+    private final Map<Machine, Period> periods = new HashMap<>();
+    private final Map<String, Boolean> isScattered = new HashMap<>();
+    private final Map<String, Machine> keepers = new HashMap<>();
+
+    /** @param survivors the machines whose disks will outlast the act */
+    WideDamage(Cluster cluster, List<Machine> survivors) {
+        this.cluster = cluster;
+        this.harm = new DiskHarm(cluster);
+        this.survivors = survivors;
+    }
+
+    void strike(List<List<Machine>> groups, int bitsPerFile) {
+        for (int group = 0; group < groups.size(); group++) {
+            observe(group, groups.get(group));
+        }
+        // The lanes drop those records meanwhile, or else they would be a further copy.
+        cluster.sleep(cluster.random.nextLong(60_000));
+        groups.stream().flatMap(List::stream).forEach(machine -> flipBits(machine, bitsPerFile));
+    }
+
+    /** The first period reaches back to the start of each file. */
+    private void observe(int group, List<Machine> machines) {
+        List<Map<String, Integer>> before = machines.stream()
+                .map(machine -> group == 0 ? Map.<String, Integer>of() : harm.sizes(machine))
+                .toList();
+        cluster.sleep(APART_MILLIS);
+        for (int i = 0; i < machines.size(); i++) {
+            periods.put(machines.get(i), new Period(group, before.get(i), harm.sizes(machines.get(i))));
+        }
+        cluster.sleep(APART_MILLIS);
+    }
+
+    private void flipBits(Machine machine, int bitsPerFile) {
+        Period period = Objects.requireNonNull(periods.get(machine));
+        Map<String, Integer> from = new TreeMap<>();
+        Map<String, Integer> to = new TreeMap<>();
+        harm.sizes(machine).forEach((path, size) -> {
+            Optional<String> record = StoredFiles.recordOf(path);
+            Optional<Integer> shard = StoredFiles.shardOf(path);
+            if (record.isPresent() && !isScattered(record.get())) {
+                to.put(path, keeps(machine, record.get(), "") ? 0 : size);
+            } else if (record.isPresent() && shard.isPresent()) {
+                to.put(path, keeps(machine, record.get(), "/" + shard.get()) ? 0 : size);
+            } else {
+                from.put(path, period.from.getOrDefault(path, 0));
+                to.put(path, period.to.getOrDefault(path, 0));
+            }
+        });
+        announce(harm.flipBits(machine, from, to, bitsPerFile));
+    }
+
+    /** With a short history, one replica's log may not reach back to another's file. */
+    private boolean isScattered(String record) {
+        return isScattered.computeIfAbsent(
+                record,
+                _ -> StoredFiles.isGraph(record)
+                        && !Shapes.hasShortHistory(cluster.topology())
+                        && holders(record).stream().allMatch(periods::containsKey)
+                        && holders(record).stream()
+                                        .map(periods::get)
+                                        .map(Period::group)
+                                        .distinct()
+                                        .count()
+                                > 1
+                        && !cluster.oneIn(3));
+    }
+
+    private boolean keeps(Machine machine, String record, String piece) {
+        List<Machine> holders = holders(record);
+        return holders.stream().allMatch(periods::containsKey)
+                && machine == keepers.computeIfAbsent(record + piece, _ -> cluster.pick(holders));
+    }
+
+    private List<Machine> holders(String record) {
+        return survivors.stream()
+                .filter(machine -> machine.disk().files().stream().anyMatch(path -> path.startsWith(record + "/")))
+                .toList();
+    }
+}
