@@ -1,134 +1,169 @@
 package dev.tercet.model;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * Packs a slice's credits into {@link Sections}, one for each site that has tallies. Thread-safe.
+ * Packs credits into {@link Sections}, one for each region. Each part of a duty {@link #split}s its credits by the
+ * index of the subscribers' tallies, and the part with that index {@link #sum}s the shares that it is sent. A share and
+ * a sum have the same format. Thread-safe.
  *
  * <pre>
- * body = version | triangles | edges | (length in bytes | row*) for each part, up to the last that has rows
- * row  = head | gap from the previous subscriber | closed - 7, if the head says 7 | contacts - 3, if it says 3
- * head = bytes in the gap (bits 0-2) | closed (bits 3-5) | contacts (bits 6-7)
+ * body = version | triangles | edges | bytes of arrivals | arrivals | departures
  * </pre>
  *
- * All but the head and the gap are varints.
+ * The first four are varints, and the totals are zigzag-coded. The rest are {@link CreditRows}. Arrivals and departures
+ * are kept apart, because surges count only the triangles that were closed.
  */
 public final class CreditCodec {
-    private static final int VERSION = 1;
-    private static final int NUMBER_BITS = 50;
-    private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
-    private static final int MANY_CLOSED = 7;
-    private static final int MANY_CONTACTS = 3;
+    private static final int VERSION = 2;
 
+    /** A subscriber may have several rows, which add up. */
     public interface Sink {
+        /** Either may be negative. */
         void global(long triangles, long edges);
 
-        void row(long subscriber, long closed, long contacts);
+        /**
+         * @param closed triangles that arrivals closed
+         * @param opened triangles that departures took away
+         * @param contacts gained, or negative if lost
+         */
+        void row(long subscriber, long closed, long opened, long contacts);
     }
 
     private final Homes homes;
     private final long seed;
-
-    /** By site: its first part's place among all parts. One more cell holds their number. */
-    private final int[] firstPart;
+    private final int parts;
 
     public CreditCodec(Homes homes, long seed, int parts) {
         this.homes = homes;
         this.seed = seed;
-        firstPart = new int[homes.regions() + 1];
-        Arrays.setAll(firstPart, region -> region * parts);
+        this.parts = parts;
     }
 
-    /** The bytes do not depend on the order of the rows. There are none if the slice has nothing to add. */
-    public byte[] encode(Credits credits) {
-        long[] keys = new long[credits.size()];
-        for (int i = 0; i < keys.length; i++) {
-            long subscriber = credits.subscribers()[i];
-            int site = homes.of(subscriber);
-            int part = Numbers.part(subscriber, seed, firstPart[site + 1] - firstPart[site]);
-            keys[i] = (long) (firstPart[site] + part) << NUMBER_BITS | subscriber;
+    /**
+     * One share for each part, each with the totals. A share is empty if it changes nothing.
+     *
+     * @param departures with no positive amounts
+     */
+    public List<byte[]> split(Credits arrivals, Credits departures) {
+        List<Share> shares = Stream.generate(this::newShare).limit(parts).toList();
+        for (int i = 0; i < arrivals.size(); i++) {
+            long subscriber = arrivals.subscribers()[i];
+            bodyOf(subscriber, shares).arrivals.add(subscriber, arrivals.closed()[i], arrivals.contacts()[i]);
         }
-        int[] order = KeyOrder.sort(keys, keys.length);
-        boolean changesGlobal = credits.triangles() != 0 || credits.edges() != 0;
-        List<byte[]> sections = new ArrayList<>();
-        int next = 0;
-        for (int site = 0; site + 1 < firstPart.length; site++) {
-            int siteEnd = firstOfPart(keys, firstPart[site + 1]);
-            if (next == siteEnd && !changesGlobal) {
-                continue;
-            }
-            PackedWriter body = new PackedWriter(32 + 6 * (siteEnd - next));
-            body.varint(VERSION).varint(credits.triangles()).varint(credits.edges());
-            for (int part = firstPart[site]; next < siteEnd; part++) {
-                int partEnd = firstOfPart(keys, part + 1);
-                PackedWriter rows = packRows(credits, keys, order, next, partEnd);
-                body.varint(rows.size()).append(rows);
-                next = partEnd;
-            }
-            sections.add(Sections.of(site, body.toArray(), body.size()));
+        for (int i = 0; i < departures.size(); i++) {
+            long subscriber = departures.subscribers()[i];
+            bodyOf(subscriber, shares).departures.add(subscriber, -departures.closed()[i], -departures.contacts()[i]);
         }
-        return Sections.select(sections, Sections.ALL);
+        for (Share share : shares) {
+            for (Body body : share.byRegion) {
+                body.addTotals(arrivals.triangles() + departures.triangles(), arrivals.edges() + departures.edges());
+            }
+        }
+        return shares.stream().map(Share::encode).toList();
     }
 
-    /** Reads what is meant for one tally. The payload may join several slices' credits. */
-    public static void decode(byte[] payload, Part tally, Sink sink) {
-        Sections.forEach(payload, 1L << tally.duty(), (_, bytes, offset, length) -> {
-            PackedReader body = new PackedReader(bytes, offset, length);
-            if (body.varint() != VERSION) {
-                throw new TercetException(ErrorCode.CORRUPT, "credits are in an unknown format");
-            }
-            sink.global(body.varint(), body.varint());
-            for (int part = 0; part <= tally.index() && body.hasMore(); part++) {
-                PackedReader rows = body.slice(body.varint());
-                if (part == tally.index()) {
-                    unpackRows(rows, sink);
+    /**
+     * Adds up the shares for one index, one from each part of the duty. The bytes depend neither on the order of rows
+     * or shares, nor on which part found which triangle.
+     */
+    public byte[] sum(List<byte[]> shares) {
+        Share sum = newShare();
+        for (byte[] share : shares) {
+            Sections.forEach(share, Sections.ALL, (region, bytes, offset, length) -> {
+                if (region >= homes.regions()) {
+                    throw new TercetException(ErrorCode.CORRUPT, "credits are for an unknown region");
+                }
+                Body body = sum.byRegion.get(region);
+                read(new PackedReader(bytes, offset, length), body::addTotals, body.arrivals::add, body.departures::add);
+            });
+        }
+        return sum.encode();
+    }
+
+    /** Reads what is meant for one region's tally. The payload may join the credits of several duties. */
+    public static void decode(byte[] payload, int region, Sink sink) {
+        Sections.forEach(
+                payload,
+                1L << region,
+                (_, bytes, offset, length) -> read(
+                        new PackedReader(bytes, offset, length),
+                        sink::global,
+                        (subscriber, triangles, contacts) -> sink.row(subscriber, triangles, 0, contacts),
+                        (subscriber, triangles, contacts) -> sink.row(subscriber, 0, triangles, -contacts)));
+    }
+
+    private static void read(
+            PackedReader body, Totals totals, CreditRows.Visitor arrivals, CreditRows.Visitor departures) {
+        if (body.varint() != VERSION) {
+            throw new TercetException(ErrorCode.CORRUPT, "credits are in an unknown format");
+        }
+        totals.add(unzigzag(body.varint()), unzigzag(body.varint()));
+        CreditRows.unpack(body.slice(body.varint()), arrivals);
+        CreditRows.unpack(body, departures);
+    }
+
+    private Body bodyOf(long subscriber, List<Share> shares) {
+        return shares.get(Numbers.part(subscriber, seed, parts)).byRegion.get(homes.of(subscriber));
+    }
+
+    private Share newShare() {
+        return new Share(Stream.generate(Body::new).limit(homes.regions()).toList());
+    }
+
+    private static long zigzag(long value) {
+        return value << 1 ^ value >> 63;
+    }
+
+    private static long unzigzag(long coded) {
+        return coded >>> 1 ^ -(coded & 1);
+    }
+
+    private interface Totals {
+        void add(long triangles, long edges);
+    }
+
+    private record Share(List<Body> byRegion) {
+        byte[] encode() {
+            List<byte[]> sections = new ArrayList<>();
+            for (int region = 0; region < byRegion.size(); region++) {
+                if (!byRegion.get(region).isEmpty()) {
+                    byte[] body = byRegion.get(region).encode();
+                    sections.add(Sections.of(region, body, body.length));
                 }
             }
-        });
-    }
-
-    private static int firstOfPart(long[] keys, int part) {
-        // No subscriber is 0, so the search always ends between two keys.
-        return -Arrays.binarySearch(keys, (long) part << NUMBER_BITS) - 1;
-    }
-
-    private static PackedWriter packRows(Credits credits, long[] keys, int[] order, int from, int to) {
-        PackedWriter out = new PackedWriter(16 + 6 * (to - from));
-        long previous = 0;
-        for (int i = from; i < to; i++) {
-            long gap = (keys[i] & NUMBER_MASK) - previous;
-            previous += gap;
-            long closed = credits.closed()[order[i]];
-            int contacts = credits.contacts()[order[i]];
-            int gapBytes = (Long.SIZE - Long.numberOfLeadingZeros(gap) + 7) / 8;
-            long head = gapBytes | Math.min(closed, MANY_CLOSED) << 3 | Math.min(contacts, MANY_CONTACTS) << 6;
-            out.fixed(head | gap << 8, 1 + gapBytes);
-            if (closed >= MANY_CLOSED) {
-                out.varint(closed - MANY_CLOSED);
-            }
-            if (contacts >= MANY_CONTACTS) {
-                out.varint(contacts - MANY_CONTACTS);
-            }
+            return Sections.select(sections, Sections.ALL);
         }
-        return out;
     }
 
-    private static void unpackRows(PackedReader in, Sink sink) {
-        long subscriber = 0;
-        while (in.hasMore()) {
-            long head = in.fixed(1);
-            long gap = in.fixed((int) head & 7);
-            subscriber += gap;
-            long closed = (head >>> 3) & MANY_CLOSED;
-            long contacts = head >>> 6;
-            closed += closed == MANY_CLOSED ? in.varint() : 0;
-            contacts += contacts == MANY_CONTACTS ? in.varint() : 0;
-            if (gap == 0 || !Numbers.isValid(subscriber) || closed < 0 || contacts < 0) {
-                throw new TercetException(ErrorCode.CORRUPT, "a credit is out of range");
-            }
-            sink.row(subscriber, closed, contacts);
+    private static final class Body {
+        private final CreditRows arrivals = new CreditRows();
+        private final CreditRows departures = new CreditRows();
+        private long triangles;
+        private long edges;
+
+        void addTotals(long trianglesMore, long edgesMore) {
+            triangles += trianglesMore;
+            edges += edgesMore;
+        }
+
+        boolean isEmpty() {
+            return triangles == 0 && edges == 0 && arrivals.isEmpty() && departures.isEmpty();
+        }
+
+        byte[] encode() {
+            PackedWriter gained = arrivals.pack();
+            PackedWriter lost = departures.pack();
+            return new PackedWriter(48 + gained.size() + lost.size())
+                    .varint(VERSION)
+                    .varint(zigzag(triangles))
+                    .varint(zigzag(edges))
+                    .varint(gained.size())
+                    .append(gained)
+                    .append(lost)
+                    .toArray();
         }
     }
 }

@@ -2,11 +2,11 @@ package dev.tercet.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -16,96 +16,133 @@ import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class CreditCodecTest {
-    private static final Layout LAYOUT = new Layout(null, Collections.nCopies(5, Collections.nCopies(3, List.of("a"))));
+    private static final int PARTS = 3;
+    private static final long SEED = 7;
 
-    private final Homes homes = new Homes(Topology.halvard(), 7);
-    private final CreditCodec codec = new CreditCodec(homes, 7, 3);
+    private final Homes homes = new Homes(Topology.halvard(), SEED);
+    private final CreditCodec codec = new CreditCodec(homes, SEED, PARTS);
+    private final CreditCodec onePart = new CreditCodec(homes, SEED, 1);
 
-    @Property(tries = 100)
-    void eachTallyGetsItsOwnRowsAndTheGlobalChange(@ForAll long seed, @ForAll @IntRange(max = 3000) int size) {
-        Credits credits = random(seed, size);
-        byte[] payload = codec.encode(credits);
-        for (Part tally : LAYOUT.allParts()) {
-            Received expected = new Received();
-            expected.global(credits.triangles(), credits.edges());
-            for (int i = 0; i < size; i++) {
-                if (LAYOUT.tallyOf(credits.subscribers()[i], homes, 7).equals(tally)) {
-                    expected.row(credits.subscribers()[i], credits.closed()[i], credits.contacts()[i]);
+    @Property(tries = 50)
+    void eachTallyGetsItsOwnRowsAndTheTotals(@ForAll long seed, @ForAll @IntRange(max = 3000) int size) {
+        // The same seed gives the same subscribers, so that rows of different parts meet.
+        List<Credits> arrivals = List.of(random(seed, size, 1), random(seed, size / 2, 1));
+        List<Credits> departures = List.of(random(seed, size / 3, -1), random(seed + 1, size, -1));
+        List<List<byte[]>> shares = IntStream.range(0, 2)
+                .mapToObj(part -> codec.split(arrivals.get(part), departures.get(part)))
+                .toList();
+        for (int index = 0; index < PARTS; index++) {
+            byte[] sum = codec.sum(List.of(shares.get(0).get(index), shares.get(1).get(index)));
+            for (int region = 0; region < homes.regions(); region++) {
+                Sums expected = new Sums();
+                for (int part = 0; part < 2; part++) {
+                    expect(expected, arrivals.get(part), region, index);
+                    expect(expected, departures.get(part), region, index);
                 }
+                Sums actual = new Sums();
+                CreditCodec.decode(Sections.select(sum, 1L << region), region, actual);
+                assertThat(actual.rows).isEqualTo(expected.rows);
             }
-            Received actual = new Received();
-            CreditCodec.decode(Sections.select(payload, 1L << tally.duty()), tally, actual);
-            assertThat(actual.rows).hasSameSizeAs(expected.rows);
-            assertThat(Set.copyOf(actual.rows)).isEqualTo(Set.copyOf(expected.rows));
         }
     }
 
     @Test
-    void theOrderOfRowsDoesNotMatter() {
-        assertThat(codec.encode(new Credits(1, 2, 2, new long[] {5, 9}, new long[] {1, 8}, new int[] {4, 0})))
-                .isEqualTo(codec.encode(new Credits(1, 2, 2, new long[] {9, 5}, new long[] {8, 1}, new int[] {0, 4})));
+    void neitherTheOrderOfRowsNorWhoFoundThemMatters() {
+        byte[] whole = share(new Credits(3, 2, 2, new long[] {5, 9}, new long[] {1, 8}, new int[] {4, 0}));
+        byte[] some = share(new Credits(1, 2, 3, new long[] {9, 7, 5}, new long[] {6, 0, 1}, new int[] {0, 0, 4}));
+        byte[] rest = share(new Credits(2, 0, 1, new long[] {9}, new long[] {2}, new int[] {0}));
+        assertThat(onePart.sum(List.of(some, new byte[0], rest)))
+                .isEqualTo(onePart.sum(List.of(rest, some)))
+                .isEqualTo(whole);
     }
 
     @Test
     void theFormatDoesNotDrift() {
-        Credits credits = new Credits(
+        Credits arrivals = new Credits(
                 9, 300, 3, new long[] {47_000_000_001L, 34_000_000_002L, 5}, new long[] {1, 200, 0}, new int[] {0, 2, 9
                 });
-        assertThat(HexFormat.of().formatHex(codec.encode(credits)))
-                .isEqualTo("000000000b0109ac02060d01166bf10a02000000040109ac0203"
-                        + "0000000e0109ac020008bd02d48eea07c10104000000080109ac0203c10506");
+        Credits departures = new Credits(-10, -1, 1, new long[] {47_000_000_001L}, new long[] {-10}, new int[] {-1});
+        assertThat(HexFormat.of().formatHex(onePart.split(arrivals, departures).getFirst()))
+                .isEqualTo("00000000120201d604060d01166bf10a7d01166bf10a03010000000d0201d60408bd02d48eea07c101"
+ + "02000000050201d6040003000000050201d6040004000000080201d60403c10506");
     }
 
     @Test
     void nothingToAddCostsNothing() {
-        assertThat(codec.encode(new Credits(0, 0, 0, new long[1], new long[1], new int[1])))
-                .isEmpty();
+        List<byte[]> shares = codec.split(Credits.NONE, Credits.NONE);
+        assertThat(shares).hasSize(PARTS).allMatch(share -> share.length == 0);
+        assertThat(codec.sum(shares)).isEmpty();
     }
 
     @Property
     void damageIsNeverWorseThanCorrupt(@ForAll long seed) {
-        byte[] payload = codec.encode(random(seed, 20));
+        byte[] payload = onePart.split(random(seed, 20, 1), random(seed, 5, -1)).getFirst();
         SplittableRandom random = new SplittableRandom(seed);
         for (int i = 0; i < 3; i++) {
             payload[random.nextInt(payload.length)] = (byte) random.nextInt();
         }
         try {
-            LAYOUT.allParts().forEach(tally -> CreditCodec.decode(payload, tally, new Received()));
+            IntStream.range(0, homes.regions()).forEach(region -> CreditCodec.decode(payload, region, new Sums()));
+            onePart.sum(List.of(payload));
         } catch (TercetException e) {
             assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT);
         }
     }
 
-    private static Credits random(long seed, int size) {
+    private byte[] share(Credits arrivals) {
+        return onePart.split(arrivals, Credits.NONE).getFirst();
+    }
+
+    private void expect(Sums sums, Credits credits, int region, int index) {
+        sums.global(credits.triangles(), credits.edges());
+        for (int i = 0; i < credits.size(); i++) {
+            long subscriber = credits.subscribers()[i];
+            long triangles = credits.closed()[i];
+            if (homes.of(subscriber) == region && Numbers.part(subscriber, SEED, PARTS) == index) {
+                sums.row(subscriber, Math.max(0, triangles), Math.max(0, -triangles), credits.contacts()[i]);
+            }
+        }
+    }
+
+    private static Credits random(long seed, int size, int sign) {
         SplittableRandom random = new SplittableRandom(seed);
+        long[] subscribers = LongStream.generate(() -> 1 + (random.nextLong(Numbers.MAX) >> random.nextInt(45)))
+                .distinct()
+                .limit(size)
+                .toArray();
         return new Credits(
-                random.nextLong(1L << 40),
-                1 + random.nextInt(1000),
+                sign * random.nextLong(1L << 40),
+                sign * (1 + random.nextInt(1000)),
                 size,
-                LongStream.generate(() -> 1 + (random.nextLong(Numbers.MAX) >> random.nextInt(45)))
-                        .distinct()
-                        .limit(size)
+                subscribers,
+                Arrays.stream(subscribers)
+                        .map(_ -> sign * random.nextLong(1L << random.nextInt(40)))
                         .toArray(),
-                LongStream.generate(() -> random.nextLong(1L << random.nextInt(40)))
-                        .limit(size)
-                        .toArray(),
-                IntStream.generate(() -> random.nextInt(1 << random.nextInt(12)))
-                        .limit(size)
+                Arrays.stream(subscribers)
+                        .mapToInt(_ -> sign * random.nextInt(1 << random.nextInt(12)))
                         .toArray());
     }
 
-    private static final class Received implements CreditCodec.Sink {
-        final List<List<Long>> rows = new ArrayList<>();
+    /** The totals are kept as subscriber 0. */
+    private static final class Sums implements CreditCodec.Sink {
+        final Map<Long, List<Long>> rows = new HashMap<>();
 
         @Override
         public void global(long triangles, long edges) {
-            rows.add(List.of(0L, triangles, edges));
+            add(0, triangles, 0, edges);
         }
 
         @Override
-        public void row(long subscriber, long closed, long contacts) {
+        public void row(long subscriber, long closed, long opened, long contacts) {
             assertThat(subscriber).isBetween(1L, Numbers.MAX);
-            rows.add(List.of(subscriber, closed, contacts));
+            add(subscriber, closed, opened, contacts);
+        }
+
+        private void add(long key, long closed, long opened, long contacts) {
+            List<Long> zero = List.of(0L, 0L, 0L);
+            List<Long> old = rows.getOrDefault(key, zero);
+            rows.put(key, List.of(old.get(0) + closed, old.get(1) + opened, old.get(2) + contacts));
+            rows.remove(key, zero);
         }
     }
 }
