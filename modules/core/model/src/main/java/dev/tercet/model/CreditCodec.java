@@ -55,7 +55,9 @@ public final class CreditCodec {
         }
         for (int i = 0; i < departures.size(); i++) {
             long subscriber = departures.subscribers()[i];
-            bodyOf(subscriber, shares).departures.add(subscriber, -departures.closed()[i], -departures.contacts()[i]);
+            bodyOf(subscriber, shares)
+                    .departures
+                    .add(subscriber, -departures.closed()[i], -departures.contacts()[i]);
         }
         for (Share share : shares) {
             for (Body body : share.byRegion) {
@@ -77,7 +79,11 @@ public final class CreditCodec {
                     throw new TercetException(ErrorCode.CORRUPT, "credits are for an unknown region");
                 }
                 Body body = sum.byRegion.get(region);
-                read(new PackedReader(bytes, offset, length), body::addTotals, body.arrivals::add, body.departures::add);
+                read(
+                        new PackedReader(bytes, offset, length),
+                        body::addTotals,
+                        body.arrivals::add,
+                        body.departures::add);
             });
         }
         return sum.encode();

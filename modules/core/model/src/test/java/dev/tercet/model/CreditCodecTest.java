@@ -32,7 +32,8 @@ class CreditCodecTest {
                 .mapToObj(part -> codec.split(arrivals.get(part), departures.get(part)))
                 .toList();
         for (int index = 0; index < PARTS; index++) {
-            byte[] sum = codec.sum(List.of(shares.get(0).get(index), shares.get(1).get(index)));
+            byte[] sum =
+                    codec.sum(List.of(shares.get(0).get(index), shares.get(1).get(index)));
             for (int region = 0; region < homes.regions(); region++) {
                 Sums expected = new Sums();
                 for (int part = 0; part < 2; part++) {
@@ -64,7 +65,7 @@ class CreditCodecTest {
         Credits departures = new Credits(-10, -1, 1, new long[] {47_000_000_001L}, new long[] {-10}, new int[] {-1});
         assertThat(HexFormat.of().formatHex(onePart.split(arrivals, departures).getFirst()))
                 .isEqualTo("00000000120201d604060d01166bf10a7d01166bf10a03010000000d0201d60408bd02d48eea07c101"
- + "02000000050201d6040003000000050201d6040004000000080201d60403c10506");
+                        + "02000000050201d6040003000000050201d6040004000000080201d60403c10506");
     }
 
     @Test

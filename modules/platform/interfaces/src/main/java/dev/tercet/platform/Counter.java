@@ -59,11 +59,12 @@ public enum Counter {
     QUERY_FAILOVERS("Calls to a further replica, because the one asked before had failed or was slow"),
     QUERY_QUORUM_TIMEOUTS("Queries that failed because no majority of sites could confirm the watermark"),
     TALLY_QUERIES_REFUSED("Queries that a tally refused because too many were waiting"),
-    TALLY_CATCH_UPS("Times that a tally turned to its other replica, because the slices had dropped its next credits"),
+    TALLY_CATCH_UPS("Times that a tally caught up from another replica's log, because its next credits were gone"),
     TALLY_FULL_DISK_WAITS("Writes that a tally put off because the disk was full"),
     TALLY_FILE_REPAIRS("Damaged snapshots and log files of tallies that were written again"),
     TALLY_HISTORY_FETCHES("Pieces of the global history that were fetched from another tally"),
-    TALLY_REBUILDS("Tallies whose files were beyond repair or too old, and that were started from nothing"),
+    TALLY_REBUILDS("Tallies whose files were too damaged to load, and were set aside"),
+    TALLY_COPIES("Tallies that were too far behind to catch up, and were copied from their other replicas"),
     TALLY_DISPUTES("Generations that this node found to have tallies that disagree"),
     ;
 

@@ -16,12 +16,12 @@ import dev.tercet.feed.FeedId;
 import dev.tercet.feed.FeedSource;
 import dev.tercet.feed.Feeds;
 import dev.tercet.model.CreditCodec;
+import dev.tercet.model.Credits;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
-import dev.tercet.model.Sections;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -157,7 +157,6 @@ final class Rig implements AutoCloseable {
 
     private FeedSource slice(Platform platform, Membership membership, Part part) {
         CreditCodec codec = new CreditCodec(membership.state().homes(), SEED, 2);
-        List<Part> parts = record.layout().allParts();
         return (after, tags, _) -> {
             if (after >= sealed()) {
                 platform.scheduler().sleep(record.settings().stampOf(after + 1) - world.nowMillis());
@@ -168,12 +167,11 @@ final class Rig implements AutoCloseable {
             List<Chunk.Item> items = LongStream.rangeClosed(after + 1, sealed())
                     .mapToObj(epoch -> new Chunk.Item(
                             epoch,
-                            Sections.select(
-                                    IntStream.range(0, Traffic.SHARES)
-                                            .filter(share -> share % parts.size() == parts.indexOf(part))
-                                            .mapToObj(share -> codec.encode(traffic.credits(epoch, share)))
-                                            .toList(),
-                                    Sections.ALL)))
+                            codec.sum(IntStream.range(0, Traffic.SHARES)
+                                    .filter(share -> share % 3 == part.duty())
+                                    .mapToObj(share -> codec.split(traffic.credits(epoch, share), Credits.NONE)
+                                            .get(part.index()))
+                                    .toList())))
                     .toList();
             return new Chunk(sealed(), items).select(tags);
         };

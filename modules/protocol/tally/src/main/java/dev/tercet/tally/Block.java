@@ -4,25 +4,26 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * What changed in one shard in one epoch: rows in the order of their ids, as columns of fixed bit width, so that they
  * can be searched and scanned where they lie.
  *
  * <pre>
- * rows (4) | newcomers (4) | first newcomer's id (4) | the width of each of the first four columns (4)
- * ids | closed | contacts | back | the newcomers' numbers (50 bits each) | padding (4) | checksum (4)
+ * rows (4) | newcomers (4) | ids in use before (4) | the width of each of the first five columns (5)
+ * ids | closed | opened | contacts (zigzag) | back | the newcomers' numbers (50 bits each) | padding (4) | checksum (4)
  * </pre>
  *
- * Newcomers are subscribers seen for the first time; they have the last rows. A row's <i>back</i> is a pointer
- * to the subscriber's previous change: that lies at least this many epochs earlier. It is 0 for a newcomer.
+ * A row's <i>back</i> is a pointer to the subscriber's previous change: that lies at least this many epochs earlier. It
+ * is 0 for a newcomer, who was not in the table. A column of zeros takes no room.
  */
 final class Block {
-    /** Longer gaps are cut to this, which keeps the column narrow on an old cluster. */
-    static final long MAX_BACK = (1 << 14) - 1;
+    /** Longer gaps are cut to this, about a day, which keeps the column narrow on an old cluster. */
+    static final long MAX_BACK = (1 << 20) - 1;
 
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-    private static final int HEADER_BYTES = 16;
+    private static final int HEADER_BYTES = 17;
     private static final int TRAILER_BYTES = 8;
     private static final int NUMBER_BITS = 50;
     private static final int MAX_BITS = 56;
@@ -30,13 +31,15 @@ final class Block {
     private final byte[] bytes;
     private final int rows;
     private final int newcomers;
-    private final int firstNewcomer;
+    private final int idsBefore;
     private final int idBits;
     private final int closedBits;
+    private final int openedBits;
     private final int contactBits;
     private final int backBits;
     private final long idsAt;
     private final long closedAt;
+    private final long openedAt;
     private final long contactsAt;
     private final long backsAt;
     private final long numbersAt;
@@ -50,14 +53,16 @@ final class Block {
         this.bytes = bytes;
         rows = header.getInt();
         newcomers = header.getInt();
-        firstNewcomer = header.getInt();
+        idsBefore = header.getInt();
         idBits = header.get();
         closedBits = header.get();
+        openedBits = header.get();
         contactBits = header.get();
         backBits = header.get();
         idsAt = 8L * (offset + HEADER_BYTES);
         closedAt = idsAt + (long) rows * idBits;
-        contactsAt = closedAt + (long) rows * closedBits;
+        openedAt = closedAt + (long) rows * closedBits;
+        contactsAt = openedAt + (long) rows * openedBits;
         backsAt = contactsAt + (long) rows * contactBits;
         numbersAt = backsAt + (long) rows * backBits;
         if ((numbersAt + (long) newcomers * NUMBER_BITS + 7) / 8 + TRAILER_BYTES != offset + length) {
@@ -66,8 +71,10 @@ final class Block {
     }
 
     /** @param rows keyed by id */
-    static byte[] encode(Rows rows, long[] backs, int firstNewcomer, long[] newcomers) {
-        long[][] columns = {rows.keys, rows.closed, rows.contacts, backs};
+    static byte[] encode(Rows rows, long[] backs, int idsBefore, long[] newcomers) {
+        long[] contacts = new long[rows.size];
+        Arrays.setAll(contacts, row -> rows.contacts[row] << 1 ^ rows.contacts[row] >> 63);
+        long[][] columns = {rows.keys, rows.closed, rows.opened, contacts, backs};
         byte[] widths = new byte[columns.length];
         long bits = (long) newcomers.length * NUMBER_BITS;
         for (int column = 0; column < columns.length; column++) {
@@ -78,7 +85,7 @@ final class Block {
         ByteBuffer.wrap(out)
                 .putInt(rows.size)
                 .putInt(newcomers.length)
-                .putInt(firstNewcomer)
+                .putInt(idsBefore)
                 .put(widths);
         long bit = 8L * HEADER_BYTES;
         for (int column = 0; column < columns.length; column++) {
@@ -96,8 +103,16 @@ final class Block {
         return newcomers;
     }
 
-    int firstNewcomer() {
-        return firstNewcomer;
+    int idsBefore() {
+        return idsBefore;
+    }
+
+    int idsAfter() {
+        return Math.max(idsBefore, id(rows - 1) + 1);
+    }
+
+    boolean isNewcomer(int row) {
+        return newcomers > 0 && back(row) == 0;
     }
 
     int id(int row) {
@@ -108,8 +123,14 @@ final class Block {
         return cell(closedAt, closedBits, row);
     }
 
+    /** Those closed, less those that departures opened. */
+    long triangles(int row) {
+        return closed(row) - cell(openedAt, openedBits, row);
+    }
+
     long contacts(int row) {
-        return cell(contactsAt, contactBits, row);
+        long zigzag = cell(contactsAt, contactBits, row);
+        return zigzag >>> 1 ^ -(zigzag & 1);
     }
 
     long back(int row) {
@@ -122,18 +143,22 @@ final class Block {
 
     /** The row of this id, or -1. */
     int find(int id) {
-        for (int low = 0, high = rows - 1; low <= high; ) {
+        int row = firstRowFrom(id);
+        return row < rows && id(row) == id ? row : -1;
+    }
+
+    /** The first row whose id is at least this, or the number of rows. */
+    int firstRowFrom(int id) {
+        int low = 0;
+        for (int high = rows; low < high; ) {
             int middle = (low + high) >>> 1;
-            int found = id(middle);
-            if (found == id) {
-                return middle;
-            } else if (found < id) {
+            if (id(middle) < id) {
                 low = middle + 1;
             } else {
-                high = middle - 1;
+                high = middle;
             }
         }
-        return -1;
+        return low;
     }
 
     private long cell(long columnAt, int width, int row) {

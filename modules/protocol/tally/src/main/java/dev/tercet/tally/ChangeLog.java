@@ -2,6 +2,7 @@ package dev.tercet.tally;
 
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class ChangeLog implements AutoCloseable {
     private static final String DRAFT = ".new";
 
+    /** Whole files are dropped, so the log keeps up to a sixteenth more history than it must. */
+    private static final int SEGMENTS_PER_HISTORY = 16;
+
     private final Scheduler scheduler;
     private final Disk disk;
     private final String folder;
@@ -28,20 +32,20 @@ final class ChangeLog implements AutoCloseable {
     private final List<Segment> segments = new ArrayList<>();
     private Span span;
 
-    /** @param origin every entry is after this epoch */
-    ChangeLog(Scheduler scheduler, Disk disk, String folder, long origin, long segmentEpochs, long segmentBytes) {
-        this.scheduler = scheduler;
-        this.disk = disk;
-        this.folder = folder;
-        this.segmentEpochs = segmentEpochs;
-        this.segmentBytes = segmentBytes;
-        this.span = new Span(origin);
+    /** @param floor every entry is after this epoch */
+    ChangeLog(Platform platform, Identity identity, long floor) {
+        this.scheduler = platform.scheduler();
+        this.disk = platform.disk();
+        this.folder = identity.tablePath(Store.LOG);
+        this.segmentEpochs = Math.ceilDiv(identity.historyEpochs(), SEGMENTS_PER_HISTORY);
+        this.segmentBytes = platform.tuning().tally().segmentBytes;
+        this.span = new Span(floor);
     }
 
     /** Reads the headers up to the first that is torn or out of sequence. Must be followed by {@link #cut}. */
     void scan() {
         for (String name : disk.list(folder)) {
-            if (name.matches("[0-8][0-9]{18}")) {
+            if (Segment.isName(name)) {
                 segments.add(new Segment(disk, folder, Long.parseLong(name)));
             } else if (name.endsWith(DRAFT)) {
                 disk.delete(folder + "/" + name);
@@ -62,7 +66,7 @@ final class ChangeLog implements AutoCloseable {
         }
     }
 
-    /** Removes all that lies after the epoch's entry, and makes the rest durable. */
+    /** Removes all that lies after the epoch's entry, and makes the rest durable. Whole entries are set aside. */
     void cut(long epoch) {
         Span kept = new Span(span.floor());
         for (Stored stored : span.between(span.floor(), epoch)) {
@@ -71,9 +75,11 @@ final class ChangeLog implements AutoCloseable {
         }
         span = kept;
         while (!segments.isEmpty() && segments.getLast().bytes == 0) {
+            SetAside.end(disk, segments.getLast(), 0);
             drop(segments.removeLast());
         }
         if (!segments.isEmpty()) {
+            SetAside.end(disk, segments.getLast(), segments.getLast().bytes);
             segments.getLast().file().truncate(segments.getLast().bytes);
             segments.getLast().file().sync();
         }
@@ -84,7 +90,14 @@ final class ChangeLog implements AutoCloseable {
     }
 
     /** Writes the next entry, which stays hidden until it is published. After DISK_FULL it may be written again. */
-    Stored write(Entry entry, byte[] bytes) {
+    Stored write(byte[] bytes) {
+        Entry entry = Entry.decode(bytes);
+        boolean follows = span.all().isEmpty()
+                ? entry.previous() == span.floor()
+                : entry.continues(span.all().getLast().entry(), bytes);
+        if (!follows) {
+            throw Checksums.corrupt("the entry for epoch " + entry.epoch() + " does not follow from " + folder);
+        }
         Segment last = segments.isEmpty() ? null : segments.getLast();
         if (last == null || last.bytes >= segmentBytes || entry.epoch() - last.firstEpoch >= segmentEpochs) {
             segments.add(scheduler.offload(() -> {
@@ -106,8 +119,8 @@ final class ChangeLog implements AutoCloseable {
     }
 
     /**
-     * Replaces a pinned segment's file with one that has good copies of the damaged entries. No entry may be written
-     * meanwhile.
+     * Replaces a pinned segment's file with one that has good copies of some damaged entries, and all the rest as it
+     * was. No entry may be written meanwhile.
      *
      * @param replacements by epoch
      */
@@ -117,9 +130,10 @@ final class ChangeLog implements AutoCloseable {
             try (Disk.File draft = disk.open(segment.path + DRAFT)) {
                 draft.truncate(0);
                 for (Stored stored : entries) {
-                    byte[] bytes = Objects.requireNonNullElseGet(replacements.get(stored.epoch()), stored::copy);
+                    byte[] bytes = Objects.requireNonNullElseGet(replacements.get(stored.epoch()), stored::asItLies);
                     draft.append(bytes, 0, bytes.length);
                 }
+                draft.sync();
                 disk.rename(segment.path + DRAFT, segment.path);
             } catch (TercetException e) {
                 disk.delete(segment.path + DRAFT);

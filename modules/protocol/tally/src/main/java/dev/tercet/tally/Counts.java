@@ -6,4 +6,8 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record Counts(long triangles, long edges) {
     public static final Counts ZERO = new Counts(0, 0);
+
+    Counts plus(Counts other) {
+        return new Counts(triangles + other.triangles, edges + other.edges);
+    }
 }

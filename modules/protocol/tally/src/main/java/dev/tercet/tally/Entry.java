@@ -5,10 +5,11 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * The header of all that one epoch changed in a tally. An epoch that changed nothing has no entry.
+ * The header of all that one epoch changed in a tally. An epoch that changed nothing, and in which nobody left the
+ * table, has no entry.
  *
  * <pre>
- * version (4) | epoch (8) | previous (8) | triangles (8) | edges (8) | digest (8)
+ * magic (4) | epoch (8) | previous (8) | triangles (8) | edges (8) | digest (8)
  *   | each shard's end (4 each) | checksum (4)
  * a {@link Block} for each shard that changed
  * </pre>
@@ -20,7 +21,9 @@ import java.util.Arrays;
  */
 record Entry(long epoch, long previous, Counts global, long digest, int[] ends) {
     static final int HEADER_BYTES = Integer.BYTES + 5 * Long.BYTES + Table.SHARDS * Integer.BYTES + Checksums.BYTES;
-    private static final int VERSION = 2;
+
+    /** "TEN3". It stands for the format's version, and a reader finds its way past damage by looking for it. */
+    static final int MAGIC = 0x54454e33;
 
     /** Stands for the state before a tally's first entry. It is never stored. */
     static Entry initial(long origin) {
@@ -29,13 +32,11 @@ record Entry(long epoch, long previous, Counts global, long digest, int[] ends) 
 
     static byte[] encode(long epoch, Entry previous, Counts global, byte[][] blocks) {
         ByteBuffer header =
-                ByteBuffer.allocate(HEADER_BYTES).putInt(VERSION).putLong(epoch).putLong(previous.epoch);
+                ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putLong(epoch).putLong(previous.epoch);
         header.putLong(global.triangles()).putLong(global.edges());
         long digest = previous.digest;
         for (byte[] block : blocks) {
-            if (block.length > 0) {
-                digest = Numbers.hash(ByteBuffer.wrap(block).getInt(block.length - Checksums.BYTES), digest);
-            }
+            digest = block.length == 0 ? digest : mix(digest, block, block.length);
         }
         header.putLong(digest);
         int end = HEADER_BYTES;
@@ -52,7 +53,7 @@ record Entry(long epoch, long previous, Counts global, long digest, int[] ends) 
     static Entry decode(byte[] bytes) {
         Checksums.verify(bytes, 0, bytes.length < HEADER_BYTES ? 0 : HEADER_BYTES, "an entry of the tally's log");
         ByteBuffer in = ByteBuffer.wrap(bytes);
-        if (in.getInt() != VERSION) {
+        if (in.getInt() != MAGIC) {
             throw Checksums.corrupt("the tally's log is in an unknown format");
         }
         Entry entry = new Entry(
@@ -63,6 +64,19 @@ record Entry(long epoch, long previous, Counts global, long digest, int[] ends) 
                 new int[Table.SHARDS]);
         in.asIntBuffer().get(entry.ends);
         return entry;
+    }
+
+    /** Whether this entry, given whole, was made by a replica that had the same changes as this one until then. */
+    boolean continues(Entry before, byte[] whole) {
+        long expected = before.digest;
+        for (int shard = 0; shard < Table.SHARDS; shard++) {
+            expected = ends[shard] == start(shard) ? expected : mix(expected, whole, ends[shard]);
+        }
+        return previous == before.epoch && digest == expected;
+    }
+
+    private static long mix(long digest, byte[] bytes, int blockEnd) {
+        return Numbers.hash(ByteBuffer.wrap(bytes).getInt(blockEnd - Checksums.BYTES), digest);
     }
 
     boolean isSameAs(Entry other) {

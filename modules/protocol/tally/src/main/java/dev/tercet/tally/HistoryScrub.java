@@ -43,7 +43,7 @@ final class HistoryScrub {
         }
         if (!gaps.isEmpty()) {
             throw Checksums.corrupt("no tally in reach has the global counts from stamp "
-                    + identity.settings().stampOf(gaps.getFirst().from()) + " on; `tercet replan` recounts them");
+                    + identity.settings().stampOf(gaps.getFirst().from()) + " on");
         }
         store.changeHistory(GlobalHistory::deleteDamagedRecords);
     }

@@ -9,7 +9,7 @@ import dev.tercet.model.Settings;
  * @param origin all credits come after this epoch
  */
 record Identity(Part part, String folder, long seed, long origin, Settings settings) {
-    /** Holds what can be copied from the other replica or recounted: the snapshot, the log and the quiet mark. */
+    /** Holds the snapshot, the log and the quiet mark. */
     String tableFolder() {
         return folder + "/table";
     }
@@ -28,6 +28,14 @@ record Identity(Part part, String folder, long seed, long origin, Settings setti
 
     long epochs(long millis) {
         return Math.ceilDiv(millis, settings.epochMs());
+    }
+
+    /**
+     * A subscriber leaves the table once its counts have been zero for this long. It is part of the stored format. No
+     * surge window is longer, so that none sees two subscribers under one id.
+     */
+    long lingerEpochs() {
+        return 3 * historyEpochs();
     }
 
     long historyEpochs() {

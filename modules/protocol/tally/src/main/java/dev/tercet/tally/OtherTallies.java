@@ -3,9 +3,11 @@ package dev.tercet.tally;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.Peers;
+import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
@@ -13,84 +15,163 @@ import dev.tercet.platform.Scheduler;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** What one replica of a tally knows about the others in its generation, and what it can fetch from them. */
+/** What one replica of a tally knows about the others, and what it can fetch from them. */
 final class OtherTallies {
+    private static final Logger LOG = LoggerFactory.getLogger(OtherTallies.class);
+
     private final Scheduler scheduler;
     private final ClusterState state;
     private final Peers peers;
     private final Network network;
+    private final Identity identity;
     private final Part part;
     private final long timeoutMillis;
 
-    OtherTallies(Platform platform, ClusterState state, Peers peers, Network network, Part part) {
+    OtherTallies(Platform platform, ClusterState state, Peers peers, Network network, Identity identity) {
         this.scheduler = platform.scheduler();
         this.state = state;
         this.peers = peers;
         this.network = network;
-        this.part = part;
+        this.identity = identity;
+        this.part = identity.part();
         this.timeoutMillis = platform.tuning().tally().callTimeoutMillis;
     }
 
-    List<Part> allParts() {
-        return state.record().layout().allParts();
+    /** The graphs whose credits this tally adds up: one of each duty. */
+    List<Part> graphs() {
+        return IntStream.range(0, state.record().layout().duties())
+                .mapToObj(duty -> new Part(duty, part.index()))
+                .toList();
     }
 
-    /** The node with the other replica of the same part, unless the site has only one node. */
-    Optional<String> otherReplica() {
-        return state.record().replicas(part).stream()
-                .filter(node -> !node.equals(state.self()))
-                .findFirst();
+    Progress progress() {
+        return state.progress();
     }
 
-    boolean isDown(String node) {
-        return peers.isSettled() && !peers.isAlive(node);
+    /** The part's live replicas, nearest first. This node comes last, for the sake of its {@link Leftovers}. */
+    List<String> replicas() {
+        Stream<String> others = state.record().replicas(part).stream()
+                .filter(node -> !node.equals(state.self()) && peers.isAlive(node))
+                .sorted(Comparator.comparingDouble(this::distance));
+        return Stream.concat(others, Stream.of(state.self())).toList();
     }
 
-    /** Every other live replica of every tally in the generation, with those at this site first. */
+    /** Every other live replica of every tally, nearest first. */
     List<From<TallyReport>> live() {
-        return allParts().stream()
-                .sorted(Comparator.comparing(other -> other.duty() != part.duty()))
-                .flatMap(other -> peers.tallies(other).stream())
+        return peers.liveReports().stream()
+                .sorted(Comparator.comparingDouble(report -> distance(report.node())))
+                .flatMap(report -> report.tallies().stream().map(tally -> new From<>(report.node(), tally)))
                 .filter(other -> !(other.node().equals(state.self())
                         && other.report().part().equals(part)))
                 .toList();
     }
 
-    /** Whether this replica disagrees with another now, or any two in the generation ever have. */
+    /** Whether this replica disagrees with another tally now, or any two ever have. */
     boolean isDisputed(TallyReport own) {
         return state.progress().disputed()
-                || live().stream().anyMatch(other -> other.report().disagreesWith(own));
+                || peers.liveReports().stream()
+                        .flatMap(report -> report.tallies().stream())
+                        .anyMatch(own::disagreesWith);
     }
 
-    ReplicaCopy.Tail tail(String node, long after) {
-        return call(node, ReplicaCopy.TAIL, new ReplicaCopy.AskTail(part, after));
+    /** Whether live replicas at two sites have this tally on disk through the epoch, and have read it back. */
+    boolean isVerifiedAtTwoSites(long epoch) {
+        return !state.progress().disputed()
+                && peers.tallies(part).stream()
+                                .filter(replica -> replica.report().durable() >= epoch && isVerified(replica.node()))
+                                .map(replica -> state.record().topology().siteOf(replica.node()))
+                                .distinct()
+                                .count()
+                        >= 2;
     }
 
-    Network.Inbound<ReplicaCopy.Piece> files(String node) {
-        return network.open(node, ReplicaCopy.FILES, part);
+    List<From<Inventory>> inventories() {
+        return replicas().stream()
+                .flatMap(node -> call(node, ReplicaCopy.INVENTORY, part).stream()
+                        .flatMap(reply -> reply.inventories().stream())
+                        .map(inventory -> new From<>(node, inventory)))
+                .toList();
     }
 
-    /** The other replica's copy of an entry. Empty if it will never have one. Fails if it may have one later. */
-    Optional<byte[]> entry(long epoch) {
-        return otherReplica()
-                .map(node -> call(node, ReplicaCopy.ENTRY, new ReplicaCopy.AskEntry(part, epoch))
-                        .bytes())
-                .filter(bytes -> bytes.length > 0);
+    /**
+     * Passes on the node's entries after this one, until it has no more or cannot be reached.
+     *
+     * @param receiver returns whether it wants more
+     */
+    void entries(String node, long after, Predicate<ReplicaCopy.Tail> receiver) {
+        stream(
+                node,
+                ReplicaCopy.ENTRIES,
+                new ReplicaCopy.AskEntries(part, after),
+                tail -> receiver.test(tail) && !tail.entries().isEmpty());
+    }
+
+    /** Returns the epoch at which the section ended, or nothing if not all of it came. */
+    OptionalLong section(CopyPlan.Offer offer, Consumer<byte[]> receiver) {
+        var ask = new ReplicaCopy.AskSection(part, offer.section(), offer.isLive());
+        return stream(offer.node(), ReplicaCopy.SECTION, ask, piece -> {
+                    if (piece.bytes().length > 0) {
+                        receiver.accept(piece.bytes());
+                    }
+                    return piece.bytes().length > 0;
+                })
+                .stream()
+                .mapToLong(ReplicaCopy.Piece::ended)
+                .findFirst();
     }
 
     /** The first intervals that the other tally has in a range of epochs. None if it cannot be asked just now. */
     List<Interval> history(From<TallyReport> other, long from, long until) {
-        try {
-            var ask = new ReplicaCopy.AskHistory(other.report().part(), from, until);
-            return Interval.decodeAll(
-                    call(other.node(), ReplicaCopy.HISTORY, ask).bytes());
-        } catch (TercetException unavailable) {
-            return List.of();
+        var ask = new ReplicaCopy.AskHistory(other.report().part(), from, until);
+        return call(other.node(), ReplicaCopy.HISTORY, ask)
+                .map(history -> Interval.decodeAll(history.bytes()))
+                .orElse(List.of());
+    }
+
+    private boolean isVerified(String node) {
+        return peers.report(node).stream()
+                .flatMap(report -> report.scrubbed().stream())
+                .anyMatch(result -> result.name().equals(identity.folder()) && result.problem() == null);
+    }
+
+    private double distance(String node) {
+        Topology topology = state.record().topology();
+        return topology.node(node).isEmpty()
+                ? Double.MAX_VALUE
+                : topology.roundTripMs(state.site(), topology.siteOf(node));
+    }
+
+    /** Returns the message that the receiver declined to go on from, or nothing if the stream broke first. */
+    private <Q, R> Optional<R> stream(String node, Rpc<Q, R> rpc, Q request, Predicate<R> receiver) {
+        try (Network.Inbound<R> inbound = network.open(node, rpc, request)) {
+            while (true) {
+                Optional<R> message = attempt(node, () -> inbound.next(timeoutMillis));
+                if (message.isEmpty() || !receiver.test(message.get())) {
+                    return message;
+                }
+            }
         }
     }
 
-    private <Q, R> R call(String node, Rpc<Q, R> rpc, Q request) {
-        return scheduler.await(network.call(node, rpc, request, timeoutMillis));
+    private <Q, R> Optional<R> call(String node, Rpc<Q, R> rpc, Q request) {
+        return attempt(node, () -> scheduler.await(network.call(node, rpc, request, timeoutMillis)));
+    }
+
+    private <R> Optional<R> attempt(String node, Supplier<R> fetch) {
+        try {
+            return Optional.of(fetch.get());
+        } catch (TercetException e) {
+            LOG.debug("{} could not help {}: {}", node, identity.folder(), e.getMessage());
+            return Optional.empty();
+        }
     }
 }

@@ -5,38 +5,52 @@ import dev.tercet.platform.Disk;
 import java.nio.ByteBuffer;
 
 /**
- * Records that nothing changed between the log's last entry and a later epoch. Each mark replaces the last, so idle
- * time takes no room. A mark that is damaged, or belongs to another entry, is ignored. All calls block on the
- * disk.
+ * Records that nothing changed between an entry and a later epoch. Each mark replaces the last, so idle time takes no
+ * room. It is true whatever the log holds, and is stored twice, since the credits that it stands for may be gone. All
+ * calls block on the disk.
  *
  * <pre>
- * version (4) | the last entry's epoch (8) | quiet through (8) | checksum (4)
+ * version (4) | the entry's epoch (8) | quiet through (8) | checksum (4)
  * </pre>
  */
-final class QuietMark {
+record QuietMark(long entry, long through) {
+    static final QuietMark NONE = new QuietMark(0, 0);
+
+    private static final String FILE = "quiet";
     private static final int VERSION = 1;
     private static final int BYTES = 24;
+    private static final int COPIES = 2;
 
-    private QuietMark() {}
-
-    static void write(Disk disk, String path, long lastEntry, long through) {
-        byte[] mark = ByteBuffer.allocate(BYTES)
-                .putInt(VERSION)
-                .putLong(lastEntry)
-                .putLong(through)
-                .array();
-        disk.replace(path, Checksums.withChecksum(mark));
+    static QuietMark read(Disk disk, Identity identity) {
+        try {
+            byte[] stored = disk.readAll(identity.tablePath(FILE));
+            for (int offset = 0; offset + BYTES <= stored.length; offset += BYTES) {
+                ByteBuffer in = ByteBuffer.wrap(stored, offset, BYTES);
+                if (Checksums.isIntact(stored, offset, BYTES) && in.getInt() == VERSION) {
+                    return new QuietMark(in.getLong(), in.getLong());
+                }
+            }
+            return NONE;
+        } catch (TercetException unreadable) {
+            return NONE;
+        }
     }
 
-    /** The epoch through which the log is known to be complete. */
-    static long read(Disk disk, String path, long lastEntry) {
-        try (Disk.File file = disk.open(path)) {
-            byte[] mark = file.read(0, BYTES);
-            Checksums.verify(mark, 0, BYTES, path);
-            ByteBuffer in = ByteBuffer.wrap(mark);
-            return in.getInt() == VERSION && in.getLong() == lastEntry ? in.getLong() : lastEntry;
-        } catch (TercetException unreadable) {
-            return lastEntry;
+    void write(Disk disk, Identity identity) {
+        byte[] copy = Checksums.withChecksum(ByteBuffer.allocate(BYTES)
+                .putInt(VERSION)
+                .putLong(entry)
+                .putLong(through)
+                .array());
+        ByteBuffer out = ByteBuffer.allocate(COPIES * BYTES);
+        while (out.hasRemaining()) {
+            out.put(copy);
         }
+        disk.replace(identity.tablePath(FILE), out.array());
+    }
+
+    /** The epoch through which a log that ends with this entry is known to be complete. */
+    long completeThrough(long lastEntry) {
+        return lastEntry == entry ? through : lastEntry;
     }
 }

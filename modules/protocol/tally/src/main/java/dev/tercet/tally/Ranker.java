@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * the work.
  */
 final class Ranker {
-    private static final long BUDGET_BYTES = 128 << 20;
+    private static final long BUDGET_BYTES = 24 << 20;
     private static final int MIN_WINDOWS = 2;
     private static final int MAX_WINDOWS = 32;
 
@@ -81,7 +82,7 @@ final class Ranker {
      * @param epochs ascending, close together, and all applied
      */
     List<List<Rank>> top(long length, int limit, List<Long> epochs) {
-        Lookup.requireHistory(store.log().span(), Math.max(origin, epochs.getFirst() - length));
+        requireWindow(length, epochs);
         released.await(() -> canServe(nearest(length, epochs.getFirst()), limit, epochs));
         View view = use(length, epochs);
         List<Long> missing =
@@ -97,9 +98,9 @@ final class Ranker {
 
     /** Like {@link #top}, but by {@link Score#DENSITY}, which is what each rank holds in place of the triangles closed. */
     List<Rank> densest(long length, int limit, long epoch) {
-        Lookup.requireHistory(store.log().span(), Math.max(origin, epoch - length));
-        released.await(() -> isFree(nearest(length, epoch)));
         List<Long> epochs = List.of(epoch);
+        requireWindow(length, epochs);
+        released.await(() -> isFree(nearest(length, epoch)));
         return slideAndRank(use(length, epochs), epochs, Score.DENSITY, limit)
                 .firstEntry()
                 .getValue()
@@ -119,6 +120,13 @@ final class Ranker {
                 view.rankings.clear();
                 rank(view, List.of(epoch), MIN_DEPTH);
             }
+        }
+    }
+
+    private void requireWindow(long length, List<Long> epochs) {
+        Lookup.requireHistory(store.log().span(), Math.max(origin, epochs.getFirst() - length));
+        if (Math.min(length, epochs.getLast() - origin) > store.identity().lingerEpochs()) {
+            throw new TercetException(ErrorCode.HISTORY_GONE, "subscribers' counts are not kept for so long a window");
         }
     }
 

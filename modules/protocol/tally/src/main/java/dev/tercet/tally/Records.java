@@ -7,13 +7,13 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
 /**
- * One shard's subscribers, by id: 0, 1, 2 and so on, in the order in which they were first seen.
+ * One shard's subscribers, by id: 0, 1, 2 and so on.
  *
  * <pre>
  * record = number | triangles | contacts | the epoch of the last change      (8 bytes each)
  * </pre>
  *
- * One thread writes. A number never changes, so other threads may read those of earlier records meanwhile.
+ * One thread writes. A record never moves, so other threads may read those that were added earlier meanwhile.
  */
 final class Records {
     static final int NUMBER = 0;
@@ -22,6 +22,9 @@ final class Records {
     static final int CHANGED = 3;
     static final int FIELDS = 4;
     static final int BYTES = FIELDS * Long.BYTES;
+
+    /** The number in a record that belongs to nobody. */
+    static final long VACANT = 0;
 
     private static final int PAGE_BITS = 11;
     private static final int PAGE_RECORDS = 1 << PAGE_BITS;
@@ -51,8 +54,16 @@ final class Records {
         pages[id >>> PAGE_BITS].set(JAVA_LONG, offset(id, field), value);
     }
 
-    void credit(int id, long epoch, long closed, long contacts) {
-        set(id, TRIANGLES, get(id, TRIANGLES) + closed);
+    Counts counts(int id) {
+        return new Counts(get(id, TRIANGLES), get(id, CONTACTS));
+    }
+
+    boolean isZero(int id) {
+        return (get(id, TRIANGLES) | get(id, CONTACTS)) == 0;
+    }
+
+    void credit(int id, long epoch, long triangles, long contacts) {
+        set(id, TRIANGLES, get(id, TRIANGLES) + triangles);
         set(id, CONTACTS, get(id, CONTACTS) + contacts);
         set(id, CHANGED, epoch);
     }

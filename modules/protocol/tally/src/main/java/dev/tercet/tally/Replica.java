@@ -8,8 +8,9 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
+import dev.tercet.platform.Signal;
+import java.util.List;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,13 +20,13 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * loading  -> serving   its files give the counts at some epoch, however old
- * loading  -> loading   they are too damaged for that, and are deleted; an empty tally is merely a very old one
- * serving  -> loading   neither replica has some entry of the log intact; the files are deleted
- * serving  -> copying   neither the slices nor the other replica's log reach back far enough; the files are deleted
- * copying  -> loading   the other replica's files have arrived, or the attempt failed
+ * loading  -> loading   they are too damaged for that; an empty tally is merely a very old one
+ * serving  -> copying   neither the graphs' credits nor the other replicas' logs reach back far enough
+ * copying  -> loading   the pieces have arrived, or the attempt failed
  * </pre>
  *
- * Only the table's files are ever deleted, since a recount can make them again. The {@link GlobalHistory} stays.
+ * A tally cannot be counted again, so files that it gives up are {@link SetAside}, and serve as a last source of pieces
+ * until good copies are durable at two sites. The {@link GlobalHistory} is repaired where it lies.
  */
 final class Replica implements HostedParts.Replica {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
@@ -38,50 +39,49 @@ final class Replica implements HostedParts.Replica {
     private final Scheduler scheduler;
     private final Identity identity;
     private final OtherTallies others;
-    private final LongSupplier watermark;
     private final Scope scope;
     private final SessionFactory sessions;
+    private final Leftovers leftovers;
+    private final Donor donor;
+    private final Signal changedFiles;
     private @Nullable Store openStore;
     private @Nullable Session session;
-    private boolean needsFullCopy;
+    private boolean mayHaveLeftovers;
 
-    /** @param watermark gives T, as an epoch */
-    Replica(
-            Platform platform,
-            Identity identity,
-            OtherTallies others,
-            LongSupplier watermark,
-            Scope scope,
-            SessionFactory sessions) {
+    Replica(Platform platform, Identity identity, OtherTallies others, Scope scope, SessionFactory sessions) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.identity = identity;
         this.others = others;
-        this.watermark = watermark;
         this.scope = scope;
         this.sessions = sessions;
+        this.leftovers = new Leftovers(platform, identity);
+        this.donor = new Donor(platform, identity, leftovers, () -> Optional.ofNullable(session));
+        this.changedFiles = new Signal(scheduler);
     }
 
     @Override
     public void run() {
+        scope.spawn("leftovers " + identity.folder(), this::keepDiscardingLeftovers);
         while (true) {
             Store store = new Store(platform, identity);
             openStore = store;
-            Optional<String> source = Optional.empty();
+            Optional<CopyPlan> plan = Optional.empty();
             try {
                 store.recover();
-                source = Optional.of(serve(store));
+                noteLeftovers();
+                plan = Optional.of(serve(store));
             } catch (TercetException e) {
                 if (e.code() != ErrorCode.CORRUPT) {
                     throw e;
                 }
-                LOG.warn("Rebuilding {}: {}", identity.folder(), e.getMessage());
+                LOG.warn("Setting aside {}: {}", identity.folder(), e.getMessage());
+                platform.counters().increment(Counter.TALLY_REBUILDS);
             }
-            platform.counters().increment(Counter.TALLY_REBUILDS);
             saveGlobalCounts(store);
             scheduler.offload(this::release);
-            deleteTable();
-            source.ifPresentOrElse(this::copyFrom, this::pause);
+            setAsideTable();
+            plan.ifPresentOrElse(this::copy, this::pause);
         }
     }
 
@@ -101,9 +101,8 @@ final class Replica implements HostedParts.Replica {
         return session;
     }
 
-    /** A replica that waits for a full copy must say that it cannot help, or each would wait for the other for ever. */
-    ReplicaCopy.Bytes entry(long epoch) {
-        return needsFullCopy ? new ReplicaCopy.Bytes(new byte[0]) : session().entry(epoch);
+    Donor donor() {
+        return donor;
     }
 
     TallyReport report() {
@@ -113,7 +112,7 @@ final class Replica implements HostedParts.Replica {
     }
 
     /** Returns as {@link Session#run} does, once nothing uses the store any more. */
-    private String serve(Store store) {
+    private CopyPlan serve(Store store) {
         Scope serving = scope.child();
         session = sessions.create(store, serving);
         try {
@@ -127,31 +126,55 @@ final class Replica implements HostedParts.Replica {
 
     private void saveGlobalCounts(Store store) {
         try {
-            store.saveGlobalCounts(identity.retention(watermark.getAsLong()));
+            store.saveGlobalCounts(identity.retention(others.progress().watermark()));
         } catch (TercetException diskFull) {
-            // Deleting the log is what makes room. The other tallies have these counts, and a recount finds them too.
+            // Other tallies have these counts too, and the scrub fetches them.
             LOG.warn("Could not keep the recent global counts of {}: {}", identity.folder(), diskFull.getMessage());
         }
     }
 
-    private void copyFrom(String node) {
-        LOG.info("Copying {} from {}", identity.folder(), node);
-        needsFullCopy = true;
+    private void copy(CopyPlan plan) {
+        LOG.info("Copying {} from its other replicas", identity.folder());
         try {
-            ReplicaCopy.receiveFiles(platform, identity, others.files(node));
-            needsFullCopy = false;
+            new Copier(platform, identity, others, plan).run();
+            platform.counters().increment(Counter.TALLY_COPIES);
         } catch (TercetException e) {
-            LOG.warn("Could not copy {} from {}: {}", identity.folder(), node, e.getMessage());
-            deleteTable();
+            LOG.warn("Could not copy {}: {}", identity.folder(), e.getMessage());
+            setAsideTable();
             pause();
+        }
+    }
+
+    private void setAsideTable() {
+        scheduler.offload(() -> SetAside.table(platform.disk(), identity));
+        noteLeftovers();
+    }
+
+    private void noteLeftovers() {
+        mayHaveLeftovers = true;
+        changedFiles.fire();
+    }
+
+    /** T is read after the files are listed, so the copies that are waited for have all that anyone has been told. */
+    private void keepDiscardingLeftovers() {
+        while (true) {
+            changedFiles.await(() -> mayHaveLeftovers);
+            mayHaveLeftovers = false;
+            List<String> paths = leftovers.paths();
+            if (!paths.isEmpty()) {
+                long watermark = others.progress().watermark();
+                // Reports from before the files were set aside must not count.
+                scheduler.sleep(platform.tuning().deadlines().siteSilenceMillis);
+                while (!others.isVerifiedAtTwoSites(
+                        Math.max(watermark, others.progress().archived()))) {
+                    pause();
+                }
+                leftovers.discard(paths);
+            }
         }
     }
 
     private void pause() {
         scheduler.sleep(platform.tuning().tally().maintenanceMillis);
-    }
-
-    private void deleteTable() {
-        scheduler.offload(() -> platform.disk().delete(identity.tableFolder()));
     }
 }

@@ -28,6 +28,10 @@ final class Segment implements AutoCloseable {
         this.file = disk.open(path);
     }
 
+    static boolean isName(String name) {
+        return name.matches("[0-8][0-9]{18}");
+    }
+
     Disk.File file() {
         return file;
     }

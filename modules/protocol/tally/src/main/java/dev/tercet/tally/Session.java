@@ -11,17 +11,22 @@ import dev.tercet.platform.Scope;
 import dev.tercet.platform.Scrubber;
 import dev.tercet.platform.tuning.TallyTuning;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The tasks that work on a loaded {@link Store}: applying credits, syncing, trimming, scrubbing and serving calls. They
  * all run in one scope, so the store may be closed once that has ended.
  */
 final class Session {
+    /** About 2 MB. */
+    private static final int HISTORY_PAGE_INTERVALS = 1 << 16;
+
     private final Scheduler scheduler;
     private final TallyTuning tuning;
     private final Counters counters;
@@ -37,18 +42,10 @@ final class Session {
     private final TableScrub tableScrub;
     private final HistoryScrub historyScrub;
     private final Scrubber.Item scrubbed;
-    private final CompletableFuture<String> outcome = new CompletableFuture<>();
+    private final CompletableFuture<CopyPlan> outcome = new CompletableFuture<>();
     private int waitingQueries;
 
-    /** @param watermark gives T, as an epoch */
-    Session(
-            Platform platform,
-            Store store,
-            Follower follower,
-            OtherTallies others,
-            LongSupplier watermark,
-            Scrubber scrubber,
-            Scope scope) {
+    Session(Platform platform, Store store, Follower follower, OtherTallies others, Scrubber scrubber, Scope scope) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().tally();
         this.counters = platform.counters();
@@ -57,17 +54,17 @@ final class Session {
         this.store = store;
         this.follower = follower;
         this.others = others;
-        this.watermark = watermark;
+        this.watermark = () -> others.progress().watermark();
         this.scope = scope;
         lookup = new Lookup(scheduler, store, identity.origin());
         ranker = new Ranker(scheduler, store, identity.origin());
-        tableScrub = new TableScrub(platform, store, others, outcome::completeExceptionally);
+        tableScrub = new TableScrub(platform, store, others);
         historyScrub = new HistoryScrub(store, others, () -> identity.retention(watermark.getAsLong()), counters);
         scrubbed = scrubber.register(scope, identity.folder(), this::scrub);
     }
 
-    /** Returns as {@link Follower#run} does, or fails with CORRUPT if the table's files are beyond repair. */
-    String run() {
+    /** Returns as {@link Follower#run} does, or fails with CORRUPT if the table does not fit what it is sent. */
+    CopyPlan run() {
         spawn("apply", () -> outcome.complete(follower.run()));
         repeat("sync", store::sync);
         repeat("upkeep", new Upkeep(store, watermark)::run);
@@ -79,7 +76,7 @@ final class Session {
         return new TallyReport(
                 identity.part(),
                 store.applied(),
-                store.durable(),
+                tableScrub.canRestart() ? store.durable() : identity.origin(),
                 follower.isStuck(),
                 store.memoryBytes(),
                 store.log().span().fingerprints(identity.origin(), store.applied()));
@@ -103,28 +100,57 @@ final class Session {
         });
     }
 
+    Inventory inventory() {
+        long last = store.lastEntryEpoch();
+        return new Inventory(
+                Inventory.Range.join(store.log().span().all().stream()
+                        .filter(stored -> !tableScrub.isDamaged(stored))
+                        .map(stored -> Inventory.Range.of(stored.entry()))),
+                IntStream.range(0, Table.SHARDS)
+                        .mapToObj(shard -> new Snapshot.Section(shard, last, last))
+                        .toList(),
+                true);
+    }
+
+    /** The next few entries after the one at this epoch, as far as they are here and intact. */
     ReplicaCopy.Tail tail(long after) {
-        return serve(scope, () -> ReplicaCopy.tail(scheduler, store, after, follower.lacksCredits()));
+        return serve(
+                scope,
+                () -> store.log().reading(after, span -> {
+                    List<Stored> next = Stored.firstBytes(span.between(after, span.lastEpoch()), tuning.copyBytes);
+                    if (next.isEmpty() || next.getFirst().entry().previous() != after) {
+                        return new ReplicaCopy.Tail(List.of(), after == span.lastEpoch() ? store.applied() : after);
+                    }
+                    List<byte[]> intact = scheduler.offload(() -> next.stream()
+                            .map(stored -> stored.intactIn(stored.segment().file()))
+                            .takeWhile(Optional::isPresent)
+                            .flatMap(Optional::stream)
+                            .toList());
+                    if (intact.size() < next.size() && !tableScrub.isDamaged(next.get(intact.size()))) {
+                        scrubbed.damaged("an entry of its log is damaged");
+                    }
+                    return intact.isEmpty() ? new ReplicaCopy.Tail(intact, after) : ReplicaCopy.Tail.of(intact);
+                }));
     }
 
-    ReplicaCopy.Bytes entry(long epoch) {
-        return serve(scope, () -> ReplicaCopy.entry(scheduler, store, epoch, follower.lacksCredits()));
+    ReplicaCopy.History history(ReplicaCopy.AskHistory ask) {
+        List<Interval> found = serve(scope, () -> store.intervals(ask.from(), ask.until()));
+        return new ReplicaCopy.History(
+                Interval.encode(found.subList(0, Math.min(found.size(), HISTORY_PAGE_INTERVALS))));
     }
 
-    ReplicaCopy.Bytes history(ReplicaCopy.AskHistory ask) {
-        return serve(scope, () -> ReplicaCopy.history(store, ask));
-    }
-
-    void sendFiles(Consumer<ReplicaCopy.Piece> out) {
+    /** Returns the epoch at which the section ended. The store goes on applying meanwhile. */
+    long sendSection(int shard, Consumer<byte[]> out) {
         // The caller is cancelled when the receiver goes away. Closing this scope then stops the sending task too.
         try (Scope sending = scope.child()) {
-            serve(sending, () -> {
-                ReplicaCopy.sendFiles(scheduler, store, out);
-                return true;
-            });
+            return serve(
+                    sending,
+                    () -> store.log()
+                            .reading(
+                                    Long.MIN_VALUE,
+                                    _ -> Snapshot.take(store, shard, scheduler, out)
+                                            .ended()));
         }
-        // Only now, so that the receiver keeps nothing from a replica that turned out to disagree.
-        out.accept(ReplicaCopy.Piece.end());
     }
 
     /** Waits briefly for the required epochs, and returns all of those asked for that have been applied. */
@@ -162,8 +188,7 @@ final class Session {
             throw e;
         }
         if (others.isDisputed(report())) {
-            throw new TercetException(
-                    ErrorCode.NOT_READY, "the tallies disagree, so none answers until `tercet replan` has recounted");
+            throw new TercetException(ErrorCode.NOT_READY, "the tallies disagree, so none of them answers");
         }
         return reply;
     }

@@ -1,72 +1,65 @@
 package dev.tercet.tally;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
-import dev.tercet.model.Numbers;
 import dev.tercet.model.offheap.NativePool;
-import java.lang.foreign.MemorySegment;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
 
 /**
- * A share of a tally's subscribers: their {@link Records}, and an open-addressed index from number to id.
+ * A share of a tally's subscribers.
  *
- * <pre>
- * slot = tag | id + 1, or 0 if free      (32 bits)
- * </pre>
- *
- * The id takes as many bits as the number of slots needs. The rest is a tag from the number's hash, which spares most
- * reads of a record that would not match. So a shard has room for 805 million subscribers or more, and a tally for 51
- * billion, which is more than fits in the largest memory budget that a node accepts.
+ * <p>A subscriber whose counts have been zero for a fixed number of epochs <i>leaves</i>, and a newcomer takes the
+ * lowest vacant id. Both follow from the credits alone, so all replicas give a subscriber the same id.
  */
 final class Shard {
-    /** Lookups go in batches of this size, first all the slots and then all the records, so that cache misses overlap. */
-    private static final int BATCH = 128;
+    /** The subscribers whose counts fell to zero in one epoch. Some may have changed again since. */
+    private record Emptied(long epoch, Deque<Integer> ids) {}
 
-    private final NativePool memory;
     private final Records records;
-    private final long seed;
-    private MemorySegment index;
-    private int slots;
-    private int idMask;
-    private int indexed;
+    private final Index index;
+    private final Tombstones tombstones = new Tombstones();
+    private final BitSet vacant = new BitSet();
+    private final Deque<Emptied> emptied = new ArrayDeque<>();
 
-    /** @param slots differs from shard to shard, so that they do not all double in the same epoch */
     Shard(NativePool memory, long seed, int slots) {
-        this.memory = memory;
-        this.records = new Records(memory);
-        this.seed = seed;
-        this.slots = slots;
-        this.idMask = maskFor(slots);
-        index = memory.allocate((long) slots * Integer.BYTES);
+        records = new Records(memory);
+        index = new Index(memory, records, seed, slots);
     }
 
     Records records() {
         return records;
     }
 
+    Tombstones tombstones() {
+        return tombstones;
+    }
+
     long bytes() {
-        return records.bytes() + (long) slots * Integer.BYTES;
+        return records.bytes() + index.bytes();
     }
 
     /** The subscriber's id, or -1. */
     int find(long number) {
-        long hash = Numbers.hash(number, seed);
-        for (int slot = home(hash); ; slot = next(slot)) {
-            int cell = index.getAtIndex(JAVA_INT, slot);
-            if (cell == 0) {
-                return -1;
-            }
-            if (isTagged(cell, hash) && records.get(idIn(cell), Records.NUMBER) == number) {
-                return idIn(cell);
-            }
-        }
+        return index.find(number);
+    }
+
+    /** The first subscriber with this id to have any counts or changes after the epoch. Safe during a commit. */
+    long owner(int id, long after) {
+        long present = records.get(id, Records.NUMBER);
+        VarHandle.acquireFence();
+        return tombstones.first(id, after).map(Tombstones.Tombstone::number).orElse(present);
     }
 
     /**
      * Turns credits, keyed by number, into a {@link Block}, whose bytes do not depend on their order. Changes nothing.
      */
     byte[] prepare(long epoch, Rows credits) {
-        int[] ids = findAll(credits.keys, credits.size);
+        int[] ids = index.findAll(credits.keys, credits.size);
         int missing = 0;
         for (int id : ids) {
             missing += id >>> 31;
@@ -75,143 +68,147 @@ final class Shard {
         Rows unknown = new Rows(missing);
         for (int i = 0; i < credits.size; i++) {
             if (ids[i] >= 0) {
-                known.add(ids[i], credits.closed[i], credits.contacts[i]);
+                known.add(ids[i], credits, i);
             } else {
-                unknown.add(credits.keys[i], credits.closed[i], credits.contacts[i]);
+                unknown.add(credits.keys[i], credits, i);
             }
         }
-        Rows rows = credits;
-        rows.size = 0;
-        known.drainSorted(rows);
-        int returning = rows.size;
-        unknown.drainSorted(rows);
-        long[] backs = new long[rows.size];
-        for (int row = 0; row < returning; row++) {
-            backs[row] = Math.min(Block.MAX_BACK, epoch - records.get((int) rows.keys[row], Records.CHANGED));
-        }
-        long[] newcomers = Arrays.copyOfRange(rows.keys, returning, rows.size);
-        for (int i = 0; i < newcomers.length; i++) {
-            rows.keys[returning + i] = (long) records.size() + i;
-        }
-        return Block.encode(rows, backs, records.size(), newcomers);
+        return merge(epoch, known.sorted(), unknown.sorted());
     }
 
-    /** Skips records that already include this epoch. A snapshot has such records, since it is taken while epochs are applied. */
     void commit(long epoch, Block block) {
-        if (block.firstNewcomer() != records.size()) {
+        replay(epoch, block);
+        int[] newcomers = new int[block.newcomers()];
+        for (int row = 0, next = 0; row < block.rows(); row++) {
+            int id = block.id(row);
+            if (block.isNewcomer(row)) {
+                newcomers[next++] = id;
+                vacant.clear(id);
+            }
+            if (records.isZero(id)) {
+                noteEmptied(id);
+            }
+        }
+        index.add(newcomers);
+    }
+
+    /**
+     * Changes only the records, and skips those that already include this epoch. A snapshot has such records, since it
+     * is taken while epochs are applied.
+     */
+    void replay(long epoch, Block block) {
+        if (block.idsBefore() != records.size()) {
             throw Checksums.corrupt("the tally's log at epoch " + epoch + " does not follow from its table");
         }
-        for (int i = 0; i < block.newcomers(); i++) {
-            records.add(block.newcomer(i));
+        while (records.size() < block.idsAfter()) {
+            records.add(Records.VACANT);
         }
-        indexNewRecords();
-        long[] changed = new long[Math.min(BATCH, block.rows())];
-        for (int start = 0; start < block.rows(); start += BATCH) {
-            int end = Math.min(block.rows(), start + BATCH);
+        long[] changed = new long[Math.min(Index.BATCH, block.rows())];
+        for (int start = 0, newcomers = 0; start < block.rows(); start += Index.BATCH) {
+            int end = Math.min(block.rows(), start + Index.BATCH);
             for (int row = start; row < end; row++) {
                 changed[row - start] = records.get(block.id(row), Records.CHANGED);
             }
             for (int row = start; row < end; row++) {
+                long newcomer = block.isNewcomer(row) ? block.newcomer(newcomers++) : Records.VACANT;
                 if (changed[row - start] < epoch) {
-                    records.credit(block.id(row), epoch, block.closed(row), block.contacts(row));
+                    if (newcomer != Records.VACANT) {
+                        handOver(block.id(row), newcomer);
+                    }
+                    records.credit(block.id(row), epoch, block.triangles(row), block.contacts(row));
                 }
             }
         }
     }
 
-    /** Makes the records that were added since the last call findable. */
-    void indexNewRecords() {
-        int size = records.size();
-        if (size > slots - slots / 4) {
-            while (size > slots - slots / 4) {
-                slots = Math.multiplyExact(slots, 2);
-            }
-            idMask = maskFor(slots);
-            MemorySegment old = index;
-            index = memory.allocate((long) slots * Integer.BYTES);
-            memory.free(old);
-            indexed = 0;
-        }
-        long[] hashes = new long[Math.min(BATCH, size - indexed)];
-        int[] cells = new int[hashes.length];
-        while (indexed < size) {
-            int count = Math.min(BATCH, size - indexed);
-            for (int i = 0; i < count; i++) {
-                hashes[i] = Numbers.hash(records.get(indexed + i, Records.NUMBER), seed);
-            }
-            for (int i = 0; i < count; i++) {
-                cells[i] = index.getAtIndex(JAVA_INT, home(hashes[i]));
-            }
-            for (int i = 0; i < count; i++) {
-                link(hashes[i], cells[i] == 0 ? home(hashes[i]) : next(home(hashes[i])), indexed++);
+    /** Follows the last {@link #replay}. Those whose counts have been zero since the epoch have left. */
+    void finishLoading(long leftThrough) {
+        List<Integer> waiting = new ArrayList<>();
+        for (int id = 0; id < records.size(); id++) {
+            if (records.isZero(id) && records.get(id, Records.CHANGED) <= leftThrough) {
+                vacate(id);
+            } else if (records.isZero(id)) {
+                waiting.add(id);
             }
         }
+        waiting.sort(Comparator.comparingLong(id -> records.get(id, Records.CHANGED)));
+        waiting.forEach(this::noteEmptied);
+        index.rebuild();
     }
 
-    private int[] findAll(long[] numbers, int size) {
-        int[] ids = new int[size];
-        long[] seen = new long[Math.min(BATCH, size)];
-        for (int start = 0; start < size; start += BATCH) {
-            int end = Math.min(size, start + BATCH);
-            for (int i = start; i < end; i++) {
-                ids[i] = index.getAtIndex(JAVA_INT, home(Numbers.hash(numbers[i], seed)));
-            }
-            for (int i = start; i < end; i++) {
-                ids[i] = ids[i] == 0 ? -1 : likelyId(numbers[i]);
-            }
-            for (int i = start; i < end; i++) {
-                seen[i - start] = ids[i] < 0 ? numbers[i] : records.get(ids[i], Records.NUMBER);
-            }
-            for (int i = start; i < end; i++) {
-                if (seen[i - start] != numbers[i]) {
-                    ids[i] = find(numbers[i]);
+    /**
+     * Removes those whose counts have been zero since the epoch. Returns since when that is so for the next to go, or
+     * the largest long if for none.
+     */
+    long removeEmptied(long through) {
+        for (; !emptied.isEmpty(); emptied.removeFirst()) {
+            Emptied oldest = emptied.getFirst();
+            for (; !oldest.ids.isEmpty(); oldest.ids.removeFirst()) {
+                int id = oldest.ids.getFirst();
+                if (records.get(id, Records.CHANGED) != oldest.epoch) {
+                    continue;
                 }
+                if (oldest.epoch > through) {
+                    return oldest.epoch;
+                }
+                index.remove(records.get(id, Records.NUMBER));
+                vacate(id);
             }
         }
-        return ids;
+        return Long.MAX_VALUE;
     }
 
-    /** Like {@link #find}, but trusts the tag, and so touches no record. */
-    private int likelyId(long number) {
-        long hash = Numbers.hash(number, seed);
-        for (int slot = home(hash); ; slot = next(slot)) {
-            int cell = index.getAtIndex(JAVA_INT, slot);
-            if (cell == 0 || isTagged(cell, hash)) {
-                return idIn(cell);
+    /** Gives the newcomers their ids, and puts their rows among the others. */
+    private byte[] merge(long epoch, Rows returning, Rows newcomers) {
+        Rows rows = new Rows(returning.size + newcomers.size);
+        long[] backs = new long[returning.size + newcomers.size];
+        int free = nextFree(0);
+        for (int known = 0, fresh = 0; rows.size < backs.length; ) {
+            if (fresh == newcomers.size || (known < returning.size && returning.keys[known] < free)) {
+                int id = (int) returning.keys[known];
+                requireNotNegative(records.counts(id), returning, known);
+                backs[rows.size] = Math.min(Block.MAX_BACK, epoch - records.get(id, Records.CHANGED));
+                rows.add(id, returning, known++);
+            } else {
+                requireNotNegative(Counts.ZERO, newcomers, fresh);
+                rows.add(free, newcomers, fresh++);
+                free = nextFree(free + 1);
             }
         }
+        return Block.encode(rows, backs, records.size(), Arrays.copyOf(newcomers.keys, newcomers.size));
     }
 
-    private void link(long hash, int firstSlot, int id) {
-        int slot = firstSlot;
-        while (index.getAtIndex(JAVA_INT, slot) != 0) {
-            slot = next(slot);
+    private static void requireNotNegative(Counts before, Rows rows, int row) {
+        if (before.triangles() + rows.closed[row] < rows.opened[row] || before.edges() + rows.contacts[row] < 0) {
+            throw Checksums.corrupt("a credit would take a subscriber's counts below zero");
         }
-        index.setAtIndex(JAVA_INT, slot, tag(hash) | (id + 1));
     }
 
-    private int home(long hash) {
-        return (int) ((hash & 0xffffffffL) * slots >>> 32);
+    private int nextFree(int from) {
+        int id = vacant.nextSetBit(from);
+        return id >= 0 ? id : Math.max(from, records.size());
     }
 
-    private int next(int slot) {
-        return slot + 1 == slots ? 0 : slot + 1;
+    private void noteEmptied(int id) {
+        long epoch = records.get(id, Records.CHANGED);
+        if (emptied.isEmpty() || emptied.getLast().epoch != epoch) {
+            emptied.add(new Emptied(epoch, new ArrayDeque<>(1)));
+        }
+        emptied.getLast().ids.add(id);
     }
 
-    private static int maskFor(int slots) {
-        return -1 >>> Integer.numberOfLeadingZeros(slots);
+    private void vacate(int id) {
+        handOver(id, Records.VACANT);
+        vacant.set(id);
     }
 
-    /** The hash's lowest 32 bits choose the slot and its highest 6 the shard, so the tag takes those in between. */
-    private int tag(long hash) {
-        return Integer.reverse((int) (hash >>> 32)) & ~idMask;
-    }
-
-    private boolean isTagged(int cell, long hash) {
-        return (cell & ~idMask) == tag(hash);
-    }
-
-    private int idIn(int cell) {
-        return (cell & idMask) - 1;
+    /** The tombstone comes first, for the sake of {@link #owner}. */
+    private void handOver(int id, long number) {
+        long former = records.get(id, Records.NUMBER);
+        if (former != Records.VACANT) {
+            tombstones.add(new Tombstones.Tombstone(former, id, records.get(id, Records.CHANGED)));
+            VarHandle.releaseFence();
+        }
+        records.set(id, Records.NUMBER, number);
     }
 }

@@ -1,150 +1,149 @@
 package dev.tercet.tally;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.model.PackedReader;
-import dev.tercet.model.PackedWriter;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Scheduler;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A copy of the table, taken a few thousand records at a time while it goes on changing. Each record says when it last
  * changed, so replaying the log from the epoch at which the copy began makes the table whole again.
  *
+ * <p>Each shard has a {@link Section} that stands by itself, so a snapshot can be put together from several replicas.
+ * A section consists of {@link Frames}, each of which begins with its kind:
+ *
  * <pre>
- * frame = length of the rest (4) | varints | checksum (4)
- * first frame:  version | the epoch at which it began | each shard's size then
- * each next:    records, four varints each, shard by shard and in the order of their ids
- * last frame:   the epoch at which it ended, which the log must reach
+ * HEAD       | shard | the epoch at which it began
+ * RECORDS    | four numbers for each, in the order of their ids
+ * TOMBSTONES | three numbers for each
+ * END        | the number of records | the epoch at which it ended
  * </pre>
  */
-record Snapshot(long began, long ended) {
-    private static final int VERSION = 1;
-    private static final int VERIFIED_AT_ONCE = 1 << 18;
+final class Snapshot {
+    private static final int HEAD = 0;
+    private static final int RECORDS = 1;
+    private static final int TOMBSTONES = 2;
+    private static final int END = 3;
 
-    /**
-     * Runs in a task, and passes each frame to {@code out}. The log must then be synced before the snapshot is used.
-     */
-    static Snapshot take(Store store, Scheduler scheduler, Consumer<byte[]> out) {
-        Table table = store.table();
+    /** It is usable with a log that has all entries in (began, ended]. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Section(int shard, long began, long ended) {}
+
+    private Snapshot() {}
+
+    /** Runs in a task, and passes each frame to {@code out}. The log must then be synced before the section is used. */
+    static Section take(Store store, int shard, Scheduler scheduler, Consumer<byte[]> out) {
+        record Start(long epoch, int size) {}
+        Shard source = store.table().shard(shard);
         int frameRecords = store.tuning().snapshotFrameRecords;
-        int[] sizes = new int[Table.SHARDS];
-        long began = store.settled(() -> {
-            Arrays.setAll(sizes, shard -> table.shard(shard).records().size());
-            return store.lastEntryEpoch();
-        });
-        out.accept(frame(LongStream.concat(
-                        LongStream.of(VERSION, began), Arrays.stream(sizes).asLongStream())
-                .toArray()));
-        for (int shard = 0; shard < Table.SHARDS; shard++) {
-            Records records = table.shard(shard).records();
-            for (int next = 0; next < sizes[shard]; next += frameRecords) {
-                int first = next;
-                int count = Math.min(frameRecords, sizes[shard] - first);
-                long[] fields = store.settled(() -> copy(records, first, count));
-                out.accept(scheduler.offload(() -> frame(fields)));
-            }
+        Start start = store.settled(
+                () -> new Start(store.lastEntryEpoch(), source.records().size()));
+        out.accept(Frames.encode(HEAD, shard, start.epoch));
+        for (int next = 0; next < start.size; next += frameRecords) {
+            int first = next;
+            int count = Math.min(frameRecords, start.size - first);
+            long[] fields = store.settled(() -> copy(source.records(), first, count));
+            out.accept(scheduler.offload(() -> Frames.encode(fields)));
         }
-        long ended = store.lastEntryEpoch();
-        out.accept(frame(ended));
-        return new Snapshot(began, ended);
+        List<Tombstones.Tombstone> tombstones = source.tombstones().all();
+        // A commit under way may have made some of those tombstones.
+        long ended = store.settled(store::lastEntryEpoch);
+        for (int first = 0; first < tombstones.size(); first += frameRecords) {
+            out.accept(encode(tombstones.subList(first, Math.min(tombstones.size(), first + frameRecords))));
+        }
+        out.accept(Frames.encode(END, start.size, ended));
+        return new Section(shard, start.epoch, ended);
     }
 
     /** Fills an empty table. Blocks on the disk. */
-    static Snapshot load(Disk.File file, Table table) {
-        Frames frames = new Frames(file);
-        PackedReader header = frames.next();
-        if (header.varint() != VERSION) {
-            throw Checksums.corrupt("the tally's snapshot is in an unknown format");
+    static List<Section> load(Disk.File file, Table table) {
+        Frames frames = new Frames(file, 0);
+        List<Section> sections = new ArrayList<>();
+        for (int shard = 0; shard < Table.SHARDS; shard++) {
+            sections.add(requireShard(shard, read(frames, table.shard(shard))));
         }
-        long began = header.varint();
-        for (int index = 0; index < Table.SHARDS; index++) {
-            Shard shard = table.shard(index);
-            long size = header.varint();
-            while (shard.records().size() < size) {
-                for (PackedReader in = frames.next(); in.hasMore(); ) {
-                    int id = shard.records().add(in.varint());
-                    for (int field = Records.NUMBER + 1; field < Records.FIELDS; field++) {
-                        shard.records().set(id, field, in.varint());
-                    }
-                }
-            }
-            shard.indexNewRecords();
-        }
-        return new Snapshot(began, frames.next().varint());
+        return sections;
     }
 
     /** Called by a task. Fails with CORRUPT if {@link #load} would. */
     static void verify(Disk.File file, Scheduler scheduler, LongConsumer throttle) {
-        Frames frames = new Frames(file);
+        Frames frames = new Frames(file, 0);
         scheduler.offload(file::dropCache);
-        PackedReader header = scheduler.offload(frames::next);
-        header.varint();
-        header.varint();
-        long fields = 0;
         for (int shard = 0; shard < Table.SHARDS; shard++) {
-            fields += header.varint() * Records.FIELDS;
+            long start = frames.offset();
+            requireShard(shard, scheduler.offload(() -> skip(frames)));
+            throttle.accept(frames.offset() - start);
         }
-        // One more number ends the file.
-        for (long left = fields + 1; left > 0; ) {
-            long start = frames.offset;
-            long wanted = Math.min(left, VERIFIED_AT_ONCE);
-            left -= scheduler.offload(() -> frames.skipNumbers(wanted));
-            throttle.accept(frames.offset - start);
+    }
+
+    /** Verifies the next section, and steps over it. */
+    static Section skip(Frames frames) {
+        return read(frames, null);
+    }
+
+    private static Section read(Frames frames, @Nullable Shard into) {
+        PackedReader head = frames.next();
+        if (head.varint() != HEAD) {
+            throw Checksums.corrupt("a section of the tally's snapshot has no head");
         }
+        int shard = (int) head.varint();
+        long began = head.varint();
+        long records = 0;
+        while (true) {
+            PackedReader in = frames.next();
+            long kind = in.varint();
+            if (kind == RECORDS) {
+                for (; in.hasMore(); records++) {
+                    readRecord(in, into);
+                }
+            } else if (kind == TOMBSTONES) {
+                while (into != null && in.hasMore()) {
+                    into.tombstones().add(new Tombstones.Tombstone(in.varint(), (int) in.varint(), in.varint()));
+                }
+            } else if (kind == END && in.varint() == records) {
+                return new Section(shard, began, in.varint());
+            } else {
+                throw Checksums.corrupt("a section of the tally's snapshot lacks some of its frames");
+            }
+        }
+    }
+
+    private static void readRecord(PackedReader in, @Nullable Shard into) {
+        long number = in.varint();
+        long triangles = in.varint();
+        long contacts = in.varint();
+        long changed = in.varint();
+        if (into != null) {
+            into.records().credit(into.records().add(number), changed, triangles, contacts);
+        }
+    }
+
+    private static Section requireShard(int shard, Section section) {
+        if (section.shard != shard) {
+            throw Checksums.corrupt("the tally's snapshot lacks shard " + shard);
+        }
+        return section;
     }
 
     private static long[] copy(Records records, int first, int count) {
-        long[] fields = new long[count * Records.FIELDS];
-        Arrays.setAll(fields, i -> records.get(first + i / Records.FIELDS, i % Records.FIELDS));
+        long[] fields = new long[1 + count * Records.FIELDS];
+        fields[0] = RECORDS;
+        for (int i = 0; i < count * Records.FIELDS; i++) {
+            fields[1 + i] = records.get(first + i / Records.FIELDS, i % Records.FIELDS);
+        }
         return fields;
     }
 
-    private static byte[] frame(long... values) {
-        PackedWriter body = new PackedWriter(5 * values.length);
-        for (long value : values) {
-            body.varint(value);
-        }
-        byte[] checked = Checksums.withChecksum(body.fixed(0, Checksums.BYTES).toArray());
-        return ByteBuffer.allocate(Integer.BYTES + checked.length)
-                .putInt(checked.length)
-                .put(checked)
-                .array();
-    }
-
-    private static final class Frames {
-        private static final int MAX_BYTES = 1 << 20;
-
-        private final Disk.File file;
-        private long offset;
-
-        Frames(Disk.File file) {
-            this.file = file;
-        }
-
-        /** Reads whole frames until they have held at least this many numbers, and returns how many they held. */
-        long skipNumbers(long atLeast) {
-            long count = 0;
-            while (count < atLeast) {
-                for (PackedReader in = next(); in.hasMore(); in.varint()) {
-                    count++;
-                }
-            }
-            return count;
-        }
-
-        PackedReader next() {
-            int length = ByteBuffer.wrap(file.read(offset, Integer.BYTES)).getInt();
-            if (length < 0 || length > MAX_BYTES) {
-                throw Checksums.corrupt("the tally's snapshot has a frame of " + length + " bytes");
-            }
-            byte[] checked = file.read(offset + Integer.BYTES, length);
-            Checksums.verify(checked, 0, length, "the tally's snapshot");
-            offset += Integer.BYTES + length;
-            return new PackedReader(checked, 0, length - Checksums.BYTES);
-        }
+    private static byte[] encode(List<Tombstones.Tombstone> tombstones) {
+        LongStream fields = tombstones.stream()
+                .flatMapToLong(tombstone -> LongStream.of(tombstone.number(), tombstone.id(), tombstone.changed()));
+        return Frames.encode(
+                LongStream.concat(LongStream.of(TOMBSTONES), fields).toArray());
     }
 }

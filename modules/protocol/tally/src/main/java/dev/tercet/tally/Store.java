@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * One replica's table and files, and the order in which they change.
@@ -24,10 +25,6 @@ final class Store implements AutoCloseable {
     static final String SNAPSHOT = "snapshot";
     static final String NEW_SNAPSHOT = "snapshot.new";
     static final String LOG = "log";
-    private static final String MARK = "quiet";
-
-    /** Whole files are dropped, so the log keeps up to a sixteenth more history than it must. */
-    private static final int SEGMENTS_PER_HISTORY = 16;
 
     private final Scheduler scheduler;
     private final Disk disk;
@@ -40,11 +37,14 @@ final class Store implements AutoCloseable {
     private final Mutex logWriter;
     private final Mutex snapshotWriter;
     private final Mutex historyWriter;
+    private final Mutex markWriter;
+    private QuietMark mark = QuietMark.NONE;
     private boolean hasSnapshot;
     private boolean committing;
     private long applied;
     private long durable;
     private long snapshotEpoch;
+    private long oldestTombstoneInSnapshot = Long.MAX_VALUE;
     private long memoryBytes;
 
     Store(Platform platform, Identity identity) {
@@ -52,14 +52,13 @@ final class Store implements AutoCloseable {
         this.disk = platform.disk();
         this.tuning = platform.tuning().tally();
         this.identity = identity;
-        table = new Table(identity.seed(), platform.threads());
-        long segmentEpochs = Math.ceilDiv(identity.historyEpochs(), SEGMENTS_PER_HISTORY);
-        log = new ChangeLog(
-                scheduler, disk, identity.tablePath(LOG), identity.origin(), segmentEpochs, tuning.segmentBytes);
+        table = new Table(identity, platform.threads());
+        log = new ChangeLog(platform, identity, identity.origin());
         globalHistory = new GlobalHistory(disk, identity);
         logWriter = new Mutex(scheduler);
         snapshotWriter = new Mutex(scheduler);
         historyWriter = new Mutex(scheduler);
+        markWriter = new Mutex(scheduler);
     }
 
     /**
@@ -69,18 +68,23 @@ final class Store implements AutoCloseable {
         scheduler.offload(() -> {
             globalHistory.scan();
             log.scan();
-            Snapshot snapshot = loadSnapshot();
+            List<Snapshot.Section> sections = loadSnapshot();
+            long began = began(sections);
             long floor = log.span().floor();
-            if (floor > snapshot.began()) {
+            if (floor > began) {
                 throw Checksums.corrupt(identity.folder() + " has no snapshot as new as the start of its log");
             }
-            long reached = replay(snapshot.began());
-            if (reached < snapshot.ended() || (reached == floor && floor != identity.origin())) {
+            oldestTombstoneInSnapshot = table.oldestTombstone();
+            long reached = replay(sections);
+            if (sections.stream().anyMatch(section -> section.ended() > reached)
+                    || (reached == floor && floor != identity.origin())) {
                 throw Checksums.corrupt(identity.folder() + " has a log that ends too early");
             }
             log.cut(reached);
-            snapshotEpoch = snapshot.began();
-            applied = QuietMark.read(disk, identity.tablePath(MARK), reached);
+            table.finishLoading(reached);
+            snapshotEpoch = began;
+            mark = QuietMark.read(disk, identity);
+            applied = mark.completeThrough(reached);
         });
         durable = applied;
         memoryBytes = table.bytes();
@@ -110,6 +114,11 @@ final class Store implements AutoCloseable {
         return snapshotEpoch;
     }
 
+    /** Whether the snapshot still names somebody who has since been forgotten. */
+    boolean snapshotNamesTheForgotten() {
+        return oldestTombstoneInSnapshot <= log.span().floor();
+    }
+
     long memoryBytes() {
         return memoryBytes;
     }
@@ -126,20 +135,21 @@ final class Store implements AutoCloseable {
         return globalHistory;
     }
 
-    /** Applies all the credits of the next epoch that has any. After DISK_FULL nothing has changed. */
+    /** Applies all the credits of the next epoch that has any. After DISK_FULL it may be called again. */
     void apply(long epoch, List<byte[]> credits) {
         if (epoch <= applied) {
             throw new IllegalStateException("epoch " + epoch + " has already been applied to " + identity.folder());
         }
+        advance(epoch - 1);
         Entry previous = log.span().entryAt(applied);
-        byte[] entry = scheduler.offload(() -> table.prepare(identity.part(), epoch, credits, previous));
+        byte[] entry = scheduler.offload(() -> table.prepare(epoch, credits, previous));
         if (entry != null) {
             append(entry);
         }
-        advance(epoch);
+        applied = epoch;
     }
 
-    /** Applies the next entry, whether it was made here or by the other replica. */
+    /** Applies the next entry, whether it was made here or by another replica. */
     void append(byte[] bytes) {
         logWriter.run(() -> writeAndCommit(bytes));
     }
@@ -151,10 +161,10 @@ final class Store implements AutoCloseable {
 
     private void writeAndCommit(byte[] bytes) {
         Entry entry = Entry.decode(bytes);
-        if (entry.previous() != lastEntryEpoch() || entry.epoch() <= applied) {
+        if (entry.epoch() <= applied) {
             throw Checksums.corrupt("the entry for epoch " + entry.epoch() + " does not follow " + identity.folder());
         }
-        Stored stored = log.write(entry, bytes);
+        Stored stored = log.write(bytes);
         committing = true;
         // A commit that fails leaves the table half changed, so `committing` then stays set for good.
         scheduler.offload(() -> table.commit(entry, entry.blocks(bytes)));
@@ -166,8 +176,11 @@ final class Store implements AutoCloseable {
         waitingForCommit.clear();
     }
 
-    /** Records that no further entry will come for any epoch through this one. */
+    /** Records that no further credits will come through this epoch. An epoch in which somebody leaves gets an entry. */
     void advance(long epoch) {
+        while (table.nextLeaving() <= epoch) {
+            apply(table.nextLeaving(), List.of());
+        }
         applied = Math.max(applied, epoch);
     }
 
@@ -186,10 +199,27 @@ final class Store implements AutoCloseable {
         long through = applied;
         if (lastEntry > durable) {
             durable = Math.max(log.sync(), durable);
-        } else if (through > durable) {
-            scheduler.offload(() -> QuietMark.write(disk, identity.tablePath(MARK), lastEntry, through));
+        } else if (through - Math.max(durable, mark.through()) >= identity.epochs(tuning.quietMarkMillis)) {
+            writeQuietMark(() -> new QuietMark(lastEntry, through));
             durable = through;
         }
+    }
+
+    boolean isQuietMarkIntact() {
+        return markWriter.get(
+                () -> scheduler.offload(() -> QuietMark.read(disk, identity)).equals(mark));
+    }
+
+    void rewriteQuietMark() {
+        writeQuietMark(() -> mark);
+    }
+
+    private void writeQuietMark(Supplier<QuietMark> next) {
+        markWriter.run(() -> {
+            QuietMark written = next.get();
+            scheduler.offload(() -> written.write(disk, identity));
+            mark = written;
+        });
     }
 
     /** Does nothing if the disk has no room for one: trying would only use up the room that the logs need. */
@@ -212,14 +242,17 @@ final class Store implements AutoCloseable {
         String path = identity.tablePath(NEW_SNAPSHOT);
         try (Disk.File file = scheduler.offload(() -> disk.open(path))) {
             scheduler.offload(() -> file.truncate(0));
-            Snapshot taken = Snapshot.take(
-                    this, scheduler, frame -> scheduler.offload(() -> file.append(frame, 0, frame.length)));
+            Consumer<byte[]> out = frame -> scheduler.offload(() -> file.append(frame, 0, frame.length));
+            List<Snapshot.Section> sections = IntStream.range(0, Table.SHARDS)
+                    .mapToObj(shard -> Snapshot.take(this, shard, scheduler, out))
+                    .toList();
             log.sync();
             scheduler.offload(() -> {
                 file.sync();
                 disk.rename(path, identity.tablePath(SNAPSHOT));
             });
-            snapshotEpoch = taken.began();
+            snapshotEpoch = began(sections);
+            oldestTombstoneInSnapshot = table.oldestTombstone();
             hasSnapshot = true;
         } catch (TercetException e) {
             scheduler.offload(() -> disk.delete(path));
@@ -238,6 +271,7 @@ final class Store implements AutoCloseable {
             changeHistory(history -> history.add(span.intervals(identity.origin(), until), retention));
             log.dropOldest(expired);
         }
+        table.forgetThrough(log.span().floor());
     }
 
     /** Copies the log's global counts to the history, before the log is deleted. It works after a failed recovery too. */
@@ -273,26 +307,32 @@ final class Store implements AutoCloseable {
         log.close();
     }
 
-    private Snapshot loadSnapshot() {
+    private List<Snapshot.Section> loadSnapshot() {
         hasSnapshot = disk.list(identity.tableFolder()).contains(SNAPSHOT);
         if (!hasSnapshot) {
-            return new Snapshot(identity.origin(), identity.origin());
+            return IntStream.range(0, Table.SHARDS)
+                    .mapToObj(shard -> new Snapshot.Section(shard, identity.origin(), identity.origin()))
+                    .toList();
         }
         try (Disk.File file = disk.open(identity.tablePath(SNAPSHOT))) {
             return Snapshot.load(file, table);
         }
     }
 
+    private static long began(List<Snapshot.Section> sections) {
+        return sections.stream().mapToLong(Snapshot.Section::began).min().orElseThrow();
+    }
+
     /** Returns the epoch of the last entry that is whole. */
-    private long replay(long after) {
-        for (Stored stored : log.span().between(after, lastEntryEpoch())) {
+    private long replay(List<Snapshot.Section> sections) {
+        for (Stored stored : log.span().between(began(sections), lastEntryEpoch())) {
             Block[] blocks;
             try {
                 blocks = stored.read(0, Table.SHARDS);
             } catch (TercetException torn) {
                 return stored.entry().previous();
             }
-            table.commit(stored.entry(), blocks);
+            table.replay(stored.entry(), blocks, sections);
         }
         return lastEntryEpoch();
     }

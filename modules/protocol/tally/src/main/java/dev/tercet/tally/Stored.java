@@ -24,17 +24,22 @@ record Stored(Entry entry, Segment segment, long offset) {
         return entry.epoch();
     }
 
-    /** The whole entry as it is stored, verified. */
-    byte[] copy() {
-        return intactIn(segment.file())
-                .orElseThrow(() -> Checksums.corrupt(segment.path + " is damaged at epoch " + epoch()));
+    /** The entry's bytes, damaged or not. Zeros if they cannot be read. */
+    byte[] asItLies() {
+        return readFrom(segment.file()).orElseGet(() -> new byte[entry.bytes()]);
     }
 
     /** The whole entry, if this handle of its segment has it intact. */
     Optional<byte[]> intactIn(Disk.File file) {
-        return file.size() < offset + entry.bytes()
-                ? Optional.empty()
-                : Optional.of(file.read(offset, entry.bytes())).filter(this::isEncodedBy);
+        return readFrom(file).filter(this::isEncodedBy);
+    }
+
+    private Optional<byte[]> readFrom(Disk.File file) {
+        try {
+            return Optional.of(file.read(offset, entry.bytes()));
+        } catch (TercetException cutShortOrUnreadable) {
+            return Optional.empty();
+        }
     }
 
     /** Whether the bytes are intact, and have this entry's header. */

@@ -2,7 +2,6 @@ package dev.tercet.tally;
 
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Numbers;
-import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.offheap.NativePool;
 import java.util.Arrays;
@@ -14,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Every subscriber's present counts. It changes in two steps: {@link #prepare} works out an epoch's {@link Entry} and
- * only reads; {@link #commit} applies an entry, whether it is new, replayed from the log or copied from the other replica.
+ * only reads; {@link #commit} applies an entry, whether it is new, replayed from the log or copied from another replica.
  */
 final class Table implements AutoCloseable {
-    static final int SHARDS = 64;
+    static final int SHARDS = 16;
 
     /** Neighbouring shards go to one thread, and are fetched from the log by one read. */
-    static final int GROUP_SHARDS = 8;
+    static final int GROUP_SHARDS = 2;
 
     private static final int GROUPS = SHARDS / GROUP_SHARDS;
     private static final int PARALLEL_FROM_BYTES = 64 << 10;
@@ -30,10 +29,15 @@ final class Table implements AutoCloseable {
     private final NativePool[] memoryByGroup = new NativePool[GROUPS];
     private final long seed;
     private final int threads;
+    private final Identity identity;
 
-    Table(long clusterSeed, int threads) {
+    /** The epoch in which the next subscriber leaves, unless its counts change first. */
+    private long nextLeaving = Long.MAX_VALUE;
+
+    Table(Identity identity, int threads) {
+        this.identity = identity;
         // Shards need a hash that is independent of those that choose a subscriber's home and part.
-        this.seed = Numbers.hash(SHARDS, clusterSeed);
+        this.seed = Numbers.hash(SHARDS, identity.seed());
         this.threads = threads;
         Arrays.setAll(memoryByGroup, _ -> new NativePool());
         Arrays.setAll(shards, shard -> new Shard(memoryByGroup[shard / GROUP_SHARDS], seed, SHARDS + shard));
@@ -55,34 +59,82 @@ final class Table implements AutoCloseable {
         return bytes;
     }
 
-    /** @return null if the credits hold nothing for this tally */
-    byte @Nullable [] prepare(Part part, long epoch, List<byte[]> credits, Entry previous) {
+    long nextLeaving() {
+        return nextLeaving;
+    }
+
+    /** @return null if the credits hold nothing for this tally, and nobody leaves */
+    byte @Nullable [] prepare(long epoch, List<byte[]> credits, Entry previous) {
         int creditBytes = credits.stream().mapToInt(payload -> payload.length).sum();
         Sorter sorter = new Sorter(previous.global(), creditBytes / SHARDS / LEAST_USUAL_ROW_BYTES);
-        credits.forEach(payload -> CreditCodec.decode(payload, part, sorter));
+        credits.forEach(payload -> CreditCodec.decode(payload, identity.part().duty(), sorter));
         Counts global = new Counts(sorter.triangles, sorter.edges);
-        if (global.equals(previous.global()) && Arrays.stream(sorter.byShard).allMatch(Objects::isNull)) {
+        if (epoch < nextLeaving
+                && global.equals(previous.global())
+                && Arrays.stream(sorter.byShard).allMatch(Objects::isNull)) {
             return null;
         }
         byte[][] blocks = new byte[SHARDS][];
-        forEachGroup(creditBytes, first -> {
-            for (int shard = first; shard < first + GROUP_SHARDS; shard++) {
-                Rows rows = sorter.byShard[shard];
-                blocks[shard] = rows == null ? new byte[0] : shards[shard].prepare(epoch, rows);
-            }
+        forEachShard(creditBytes, shard -> {
+            Rows rows = sorter.byShard[shard];
+            blocks[shard] = rows == null ? new byte[0] : shards[shard].prepare(epoch, rows);
         });
         return Entry.encode(epoch, previous, global, blocks);
     }
 
     /** @param blocks as from {@link Entry#blocks} */
     void commit(Entry entry, Block[] blocks) {
-        forEachGroup(entry.bytes(), first -> {
-            for (int shard = first; shard < first + GROUP_SHARDS; shard++) {
-                if (blocks[shard] != null) {
-                    shards[shard].commit(entry.epoch(), blocks[shard]);
-                }
+        long[] zeroSince = new long[SHARDS];
+        forEachShard(entry.bytes(), shard -> {
+            if (blocks[shard] != null) {
+                shards[shard].commit(entry.epoch(), blocks[shard]);
+            }
+            zeroSince[shard] = shards[shard].removeEmptied(entry.epoch() - identity.lingerEpochs());
+        });
+        planLeaving(zeroSince);
+    }
+
+    /** Like {@link #commit}, but for a table that is being loaded from these sections. */
+    void replay(Entry entry, Block[] blocks, List<Snapshot.Section> sections) {
+        forEachShard(entry.bytes(), shard -> {
+            if (blocks[shard] != null && entry.epoch() > sections.get(shard).began()) {
+                shards[shard].replay(entry.epoch(), blocks[shard]);
             }
         });
+    }
+
+    void finishLoading(long lastEntry) {
+        long leftThrough = lastEntry - identity.lingerEpochs();
+        long[] zeroSince = new long[SHARDS];
+        forEachShard(bytes(), shard -> {
+            shards[shard].finishLoading(leftThrough);
+            zeroSince[shard] = shards[shard].removeEmptied(leftThrough);
+        });
+        planLeaving(zeroSince);
+    }
+
+    /** Forgets who has left, as far as no entry after the epoch concerns them. */
+    void forgetThrough(long epoch) {
+        Arrays.stream(shards).forEach(shard -> shard.tombstones().forgetThrough(epoch));
+    }
+
+    /** The epoch at which the oldest tombstone's subscriber last changed, or the largest long if there is none. */
+    long oldestTombstone() {
+        return Arrays.stream(shards)
+                .mapToLong(shard -> shard.tombstones().oldest())
+                .min()
+                .orElseThrow();
+    }
+
+    private void planLeaving(long[] zeroSince) {
+        long earliest = Arrays.stream(zeroSince).min().orElseThrow();
+        nextLeaving = earliest == Long.MAX_VALUE ? earliest : earliest + identity.lingerEpochs();
+    }
+
+    private void forEachShard(long inputBytes, IntConsumer work) {
+        forEachGroup(
+                inputBytes,
+                first -> IntStream.range(first, first + GROUP_SHARDS).forEach(work));
     }
 
     /** Runs the work for each group, given its first shard. Several threads are used only if the input is large. */
@@ -131,12 +183,12 @@ final class Table implements AutoCloseable {
         }
 
         @Override
-        public void row(long subscriber, long closed, long contacts) {
+        public void row(long subscriber, long closed, long opened, long contacts) {
             int shard = shardOf(subscriber);
             if (byShard[shard] == null) {
                 byShard[shard] = new Rows(rowsGuessed);
             }
-            byShard[shard].add(subscriber, closed, contacts);
+            byShard[shard].add(subscriber, closed, opened, contacts);
         }
     }
 }

@@ -11,13 +11,18 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 
 /**
- * Verifies the snapshot and the log from which a tally would restart, and repairs them while it goes on serving. A
- * damaged snapshot is written again from memory. A damaged entry of the log is fetched from the other replica.
+ * Verifies the files from which a tally would restart, and repairs them while it goes on serving. A damaged snapshot is
+ * written again from memory. A damaged entry of the log is fetched from any replica.
+ *
+ * <p>If none has the entry, a new snapshot makes it unnecessary for a restart. Questions that need it then fail, and the
+ * replica counts as damaged, until a copy turns up or the entry leaves the history.
  */
 final class TableScrub {
     private final Scheduler scheduler;
@@ -25,48 +30,83 @@ final class TableScrub {
     private final Counters counters;
     private final Store store;
     private final OtherTallies others;
-    private final Consumer<TercetException> onLoss;
 
-    /** @param onLoss is told if no replica has some entry intact, so that the tally must be rebuilt */
-    TableScrub(Platform platform, Store store, OtherTallies others, Consumer<TercetException> onLoss) {
+    /** The epochs of the entries that are known to be damaged. */
+    private final NavigableSet<Long> damagedEntries = new TreeSet<>();
+
+    private boolean isSnapshotDamaged;
+
+    TableScrub(Platform platform, Store store, OtherTallies others) {
         this.scheduler = platform.scheduler();
         this.disk = platform.disk();
         this.counters = platform.counters();
         this.store = store;
         this.others = others;
-        this.onLoss = onLoss;
+    }
+
+    /** False while known damage would keep a restart from reaching the store's durable epoch. */
+    boolean canRestart() {
+        return !isSnapshotDamaged && damagedEntries.higher(store.snapshotEpoch()) == null;
+    }
+
+    boolean isDamaged(Stored stored) {
+        return damagedEntries.contains(stored.epoch());
     }
 
     /** Fails with CORRUPT if damage remains. */
     void run(LongConsumer throttle, Consumer<String> onDamage) {
-        try {
-            store.verifySnapshot(throttle);
-        } catch (TercetException e) {
-            if (e.code() != ErrorCode.CORRUPT) {
-                throw e;
-            }
-            onDamage.accept(e.getMessage());
-            store.takeSnapshot();
-            store.verifySnapshot(throttle);
-            counters.increment(Counter.TALLY_FILE_REPAIRS);
+        checkSnapshot(throttle, onDamage);
+        if (!store.isQuietMarkIntact()) {
+            onDamage.accept("the mark of its quiet time was damaged");
+            store.rewriteQuietMark();
         }
         long last = store.lastEntryEpoch();
         for (long checked = store.log().span().floor(); checked < last; ) {
             long after = checked;
             checked = store.log().reading(after, span -> checkSegment(span.inNextSegment(after), throttle, onDamage));
         }
+        damagedEntries.headSet(store.log().span().floor(), true).clear();
+        if (!canRestart()) {
+            store.takeSnapshot();
+        }
+        if (!damagedEntries.isEmpty()) {
+            throw Checksums.corrupt(
+                    "no replica in reach has the entry for epoch " + damagedEntries.first() + " intact");
+        }
+    }
+
+    private void checkSnapshot(LongConsumer throttle, Consumer<String> onDamage) {
+        try {
+            store.verifySnapshot(throttle);
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.CORRUPT) {
+                throw e;
+            }
+            isSnapshotDamaged = true;
+            onDamage.accept(e.getMessage());
+            store.takeSnapshot();
+            store.verifySnapshot(throttle);
+            counters.increment(Counter.TALLY_FILE_REPAIRS);
+        }
+        isSnapshotDamaged = false;
     }
 
     /** Returns the epoch of the segment's last entry. */
     private long checkSegment(List<Stored> entries, LongConsumer throttle, Consumer<String> onDamage) {
         Segment segment = entries.getFirst().segment();
         List<Stored> damaged = findDamaged(segment, entries, throttle);
+        damagedEntries
+                .subSet(entries.getFirst().epoch(), true, entries.getLast().epoch(), true)
+                .clear();
         if (!damaged.isEmpty()) {
+            damaged.forEach(stored -> damagedEntries.add(stored.epoch()));
             onDamage.accept(segment.path + " has " + damaged.size() + " damaged entries");
-            Map<Long, byte[]> replacements = new HashMap<>();
-            damaged.forEach(stored -> replacements.put(stored.epoch(), goodCopy(stored)));
-            store.rewrite(segment, replacements);
-            counters.increment(Counter.TALLY_FILE_REPAIRS);
+            Map<Long, byte[]> replacements = goodCopies(damaged);
+            if (!replacements.isEmpty()) {
+                store.rewrite(segment, replacements);
+                damagedEntries.removeAll(replacements.keySet());
+                counters.increment(Counter.TALLY_FILE_REPAIRS);
+            }
         }
         return entries.getLast().epoch();
     }
@@ -93,17 +133,27 @@ final class TableScrub {
         return damaged;
     }
 
-    private byte[] goodCopy(Stored stored) {
-        Optional<byte[]> found = scheduler
-                .offload(() -> stored.intactIn(stored.segment().file()))
-                .or(() -> others.entry(stored.epoch()))
-                .filter(stored::isEncodedBy);
-        if (found.isEmpty()) {
-            TercetException lost =
-                    Checksums.corrupt("no replica has the entry for epoch " + stored.epoch() + " intact");
-            onLoss.accept(lost);
-            throw lost;
+    /** By epoch. One call brings several entries, so a run of damaged ones does not cost a round trip each. */
+    private Map<Long, byte[]> goodCopies(List<Stored> damaged) {
+        Map<Long, Stored> wanted = damaged.stream().collect(Collectors.toMap(Stored::epoch, stored -> stored));
+        Map<Long, byte[]> found = new HashMap<>();
+        Consumer<byte[]> offer = bytes -> {
+            Stored stored = wanted.get(Entry.decode(bytes).epoch());
+            if (stored != null && stored.isEncodedBy(bytes)) {
+                found.put(stored.epoch(), bytes);
+            }
+        };
+        for (Stored stored : damaged) {
+            scheduler.offload(() -> stored.intactIn(stored.segment().file())).ifPresent(offer);
+            for (String node : others.replicas()) {
+                if (!found.containsKey(stored.epoch())) {
+                    others.entries(node, stored.entry().previous(), tail -> {
+                        tail.entries().forEach(offer);
+                        return false;
+                    });
+                }
+            }
         }
-        return found.get();
+        return found;
     }
 }

@@ -9,7 +9,6 @@ import dev.tercet.model.Part;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
-import java.util.function.LongSupplier;
 
 /** Runs a {@link Replica} for each tally that this node hosts, and routes calls to them. */
 public final class Tallies {
@@ -31,10 +30,10 @@ public final class Tallies {
         network.serve(TallyCalls.GLOBAL, ask -> session(ask.part()).global(ask));
         network.serve(TallyCalls.SUBSCRIBERS, ask -> session(ask.part()).subscribers(ask));
         network.serve(TallyCalls.SURGES, ask -> session(ask.part()).surges(ask));
-        network.serve(ReplicaCopy.TAIL, ask -> session(ask.part()).tail(ask.after()));
-        network.serve(ReplicaCopy.ENTRY, ask -> replicas.get(ask.part()).entry(ask.epoch()));
+        network.serveStream(ReplicaCopy.ENTRIES, (ask, out) -> donor(ask.part()).sendEntries(ask.after(), out));
+        network.serveStream(ReplicaCopy.SECTION, (ask, out) -> donor(ask.part()).sendSection(ask, out));
+        network.serve(ReplicaCopy.INVENTORY, part -> donor(part).inventories());
         network.serve(ReplicaCopy.HISTORY, ask -> session(ask.part()).history(ask));
-        network.serveStream(ReplicaCopy.FILES, (part, out) -> session(part).sendFiles(out));
         membership
                 .reporter()
                 .tallies(() -> replicas.all().stream().map(Replica::report).toList());
@@ -45,15 +44,18 @@ public final class Tallies {
         return replicas.get(part).session();
     }
 
+    private Donor donor(Part part) {
+        return replicas.get(part).donor();
+    }
+
     private Replica newReplica(Part part, Scope scope, String folder) {
         ClusterState state = membership.state();
         ClusterRecord record = state.record();
         Identity identity = new Identity(part, folder, record.seed(), record.firstEpoch(), record.settings());
-        OtherTallies others = new OtherTallies(platform, state, membership.peers(), membership.network(), part);
-        LongSupplier watermark = () -> state.progress().watermark();
-        return new Replica(platform, identity, others, watermark, scope, (store, serving) -> {
-            Follower follower = new Follower(platform, membership.memory(), feeds, others, store, serving);
-            return new Session(platform, store, follower, others, watermark, membership.scrubber(), serving);
+        OtherTallies others = new OtherTallies(platform, state, membership.peers(), membership.network(), identity);
+        return new Replica(platform, identity, others, scope, (store, serving) -> {
+            Follower follower = new Follower(platform, feeds, others, store, serving);
+            return new Session(platform, store, follower, others, membership.scrubber(), serving);
         });
     }
 }

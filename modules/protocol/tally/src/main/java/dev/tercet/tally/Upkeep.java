@@ -8,7 +8,7 @@ final class Upkeep {
     /** A snapshot is due when the log has grown by twice the table's size, so snapshots add half to the writes. */
     private static final int LOG_BYTES_PER_TABLE_BYTE = 2;
 
-    /** A shorter log is replayed so quickly that a snapshot is taken only if trimming needs one. */
+    /** A shorter log is replayed so quickly that a snapshot is taken only for its age. */
     private static final long MIN_LOG_BYTES = 64 << 20;
 
     private final Identity identity;
@@ -31,11 +31,13 @@ final class Upkeep {
         }
     }
 
+    /** Age is a reason too: the log cannot be trimmed past the snapshot, and both may name somebody who has left. */
     private boolean isSnapshotDue(long horizon) {
         List<Stored> replay = store.log().span().between(store.snapshotEpoch(), store.lastEntryEpoch());
         long bytes = Stored.bytes(replay);
-        boolean outgrowsTable = bytes > LOG_BYTES_PER_TABLE_BYTE * store.memoryBytes();
         return replay.size() > store.tuning().maxEntriesSinceSnapshot
-                || (outgrowsTable && (bytes > MIN_LOG_BYTES || replay.getFirst().epoch() <= horizon));
+                || bytes > Math.max(MIN_LOG_BYTES, LOG_BYTES_PER_TABLE_BYTE * store.memoryBytes())
+                || (!replay.isEmpty() && replay.getFirst().epoch() <= horizon)
+                || (store.snapshotNamesTheForgotten() && store.snapshotEpoch() <= horizon);
     }
 }

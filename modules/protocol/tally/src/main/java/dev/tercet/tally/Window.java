@@ -41,7 +41,7 @@ final class Window {
     List<Rank> top(Score score, int limit) {
         PriorityQueue<Rank> best = new PriorityQueue<>(Comparator.reverseOrder());
         for (int shard = 0; shard < Table.SHARDS; shard++) {
-            shards[shard].offer(table.shard(shard).records(), score, best, limit);
+            shards[shard].offer(table.shard(shard), since, score, best, limit);
         }
         return best.stream().sorted().toList();
     }

@@ -23,7 +23,7 @@ final class WindowShard {
 
     /** @param sign 1 as the block's epoch enters the window, -1 as it leaves */
     void add(Block block, int sign) {
-        reserve(block.firstNewcomer() + block.newcomers());
+        reserve(block.idsAfter());
         int[] ids = new int[Math.min(BATCH, block.rows())];
         char[] before = new char[ids.length];
         for (int start = 0; start < block.rows(); start += BATCH) {
@@ -51,7 +51,7 @@ final class WindowShard {
     }
 
     /** @param best holds up to {@code limit} ranks, the worst at its head */
-    void offer(Records records, Score score, PriorityQueue<Rank> best, int limit) {
+    void offer(Shard shard, long since, Score score, PriorityQueue<Rank> best, int limit) {
         long needed = best.size() < limit ? 1 : best.peek().closed();
         for (int page = 0; page < ceilings.length; page++) {
             if (ceilings[page] < needed) {
@@ -61,9 +61,9 @@ final class WindowShard {
             for (int id = page << PAGE_BITS; id < (page + 1) << PAGE_BITS; id++) {
                 long closed = closed(id);
                 highest = Math.max(highest, closed);
-                long points = closed >= needed ? score.of(closed, records, id) : 0;
+                long points = closed >= needed ? score.of(closed, shard.records(), id) : 0;
                 if (points >= needed) {
-                    keep(new Rank(records.get(id, Records.NUMBER), points), best, limit);
+                    keep(new Rank(shard.owner(id, since), points), best, limit);
                     needed = best.size() < limit ? 1 : best.peek().closed();
                 }
             }

@@ -1,5 +1,5 @@
 /**
- * After the slices: adds up their credits for each subscriber, and keeps enough history to answer at T. Read
+ * After the graphs: adds up their credits for each subscriber, and keeps enough history to answer at T. Read
  * {@code Tallies} first, then {@code Store}.
  */
 package dev.tercet.tally;

@@ -42,6 +42,7 @@ class GoldenBytesTest {
         Part part = new Part(2, 3);
         TallyCalls.Epochs epochs = new TallyCalls.Epochs(List.of(7L, 8L), 1);
         Counts counts = new Counts(5, 300);
+        Snapshot.Section section = new Snapshot.Section(1, 7, 8);
         byte[] bytes = {1, 2};
         assertThat(Stream.<Record>of(
                                 new TallyCalls.AskGlobal(part, epochs),
@@ -50,28 +51,32 @@ class GoldenBytesTest {
                                 new TallyCalls.Subscribers(List.of(List.of(counts))),
                                 new TallyCalls.AskSurges(part, epochs, 600, 20, true),
                                 new TallyCalls.Surges(List.of(List.of(new Rank(47, 4)))),
-                                new ReplicaCopy.AskTail(part, 7),
-                                new ReplicaCopy.Tail(List.of(bytes), 8, true, false),
-                                new ReplicaCopy.Piece("log/7", bytes),
-                                new ReplicaCopy.AskEntry(part, 7),
+                                new ReplicaCopy.AskEntries(part, 7),
+                                new ReplicaCopy.Tail(List.of(bytes), 8),
+                                new ReplicaCopy.AskSection(part, section, true),
+                                new ReplicaCopy.Piece(bytes, 9),
+                                new ReplicaCopy.Inventories(List.of(
+                                        new Inventory(List.of(new Inventory.Range(7, 9)), List.of(section), false))),
                                 new ReplicaCopy.AskHistory(part, 7, 9),
-                                new ReplicaCopy.Bytes(bytes))
+                                new ReplicaCopy.History(bytes))
                         .map(message ->
                                 message.getClass().getSimpleName() + " " + HEX.formatHex(Wire.encode(message)) + "\n")
                         .collect(Collectors.joining()))
                 .isEqualTo(golden("messages.hex"));
     }
 
-    /** Leaves one file of each kind: a log with a new and a returning subscriber, a snapshot, a mark and a history. */
+    /** Leaves one file of each kind: a log with a new, a returning and a leaving subscriber, a snapshot, a mark and a history. */
     private static void fill(Store store) {
         store.recover();
         store.apply(1_001, credits(0, 1, new long[] {11, 12}, new long[] {0, 0}, new int[] {1, 1}));
         store.apply(1_003, credits(1, 2, new long[] {11, 13}, new long[] {1, 1}, new int[] {1, 2}));
+        store.apply(1_004, credits(-1, -2, new long[] {13}, new long[] {-1}, new int[] {-2}));
+        store.advance(1_300);
         store.takeSnapshot();
         store.sync();
-        store.advance(1_010);
+        store.advance(1_400);
         store.sync();
-        store.saveGlobalCounts(IDENTITY.retention(1_010));
+        store.saveGlobalCounts(IDENTITY.retention(1_400));
     }
 
     private static List<byte[]> credits(long triangles, int edges, long[] numbers, long[] closed, int[] contacts) {

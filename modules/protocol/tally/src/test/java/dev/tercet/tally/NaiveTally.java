@@ -12,6 +12,7 @@ import java.util.TreeMap;
 final class NaiveTally {
     private final TreeMap<Long, List<Credits>> epochs = new TreeMap<>();
 
+    /** @param credits arrivals and departures alike */
     void add(long epoch, List<Credits> credits) {
         epochs.put(epoch, credits);
     }
@@ -28,32 +29,36 @@ final class NaiveTally {
     }
 
     List<Counts> subscribers(List<Long> numbers, long epoch) {
-        Map<Long, Counts> sums = sums(Long.MIN_VALUE, epoch);
+        Map<Long, Counts> sums = all(epoch);
         return numbers.stream()
                 .map(number -> sums.getOrDefault(number, Counts.ZERO))
                 .toList();
     }
 
+    Map<Long, Counts> all(long epoch) {
+        Map<Long, Counts> sums = new TreeMap<>();
+        for (Credits credits : between(Long.MIN_VALUE, epoch)) {
+            for (int i = 0; i < credits.size(); i++) {
+                sums.merge(
+                        credits.subscribers()[i], new Counts(credits.closed()[i], credits.contacts()[i]), Counts::plus);
+            }
+        }
+        return sums;
+    }
+
     List<Rank> top(long since, long through, int limit) {
-        return sums(since, through).entrySet().stream()
-                .map(sum -> new Rank(sum.getKey(), sum.getValue().triangles()))
+        Map<Long, Long> closed = new HashMap<>();
+        for (Credits credits : between(since, through)) {
+            for (int i = 0; i < credits.size(); i++) {
+                closed.merge(credits.subscribers()[i], Math.max(0, credits.closed()[i]), Long::sum);
+            }
+        }
+        return closed.entrySet().stream()
+                .map(sum -> new Rank(sum.getKey(), sum.getValue()))
                 .filter(rank -> rank.closed() > 0)
                 .sorted(Comparator.comparingLong(Rank::closed).reversed().thenComparingLong(Rank::subscriber))
                 .limit(limit)
                 .toList();
-    }
-
-    private Map<Long, Counts> sums(long since, long through) {
-        Map<Long, Counts> sums = new HashMap<>();
-        for (Credits credits : between(since, through)) {
-            for (int i = 0; i < credits.size(); i++) {
-                sums.merge(
-                        credits.subscribers()[i],
-                        new Counts(credits.closed()[i], credits.contacts()[i]),
-                        (a, b) -> new Counts(a.triangles() + b.triangles(), a.edges() + b.edges()));
-            }
-        }
-        return sums;
     }
 
     private List<Credits> between(long since, long through) {

@@ -7,7 +7,7 @@ import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 
-/** A cluster whose only tally keeps every subscriber. */
+/** A cluster whose only tally keeps every subscriber whose number begins with 1. */
 final class OneTally {
     static final Part PART = new Part(0, 0);
     static final long ORIGIN = 1_000;
@@ -20,7 +20,10 @@ final class OneTally {
         return new Identity(PART, folder, 5, ORIGIN, new Settings(null, null, null, historyS, null));
     }
 
+    /** The credits are departures if they take edges away. */
     static byte[] encode(Credits credits) {
-        return CODEC.encode(credits);
+        boolean depart = credits.edges() < 0;
+        return CODEC.split(depart ? Credits.NONE : credits, depart ? credits : Credits.NONE)
+                .getFirst();
     }
 }

@@ -6,16 +6,16 @@ import dev.tercet.model.offheap.NativePool;
 import org.junit.jupiter.api.Test;
 
 class ShardTest {
-    /** One of 64 shards of a tally with 1.09 billion subscribers. It takes about 700 MB off the heap. */
+    /** One of 16 shards of a tally with 272 million subscribers. It takes about 700 MB off the heap. */
     @Test
     void idsDoNotEndAtTwentyFourBits() {
         int subscribers = 17_000_000;
         try (NativePool memory = new NativePool()) {
             Shard shard = new Shard(memory, 5, Table.SHARDS);
             for (int id = 0; id < subscribers; id++) {
-                shard.records().add(number(id));
+                shard.records().credit(shard.records().add(number(id)), 1, 0, 1);
             }
-            shard.indexNewRecords();
+            shard.finishLoading(0);
 
             for (int id = subscribers - 1; id >= 0; id -= 997) {
                 assertThat(shard.find(number(id))).isEqualTo(id);

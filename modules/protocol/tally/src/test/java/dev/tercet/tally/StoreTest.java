@@ -8,13 +8,13 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Credits;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 /** Holds a store to {@link NaiveTally} while it applies, snapshots, trims and is asked, all at once. */
 class StoreTest {
     private static final Identity IDENTITY = OneTally.identity("tally", 8);
+    private static final long LINGER = IDENTITY.lingerEpochs();
 
     @Property(tries = 25, shrinking = ShrinkingMode.OFF)
     void isExactAtEveryEpochThroughPowerLoss(@ForAll long seed) {
@@ -75,7 +76,7 @@ class StoreTest {
         try (Run run = new Run(1, 50, 10)) {
             run.boot();
             run.work(5);
-            run.idle(10);
+            run.idle(10 * LINGER);
             long bytes = run.machine.fileBytes();
             run.idle(1_000_000);
             long reached = run.store.applied();
@@ -120,7 +121,7 @@ class StoreTest {
             world = new World(seed, Topologies.of(2, 1));
             machine = world.machine("a-1");
             random = new SplittableRandom(seed);
-            numbers = random.longs(1, Numbers.MAX + 1)
+            numbers = LongStream.generate(() -> Long.parseLong("1" + random.nextLong(1L << random.nextInt(20, 46))))
                     .distinct()
                     .limit(subscribers)
                     .toArray();
@@ -180,20 +181,52 @@ class StoreTest {
                 store.sync();
                 store.advance(store.applied() + epochs);
                 store.sync();
+                store.sync();
             });
         }
 
         /** Repeats what a crash has undone before it makes up anything new. */
         void applyNext() {
             if (naive.after(store.applied()).isEmpty()) {
-                long gap = random.nextInt(30) == 0 ? Block.MAX_BACK + random.nextInt(-3, 3) : 1 + random.nextInt(2);
-                naive.add(store.applied() + gap, List.of(credits(), credits()));
+                naive.add(store.applied() + gap(), List.of(departures(), credits(), credits()));
             }
             var next = naive.after(store.applied()).firstEntry();
             scheduler.sleep(random.nextInt(10));
             store.apply(
                     next.getKey(),
                     next.getValue().stream().map(OneTally::encode).toList());
+        }
+
+        /** Some gaps are about as long as a subscriber lingers, or as a back pointer reaches. */
+        private long gap() {
+            return switch (random.nextInt(40)) {
+                case 0 -> Block.MAX_BACK + random.nextInt(-3, 3);
+                case 1, 2 -> LINGER + random.nextInt(-8, 3);
+                default -> 1 + random.nextInt(2);
+            };
+        }
+
+        /** Some subscribers lose all that they have, and others half. */
+        private Credits departures() {
+            var leaving = naive.all(store.applied()).entrySet().stream()
+                    .filter(_ -> random.nextInt(numbers.length) < Math.min(rowsPerSlice, numbers.length / 4 + 1))
+                    .map(row -> Map.entry(row.getKey(), random.nextBoolean() ? row.getValue() : half(row.getValue())))
+                    .toList();
+            return new Credits(
+                    0,
+                    -1,
+                    leaving.size(),
+                    leaving.stream().mapToLong(Map.Entry::getKey).toArray(),
+                    leaving.stream()
+                            .mapToLong(row -> -row.getValue().triangles())
+                            .toArray(),
+                    leaving.stream()
+                            .mapToInt(row -> (int) -row.getValue().edges())
+                            .toArray());
+        }
+
+        private static Counts half(Counts counts) {
+            return new Counts(counts.triangles() / 2, counts.edges() / 2);
         }
 
         void sync() {
@@ -228,7 +261,7 @@ class StoreTest {
                             .map(epoch -> naive.subscribers(asked, epoch))
                             .toList());
 
-            long length = List.of(1L, 10L, 40L, Block.MAX_BACK + 20).get(random.nextInt(4));
+            long length = List.of(1L, 10L, 40L, LINGER).get(random.nextInt(4));
             int limit = 1 << random.nextInt(8);
             long end = Math.max(OneTally.ORIGIN, store.applied() - random.nextInt(20));
             assertThat(ranker.top(length, limit, List.of(end - 1, end)))
@@ -250,7 +283,12 @@ class StoreTest {
                     .toArray();
             int[] contacts = random.ints(subscribers.length, 0, 5).toArray();
             return new Credits(
-                    random.nextLong(1L << 40), random.nextInt(100), subscribers.length, subscribers, closed, contacts);
+                    random.nextLong(1L << 40),
+                    1 + random.nextInt(100),
+                    subscribers.length,
+                    subscribers,
+                    closed,
+                    contacts);
         }
 
         @Override

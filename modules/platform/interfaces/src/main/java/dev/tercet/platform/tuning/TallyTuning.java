@@ -2,7 +2,7 @@ package dev.tercet.platform.tuning;
 
 /** Totals, their history and their files. */
 public final class TallyTuning extends DerivedSection {
-    /** How often a tally syncs, trims and retries after a failure. Slices keep the credits that are not yet synced. */
+    /** How often a tally syncs, trims and retries after a failure. Graphs keep the credits that are not yet synced. */
     public final long maintenanceMillis = vary(1_000, 500, 1_500);
 
     /** The most credits or log entries that are fetched, applied or scrubbed in one step. It bounds the heap they take. */
@@ -35,22 +35,21 @@ public final class TallyTuning extends DerivedSection {
     /** How long a call from one tally to another may take. It is repeated if it fails. */
     public final long callTimeoutMillis = deadlines.freshMillis / 3;
 
-    /** A full copy starts again from nothing, so it is given up only after twice that silence. */
-    public final long copySilenceMillis = 2 * callTimeoutMillis;
+    /** The most that one replica sends to another in one message, so that even a slow link is never silent for long. */
+    public final int copyBytes = shrink(256 << 10, 500);
 
-    /** When both replicas lack credits, a slice that has just restarted gets this long to supply them before a recount. */
-    public final long sliceGraceMillis = deadlines.lateMillis;
+    /** A replica that gets no credits for this long, and needs some that may have been dropped, turns to the others. */
+    public final long creditsLateMillis = deadlines.lateMillis / 3;
 
-    /** A replica that is down gets this long to come back before a recount, which costs far more than a restart. */
-    public final long replicaGraceMillis = 20_000;
+    /** A replica that nobody could help for this long says so. Nodes that are merely restarting take less. */
+    public final long stuckMillis = deadlines.freshMillis / 3;
+
+    /** How often a tally in which nothing changes notes that on disk. Logs that are kept meanwhile hold nothing. */
+    public final long quietMarkMillis = vary(5_000, 1_000, 5_000);
 
     TallyTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder("only a replica that is nearly there is waited for", catchUpWaitMillis, farBehindMillis);
-        requireOrder(
-                "a recount waits for a retry, and longer for a restart",
-                deadlines.retryMillis,
-                sliceGraceMillis,
-                replicaGraceMillis);
+        requireOrder("a replica is stuck only after a retry", creditsLateMillis + maintenanceMillis, stuckMillis);
     }
 }

@@ -1,0 +1,90 @@
+package dev.tercet.tally;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Fills a replica's empty folder by a {@link CopyPlan}. Each piece comes from the first replica that can supply it. */
+final class Copier {
+    private final Scheduler scheduler;
+    private final Disk disk;
+    private final Identity identity;
+    private final OtherTallies others;
+    private final FullDisk fullDisk;
+    private final CopyPlan plan;
+    private final ChangeLog log;
+
+    Copier(Platform platform, Identity identity, OtherTallies others, CopyPlan plan) {
+        this.scheduler = platform.scheduler();
+        this.disk = platform.disk();
+        this.identity = identity;
+        this.others = others;
+        this.fullDisk = new FullDisk(platform);
+        this.plan = plan;
+        this.log = new ChangeLog(platform, identity, plan.log().after());
+    }
+
+    /** The snapshot gets its name last, so that half a copy never loads. Fails if no replica has some piece. */
+    void run() {
+        String draft = identity.tablePath(Store.NEW_SNAPSHOT);
+        try (log;
+                Disk.File snapshot = scheduler.offload(() -> disk.open(draft))) {
+            // The oldest entries come first, because their sources are about to drop them.
+            copyLog(plan.log().through());
+            long ended = 0;
+            for (List<CopyPlan.Offer> offers : plan.byShard()) {
+                ended = Math.max(ended, copySection(offers, snapshot));
+            }
+            copyLog(ended);
+            log.sync();
+            scheduler.offload(snapshot::sync);
+        }
+        scheduler.offload(() -> disk.rename(draft, identity.tablePath(Store.SNAPSHOT)));
+    }
+
+    private void copyLog(long through) {
+        for (long last; (last = log.span().lastEpoch()) < through; ) {
+            long after = last;
+            if (others.replicas().stream().noneMatch(node -> copyEntries(node, after))) {
+                throw new TercetException(ErrorCode.NOT_READY, "no replica has the entry after epoch " + after);
+            }
+        }
+    }
+
+    private boolean copyEntries(String node, long after) {
+        others.entries(node, after, tail -> {
+            for (byte[] bytes : tail.entries()) {
+                fullDisk.retry(() -> log.publish(log.write(bytes)));
+            }
+            return true;
+        });
+        return log.span().lastEpoch() > after;
+    }
+
+    /** Returns the epoch at which the section ended. */
+    private long copySection(List<CopyPlan.Offer> offers, Disk.File snapshot) {
+        long start = scheduler.offload(snapshot::size);
+        for (CopyPlan.Offer offer : offers) {
+            OptionalLong ended = others.section(offer, bytes -> append(snapshot, bytes));
+            if (ended.isPresent()) {
+                return ended.getAsLong();
+            }
+            scheduler.offload(() -> snapshot.truncate(start));
+        }
+        throw new TercetException(ErrorCode.NOT_READY, "no replica has a shard of the table any more");
+    }
+
+    private void append(Disk.File snapshot, byte[] bytes) {
+        long size = scheduler.offload(snapshot::size);
+        fullDisk.retry(() -> scheduler.offload(() -> {
+            if (snapshot.size() > size) {
+                snapshot.truncate(size);
+            }
+            snapshot.append(bytes, 0, bytes.length);
+        }));
+    }
+}

@@ -1,0 +1,189 @@
+package dev.tercet.tally;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import dev.tercet.model.Numbers;
+import dev.tercet.model.offheap.NativePool;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/**
+ * An open-addressed table from a subscriber's number to its id in the {@link Records}.
+ *
+ * <pre>
+ * slot = tag | id + 1, or 0 if free      (32 bits)
+ * </pre>
+ *
+ * The id takes as many bits as the number of slots needs. The rest is a tag from the number's hash, which spares most
+ * reads of a record that would not match. So a shard has room for 805 million subscribers or more, and a tally for 12
+ * billion.
+ */
+final class Index {
+    /** Lookups go in batches of this size, first all the slots and then all the records, so that cache misses overlap. */
+    static final int BATCH = 128;
+
+    private final NativePool memory;
+    private final Records records;
+    private final long seed;
+    private MemorySegment cells;
+    private int slots;
+    private int idMask;
+
+    /** @param slots differs from shard to shard, so that they do not all double in the same epoch */
+    Index(NativePool memory, Records records, long seed, int slots) {
+        this.memory = memory;
+        this.records = records;
+        this.seed = seed;
+        this.slots = slots;
+        this.idMask = maskFor(slots);
+        cells = memory.allocate(bytes());
+    }
+
+    long bytes() {
+        return (long) slots * Integer.BYTES;
+    }
+
+    /** The subscriber's id, or -1. */
+    int find(long number) {
+        return idIn(cell(slotOf(number)));
+    }
+
+    int[] findAll(long[] numbers, int size) {
+        int[] ids = new int[size];
+        long[] seen = new long[Math.min(BATCH, size)];
+        for (int start = 0; start < size; start += BATCH) {
+            int end = Math.min(size, start + BATCH);
+            for (int i = start; i < end; i++) {
+                ids[i] = cell(home(Numbers.hash(numbers[i], seed)));
+            }
+            for (int i = start; i < end; i++) {
+                ids[i] = ids[i] == 0 ? -1 : likelyId(numbers[i]);
+            }
+            for (int i = start; i < end; i++) {
+                seen[i - start] = ids[i] < 0 ? numbers[i] : records.get(ids[i], Records.NUMBER);
+            }
+            for (int i = start; i < end; i++) {
+                if (seen[i - start] != numbers[i]) {
+                    ids[i] = find(numbers[i]);
+                }
+            }
+        }
+        return ids;
+    }
+
+    /** Makes records findable that have just been given their numbers. */
+    void add(int[] ids) {
+        if (isCrowded()) {
+            rebuild();
+        } else {
+            link(Arrays.stream(ids));
+        }
+    }
+
+    /** Makes all records findable, and nothing else. */
+    void rebuild() {
+        while (isCrowded()) {
+            slots = Math.multiplyExact(slots, 2);
+        }
+        idMask = maskFor(slots);
+        memory.free(cells);
+        cells = memory.allocate(bytes());
+        link(IntStream.range(0, records.size()).filter(id -> records.get(id, Records.NUMBER) != Records.VACANT));
+    }
+
+    /** Later cells of the same run move up into the gap, so that no search ends too early. */
+    void remove(long number) {
+        int gap = slotOf(number);
+        for (int slot = next(gap); cell(slot) != 0; slot = next(slot)) {
+            int home = home(hashOf(idIn(cell(slot))));
+            if (Math.floorMod(slot - home, slots) >= Math.floorMod(slot - gap, slots)) {
+                cells.setAtIndex(JAVA_INT, gap, cell(slot));
+                gap = slot;
+            }
+        }
+        cells.setAtIndex(JAVA_INT, gap, 0);
+    }
+
+    private boolean isCrowded() {
+        return records.size() > slots - slots / 4;
+    }
+
+    /** The slot that has the number, or else the free one at which the search for it ends. */
+    private int slotOf(long number) {
+        long hash = Numbers.hash(number, seed);
+        for (int slot = home(hash); ; slot = next(slot)) {
+            int cell = cell(slot);
+            if (cell == 0 || (isTagged(cell, hash) && records.get(idIn(cell), Records.NUMBER) == number)) {
+                return slot;
+            }
+        }
+    }
+
+    /** Like {@link #find}, but trusts the tag, and so touches no record. */
+    private int likelyId(long number) {
+        long hash = Numbers.hash(number, seed);
+        for (int slot = home(hash); ; slot = next(slot)) {
+            int cell = cell(slot);
+            if (cell == 0 || isTagged(cell, hash)) {
+                return idIn(cell);
+            }
+        }
+    }
+
+    private void link(IntStream all) {
+        int[] ids = new int[BATCH];
+        long[] hashes = new long[BATCH];
+        int[] found = new int[BATCH];
+        for (var left = all.iterator(); left.hasNext(); ) {
+            int count = 0;
+            for (; count < BATCH && left.hasNext(); count++) {
+                ids[count] = left.nextInt();
+                hashes[count] = hashOf(ids[count]);
+            }
+            for (int i = 0; i < count; i++) {
+                found[i] = cell(home(hashes[i]));
+            }
+            for (int i = 0; i < count; i++) {
+                int slot = found[i] == 0 ? home(hashes[i]) : next(home(hashes[i]));
+                while (cell(slot) != 0) {
+                    slot = next(slot);
+                }
+                cells.setAtIndex(JAVA_INT, slot, tag(hashes[i]) | (ids[i] + 1));
+            }
+        }
+    }
+
+    private long hashOf(int id) {
+        return Numbers.hash(records.get(id, Records.NUMBER), seed);
+    }
+
+    private int cell(int slot) {
+        return cells.getAtIndex(JAVA_INT, slot);
+    }
+
+    private int home(long hash) {
+        return (int) ((hash & 0xffffffffL) * slots >>> 32);
+    }
+
+    private int next(int slot) {
+        return slot + 1 == slots ? 0 : slot + 1;
+    }
+
+    private static int maskFor(int slots) {
+        return -1 >>> Integer.numberOfLeadingZeros(slots);
+    }
+
+    /** The hash's lowest 32 bits choose the slot and its highest few the shard, so the tag takes those in between. */
+    private int tag(long hash) {
+        return Integer.reverse((int) (hash >>> 32)) & ~idMask;
+    }
+
+    private boolean isTagged(int cell, long hash) {
+        return (cell & ~idMask) == tag(hash);
+    }
+
+    private int idIn(int cell) {
+        return (cell & idMask) - 1;
+    }
+}

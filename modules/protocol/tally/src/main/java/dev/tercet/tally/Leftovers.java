@@ -1,0 +1,126 @@
+package dev.tercet.tally;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Offers what is intact in the files that were {@link SetAside}, to this replica and the others. So replicas that are
+ * all damaged, in different places, can put a whole tally together again.
+ */
+final class Leftovers {
+    private record Place<T>(String path, Salvage.Piece<T> piece) {}
+
+    private final Scheduler scheduler;
+    private final Disk disk;
+    private final Identity identity;
+    private final int copyBytes;
+    private final Mutex mutex;
+    private final Map<String, Salvage> byPath = new TreeMap<>();
+
+    /** By the epoch of the entry before. */
+    private final Map<Long, Place<Entry>> entries = new TreeMap<>();
+
+    Leftovers(Platform platform, Identity identity) {
+        this.scheduler = platform.scheduler();
+        this.disk = platform.disk();
+        this.identity = identity;
+        this.copyBytes = platform.tuning().tally().copyBytes;
+        this.mutex = new Mutex(scheduler);
+    }
+
+    Inventory inventory() {
+        return reading(() -> new Inventory(
+                Inventory.Range.join(entries.values().stream().map(place -> Inventory.Range.of(place.piece.value()))),
+                sections().map(place -> place.piece.value()).toList(),
+                false));
+    }
+
+    /** The next few entries that follow the one at this epoch without a gap. */
+    List<byte[]> entriesAfter(long epoch) {
+        return reading(() -> {
+            List<byte[]> found = new ArrayList<>();
+            long bytes = 0;
+            for (Place<Entry> next = entries.get(epoch); next != null && bytes < copyBytes; ) {
+                try (Disk.File file = disk.open(next.path)) {
+                    found.add(Salvage.readEntry(file, next.piece.offset()));
+                } catch (TercetException damagedSince) {
+                    byPath.remove(next.path);
+                    break;
+                }
+                bytes += next.piece.bytes();
+                next = entries.get(next.piece.value().epoch());
+            }
+            return found;
+        });
+    }
+
+    void send(Snapshot.Section section, Consumer<byte[]> out) {
+        Place<Snapshot.Section> place = reading(() -> sections()
+                .filter(candidate -> candidate.piece.value().equals(section))
+                .findFirst()
+                .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, "that section is no longer here")));
+        try (Disk.File file = scheduler.offload(() -> disk.open(place.path))) {
+            long end = place.piece.offset() + place.piece.bytes();
+            for (long next = place.piece.offset(); next < end; next += copyBytes) {
+                long offset = next;
+                out.accept(scheduler.offload(() -> file.read(offset, (int) Math.min(copyBytes, end - offset))));
+            }
+            scheduler.offload(() -> Snapshot.skip(new Frames(file, place.piece.offset())));
+        } catch (TercetException e) {
+            mutex.run(() -> byPath.remove(place.path));
+            throw e;
+        }
+    }
+
+    List<String> paths() {
+        return scheduler.offload(() -> SetAside.paths(disk, identity));
+    }
+
+    /** May be called only while good copies are durable at two sites. */
+    void discard(List<String> paths) {
+        mutex.run(() -> scheduler.offload(() -> {
+            paths.forEach(disk::delete);
+            byPath.clear();
+            entries.clear();
+        }));
+    }
+
+    private Stream<Place<Snapshot.Section>> sections() {
+        return byPath.entrySet().stream()
+                .flatMap(file -> file.getValue().sections().stream().map(piece -> new Place<>(file.getKey(), piece)));
+    }
+
+    /** Each file is searched once, when it is first needed. */
+    private <T> T reading(Supplier<T> read) {
+        return mutex.get(() -> scheduler.offload(() -> {
+            List<String> unread = SetAside.paths(disk, identity).stream()
+                    .filter(path -> !byPath.containsKey(path))
+                    .toList();
+            if (!unread.isEmpty()) {
+                unread.forEach(path -> byPath.put(path, search(path)));
+                entries.clear();
+                byPath.forEach((path, salvage) -> salvage.entries()
+                        .forEach(piece -> entries.put(piece.value().previous(), new Place<>(path, piece))));
+            }
+            return read.get();
+        }));
+    }
+
+    private Salvage search(String path) {
+        try (Disk.File file = disk.open(path)) {
+            return path.startsWith(identity.tablePath(Store.SNAPSHOT))
+                    ? Salvage.ofSnapshot(file)
+                    : Salvage.ofLog(file, 0);
+        }
+    }
+}
