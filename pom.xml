@@ -23,6 +23,7 @@
     <module>modules/protocol/feed</module>
     <module>modules/protocol/ingest</module>
     <module>modules/protocol/shard-store</module>
+    <module>modules/protocol/closing</module>
     <module>modules/protocol/tally</module>
     <module>modules/protocol/query</module>
     <module>modules/protocol/engine</module>
@@ -168,6 +169,11 @@
       <dependency>
         <groupId>dev.tercet</groupId>
         <artifactId>tercet-shard-store</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tercet</groupId>
+        <artifactId>tercet-closing</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

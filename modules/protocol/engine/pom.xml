@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>dev.tercet</groupId>
+      <artifactId>tercet-closing</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
       <artifactId>tercet-query</artifactId>
     </dependency>
     <dependency>

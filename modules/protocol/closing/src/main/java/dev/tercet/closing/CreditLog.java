@@ -1,0 +1,85 @@
+package dev.tercet.closing;
+
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.feed.Chunk;
+import dev.tercet.feed.EpochBuffer;
+import dev.tercet.feed.FeedSource;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Sections;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.ClosingTuning;
+
+/**
+ * A part's credits, until every tally has them on disk at two sites. They are normally all in memory. While a site is
+ * away, they pile up in {@link CreditFiles}.
+ *
+ * <p>Nothing here has to survive a crash. The lanes keep the same epochs, so lost credits can be computed again.
+ */
+final class CreditLog implements FeedSource {
+    private final ClusterState state;
+    private final ClosingTuning tuning;
+    private final EpochBuffer recent;
+    private final CreditFiles older;
+
+    CreditLog(Platform platform, ClusterState state, CreditFiles older) {
+        this.state = state;
+        this.tuning = platform.tuning().closing();
+        this.recent = new EpochBuffer(platform, state.record().firstEpoch());
+        this.older = older;
+    }
+
+    /** Must come before any other call. */
+    void open() {
+        recent.dropThrough(older.open(state.progress().archived()));
+    }
+
+    long through() {
+        return recent.through();
+    }
+
+    /** Skips the epochs that the log already has. After DISK_FULL nothing has changed. */
+    void append(Chunk chunk) {
+        dropThrough(state.progress().archived());
+        boolean haveWaited = through() - recent.start() > state.record().epochs(tuning.creditMemoryMillis);
+        if (recent.bytes() > tuning.creditMemoryBytes || haveWaited) {
+            spill();
+        }
+        long had = through();
+        recent.append(new Chunk(
+                chunk.through(),
+                chunk.items().stream().filter(item -> item.epoch() > had).toList()));
+    }
+
+    /** Lets the epochs through this one go. It may lie beyond the end. */
+    void dropThrough(long epoch) {
+        recent.dropThrough(epoch);
+        older.dropThrough(epoch);
+    }
+
+    @Override
+    public Chunk read(long after, long tags, int referencesFor) {
+        if (after < recent.start()) {
+            return older.read(after).select(tags);
+        }
+        try {
+            return recent.read(after, tags, referencesFor);
+        } catch (TercetException leftMemoryMeanwhile) {
+            return Chunk.empty(after);
+        }
+    }
+
+    private void spill() {
+        try {
+            while (recent.start() < through()) {
+                Chunk chunk = recent.read(recent.start(), Sections.ALL, NO_SITE);
+                older.append(recent.start(), chunk);
+                recent.dropThrough(chunk.through());
+            }
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.DISK_FULL || recent.bytes() > tuning.creditMemoryBytes) {
+                throw e;
+            }
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tercet.closing;
+
+import dev.tercet.graph.HalfEpoch;
+import dev.tercet.graph.Message;
+import dev.tercet.graph.Pass;
+import dev.tercet.graph.ShardGroup;
+import dev.tercet.model.CreditCodec;
+import dev.tercet.model.Credits;
+import dev.tercet.model.Edges;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.store.PartStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one part through one epoch, in step with the duty's other parts. */
+final class EpochCloser {
+    /** What one step of a pass leaves: either messages to send, or the outcome. */
+    private record Step(Pass pass, List<Message> messages, List<byte[]> encoded, Pass.@Nullable Outcome outcome) {}
+
+    private final Scheduler scheduler;
+    private final PartStore store;
+    private final Exchange exchange;
+    private final CreditCodec codec;
+    private final int index;
+    private final long epoch;
+    private int rounds;
+
+    EpochCloser(Scheduler scheduler, PartStore store, Exchange exchange, CreditCodec codec, int index, long epoch) {
+        this.scheduler = scheduler;
+        this.store = store;
+        this.exchange = exchange;
+        this.codec = codec;
+        this.index = index;
+        this.epoch = epoch;
+    }
+
+    /**
+     * Stages the epoch's changes in the store, and returns the whole duty's credits for this part's subscribers.
+     *
+     * @param shares this part's records, as the {@link Dealer} of each lane packed them
+     */
+    byte[] close(List<byte[]> shares) {
+        Pass.Outcome arrivals = run(HalfEpoch.arrivalsOf(epoch), _ -> Dealer.unpack(shares));
+        List<byte[]> own = scheduler.offload(() -> codec.split(arrivals.credits(), Credits.NONE));
+        List<byte[]> all = exchange.swap(Round.lastOf(epoch), own);
+        store.stage(arrivals.changes());
+        return scheduler.offload(() -> codec.sum(all));
+    }
+
+    private Pass.Outcome run(HalfEpoch half, Function<ShardGroup, Edges> edges) {
+        Step step = store.compute(group -> {
+            Pass pass = group.begin(half);
+            return step(pass, pass.deduplicate(edges.apply(group)));
+        });
+        while (step.outcome == null) {
+            Step sent = step;
+            List<byte[]> received = exchange.swap(new Round(epoch, rounds++), sent.encoded);
+            step = store.compute(_ -> step(sent.pass, sent.pass.exchange(decode(received, sent.messages))));
+        }
+        return step.outcome;
+    }
+
+    /** A part's message to itself is never encoded. */
+    private Step step(Pass pass, List<Message> messages) {
+        List<byte[]> encoded = new ArrayList<>(messages.size());
+        for (int receiver = 0; receiver < messages.size(); receiver++) {
+            encoded.add(receiver == index ? new byte[0] : messages.get(receiver).encode());
+        }
+        return new Step(pass, messages, encoded, messages.isEmpty() ? pass.finish() : null);
+    }
+
+    private List<Message> decode(List<byte[]> received, List<Message> sent) {
+        List<Message> inbox = new ArrayList<>(received.size());
+        for (int sender = 0; sender < received.size(); sender++) {
+            inbox.add(sender == index ? sent.get(index) : Message.decode(received.get(sender)));
+        }
+        return inbox;
+    }
+}

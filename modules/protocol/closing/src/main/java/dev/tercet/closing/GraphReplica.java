@@ -1,0 +1,183 @@
+package dev.tercet.closing;
+
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.GraphReport;
+import dev.tercet.cluster.GraphReport.State;
+import dev.tercet.cluster.HostedParts;
+import dev.tercet.feed.FeedId;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Numbers;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Scope;
+import dev.tercet.store.PartStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica of a part's graph. It leads or follows, as the {@link Election} says, and reports one of three states:
+ *
+ * <pre>
+ * LOADING      some shard is not loaded yet, or is being repaired
+ * CATCHING_UP  it is too far behind to lead, or its last attempt has just failed
+ * READY        it leads, or could
+ * </pre>
+ */
+final class GraphReplica implements HostedParts.Replica {
+    private static final Logger LOG = LoggerFactory.getLogger(GraphReplica.class);
+
+    private final Surroundings node;
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final ClusterState state;
+    private final Part part;
+    private final Scope scope;
+    private final String folder;
+    private final PartStore store;
+    private final CreditFiles creditFiles;
+    private final CreditLog credits;
+    private final Leader leader;
+    private final Election election;
+    private final Readiness readiness;
+    private State reported = State.LOADING;
+    private boolean isResting;
+
+    /** The team in which this replica should lead. It is empty if the replica should follow. */
+    private List<String> team = List.of();
+
+    GraphReplica(Surroundings node, Part part, Scope scope, String folder, PartStore store) {
+        this.node = node;
+        this.platform = node.platform();
+        this.scheduler = platform.scheduler();
+        this.state = node.state();
+        this.part = part;
+        this.scope = scope;
+        this.folder = folder;
+        this.store = store;
+        int salt = Long.hashCode(
+                Numbers.hash(~(part.duty() << 16 | part.index()), state.record().seed()));
+        this.creditFiles = new CreditFiles(platform, folder + "/credits", salt);
+        this.credits = new CreditLog(platform, state, creditFiles);
+        this.leader = new Leader(node, part, scope, store, credits);
+        this.election = new Election(state, node.peers(), part);
+        this.readiness = new Readiness(scheduler, platform.tuning().closing());
+    }
+
+    @Override
+    public void run() {
+        credits.open();
+        node.feeds().offer(scope, FeedId.credits(part), credits);
+        scope.spawn("role of " + folder, this::keepChoosingRole);
+        while (!creditFiles.isDamaged()) {
+            try {
+                store.makeWhole();
+                leadOrFollow();
+            } catch (TercetException e) {
+                rest(e);
+            }
+        }
+        creditFiles.delete();
+        throw new TercetException(ErrorCode.CORRUPT, "its credits were damaged, and will be fetched or computed again");
+    }
+
+    @Override
+    public void release() {
+        store.close();
+    }
+
+    PartStore store() {
+        return store;
+    }
+
+    Leader leader() {
+        return leader;
+    }
+
+    GraphReport report() {
+        return new GraphReport(
+                part,
+                reported,
+                store.logged(),
+                credits.through(),
+                store.durable(),
+                store.memoryBytes(),
+                store.diskBytes(),
+                store.missingBytes(),
+                leader.work());
+    }
+
+    private void leadOrFollow() {
+        if (team.isEmpty()) {
+            follow();
+        } else {
+            platform.counters().increment(Counter.GRAPH_LEADER_STARTS);
+            leader.run(team);
+        }
+    }
+
+    private void follow() {
+        CompletableFuture<Void> failed = new CompletableFuture<>();
+        BooleanSupplier goOn = () -> team.isEmpty() && !failed.isDone() && !creditFiles.isDamaged();
+        CompletableFuture<Void> copied = new CompletableFuture<>();
+        scope.spawn("follow credits of " + folder, () -> {
+            try {
+                new CreditFollower(node, part, scope, credits).run(goOn);
+            } catch (TercetException e) {
+                failed.completeExceptionally(e);
+            }
+            copied.complete(null);
+        });
+        try {
+            store.follow(goOn);
+        } finally {
+            // Only one task at a time may append credits, so this one must have ended before any other role begins.
+            failed.complete(null);
+            scheduler.await(copied);
+        }
+        scheduler.await(failed);
+    }
+
+    /** Stands aside for a moment, so that another replica takes over from one whose disk is full or damaged. */
+    private void rest(TercetException cause) {
+        if (cause.code() == ErrorCode.TRIMMED) {
+            LOG.debug("{} has been left behind: {}", folder, cause.getMessage());
+        } else {
+            LOG.warn("{} stands aside: {}", folder, cause.getMessage());
+        }
+        isResting = true;
+        scheduler.sleep(platform.tuning().closing().restMillis);
+        isResting = false;
+    }
+
+    private void keepChoosingRole() {
+        while (true) {
+            reported = currentState();
+            List<String> elected = reported == State.READY ? election.team() : List.of();
+            boolean leads = !elected.isEmpty() && elected.get(part.index()).equals(state.self());
+            List<String> next = leads ? elected : List.of();
+            if (!next.equals(team)) {
+                team = next;
+                leader.stop();
+            }
+            scheduler.sleep(platform.tuning().deadlines().pollMillis);
+        }
+    }
+
+    private State currentState() {
+        if (!store.isWhole()) {
+            return State.LOADING;
+        }
+        long applied = Math.min(store.logged(), credits.through());
+        boolean isNear = readiness.isReady(election.behindMillis(applied), !election.hasOtherReadyReplicaHere());
+        boolean canCompute = applied >= state.progress().archived() && !isResting && !creditFiles.isDamaged();
+        // A node that has just started has not heard yet how far the others are. One that was ready stays so.
+        boolean knowsOthers = reported == State.READY || node.peers().isSettled();
+        return isNear && canCompute && knowsOthers ? State.READY : State.CATCHING_UP;
+    }
+}

@@ -1,0 +1,189 @@
+package dev.tercet.closing;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.feed.Chunk;
+import dev.tercet.feed.FeedId;
+import dev.tercet.feed.Feeds;
+import dev.tercet.feed.Merge;
+import dev.tercet.feed.Share;
+import dev.tercet.model.CreditCodec;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Part;
+import dev.tercet.model.Regions;
+import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scope;
+import dev.tercet.platform.Signal;
+import dev.tercet.store.PartStore;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a part's epochs from the lanes, together with its <i>team</i>: the leaders of the duty's other parts at this
+ * site.
+ *
+ * <p>Messages, changes and credits all follow from the lanes alone. So it needs no term or lock: two leaders of one part
+ * send the same bytes, and an epoch that is computed again gives what the logs already hold.
+ *
+ * <p>Each leader starts where its own logs end. One that is asked for the messages of an earlier epoch <i>rewinds</i> its
+ * shards to there, so the team ends up starting from its slowest member.
+ */
+final class Leader {
+    private final Platform platform;
+    private final ClusterState state;
+    private final Network network;
+    private final Feeds feeds;
+    private final Part part;
+    private final Scope scope;
+    private final PartStore store;
+    private final CreditLog credits;
+    private final CreditCodec codec;
+    private final Signal started;
+
+    /** Empty while this replica does not lead. */
+    private List<String> team = List.of();
+
+    private @Nullable Exchange exchange;
+    private long start;
+    private long work;
+
+    Leader(Surroundings node, Part part, Scope scope, PartStore store, CreditLog credits) {
+        this.platform = node.platform();
+        this.state = node.state();
+        this.network = node.network();
+        this.feeds = node.feeds();
+        this.part = part;
+        this.scope = scope;
+        this.store = store;
+        this.credits = credits;
+        ClusterRecord record = state.record();
+        this.codec =
+                new CreditCodec(state.homes(), record.seed(), record.settings().parts());
+        this.started = new Signal(platform.scheduler());
+    }
+
+    /** Returns after {@link #stop}. Fails with TRIMMED if the others have left this team so far behind that lanes are gone. */
+    void run(List<String> members) {
+        team = members;
+        start = Math.min(store.logged(), credits.through());
+        try {
+            while (!team.isEmpty()) {
+                long from = start;
+                store.seek(from);
+                if (!team.isEmpty() && start == from) {
+                    computeFromPosition();
+                }
+            }
+        } finally {
+            team = List.of();
+        }
+    }
+
+    /** Any task may call this. */
+    void stop() {
+        team = List.of();
+        interrupt();
+    }
+
+    /** The bytes of records that this replica has taken through its shards. */
+    long work() {
+        return work;
+    }
+
+    /** Streams messages to a team mate, after rewinding if it is behind. */
+    void serve(Listen listen, Consumer<Listen.Letter> out) {
+        long waitMillis = platform.tuning().feed().heartbeatMillis;
+        if (started.await(() -> exchange != null, waitMillis) && !canServe(listen)) {
+            rewindFor(listen);
+        }
+        if (!started.await(() -> canServe(listen), waitMillis) || exchange == null) {
+            throw new TercetException(ErrorCode.NOT_READY, state.self() + " does not lead " + part + " at that epoch");
+        }
+        exchange.outbox().stream(listen.receiver(), listen.after(), out);
+    }
+
+    private boolean canServe(Listen listen) {
+        return exchange != null && exchange.outbox().hasAllAfter(listen.after());
+    }
+
+    /** A replica that wrongly takes itself for a leader must not drag the team back. */
+    private void rewindFor(Listen listen) {
+        long epoch = listen.after().completes();
+        boolean isTeamMate = !team.isEmpty() && team.get(listen.receiver()).equals(listen.node());
+        if (isTeamMate && epoch >= state.progress().archived()) {
+            platform.counters().increment(Counter.GRAPH_REWINDS);
+            start = epoch;
+            interrupt();
+        }
+    }
+
+    private void interrupt() {
+        if (exchange != null) {
+            exchange.close();
+            exchange = null;
+        }
+    }
+
+    private void computeFromPosition() {
+        Exchange opened = new Exchange(platform, network, scope, part, team, store::position);
+        exchange = opened;
+        started.fire();
+        try (Merge lanes = readLanes()) {
+            while (opened.isOpen()) {
+                compute(opened, lanes.next(Long.MAX_VALUE, platform.tuning().deadlines().pollMillis));
+            }
+        } catch (Exchange.Abandoned abandoned) {
+            // The next seek drops whatever was staged.
+        } finally {
+            interrupt();
+        }
+    }
+
+    private void compute(Exchange opened, Merge.Step step) {
+        for (Merge.Epoch next : step.epochs()) {
+            long epoch = next.epoch();
+            byte[] sum = new EpochCloser(platform.scheduler(), store, opened, codec, part.index(), epoch)
+                    .close(next.payloads());
+            commit(new Chunk(epoch, sum.length == 0 ? List.of() : List.of(new Chunk.Item(epoch, sum))));
+            work += next.payloads().stream().mapToLong(share -> share.length).sum();
+        }
+        if (step.through() > store.position()) {
+            commit(Chunk.empty(step.through()));
+        }
+    }
+
+    /** The credits go first, because the tallies are waiting for them. */
+    private void commit(Chunk epochCredits) {
+        credits.append(epochCredits);
+        store.commit(epochCredits.through());
+    }
+
+    /** Every reader at a site asks for the same classes, so that a lane crosses the link to that site only once. */
+    private Merge readLanes() {
+        ClusterRecord record = state.record();
+        Share share = new Share(record.layout().plan().counted(part.duty()), part.index());
+        long classes = share.classes() | classesOfSite(record);
+        Merge merge = feeds.merge(scope, store.position());
+        for (int site = 0; site < record.sites(); site++) {
+            for (int lane = 0; lane < record.settings().lanesPerSite(); lane++) {
+                merge.addShare(FeedId.lane(site, lane), classes, share);
+            }
+        }
+        return merge;
+    }
+
+    private long classesOfSite(ClusterRecord record) {
+        if (record.settings().routing() == Settings.Routing.BROADCAST) {
+            return (1L << Regions.classes(record.layout().duties())) - 1;
+        }
+        return record.topology().nodeNames(state.site()).stream()
+                .flatMap(node -> record.partsOf(node).stream())
+                .mapToLong(held -> record.layout().plan().counted(held.duty()))
+                .reduce(0, (some, more) -> some | more);
+    }
+}

@@ -1,0 +1,73 @@
+package dev.tercet.closing;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Signal;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * A leader's messages to the other parts, for as long as they can need them. The parts go through the epochs in step,
+ * so that is the present epoch and the last one before it that had any work.
+ */
+final class Outbox implements AutoCloseable {
+    private final Signal changed;
+    private final long heartbeatMillis;
+    private final TreeMap<Round, List<byte[]>> rounds = new TreeMap<>();
+
+    /** Every round after this one that has been sent is still here. */
+    private Round floor;
+
+    private boolean isClosed;
+
+    Outbox(Scheduler scheduler, long heartbeatMillis, long start) {
+        this.changed = new Signal(scheduler);
+        this.heartbeatMillis = heartbeatMillis;
+        this.floor = Round.lastOf(start);
+    }
+
+    /** @param bodies by receiver */
+    void send(Round round, List<byte[]> bodies) {
+        if (!rounds.isEmpty() && rounds.lastKey().epoch() < round.epoch()) {
+            // Every part took part in the last round of the previous epoch, so none needs anything older.
+            long previous = rounds.lastKey().epoch();
+            while (rounds.firstKey().epoch() < previous) {
+                floor = rounds.pollFirstEntry().getKey();
+            }
+        }
+        rounds.put(round, bodies);
+        changed.fire();
+    }
+
+    boolean hasAllAfter(Round round) {
+        return !isClosed && !round.isBefore(floor);
+    }
+
+    /** Streams one receiver's messages, and fails with NOT_READY once it cannot go on. */
+    void stream(int receiver, Round after, Consumer<Listen.Letter> out) {
+        for (Round sent = after; hasAllAfter(sent); ) {
+            Map.Entry<Round, List<byte[]>> next = rounds.higherEntry(sent);
+            if (next != null) {
+                sent = next.getKey();
+                out.accept(new Listen.Letter(sent, next.getValue().get(receiver)));
+            } else if (!awaitRoundAfter(sent)) {
+                out.accept(Listen.Letter.HEARTBEAT);
+            }
+        }
+        throw new TercetException(ErrorCode.NOT_READY, "the leader has stopped, or no longer has those messages");
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        rounds.clear();
+        changed.fire();
+    }
+
+    private boolean awaitRoundAfter(Round round) {
+        return changed.await(() -> isClosed || rounds.higherKey(round) != null, heartbeatMillis);
+    }
+}
