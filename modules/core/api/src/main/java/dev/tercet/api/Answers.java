@@ -9,6 +9,7 @@ public interface Answers {
     int MAX_SUBSCRIBERS = 1_000;
     int MAX_WINDOW_S = 900;
     int MAX_LIMIT = 1_000;
+    int MAX_EXPORT_ROWS = 100_000;
 
     record Count(long watermark, long triangles, long edges) {}
 
@@ -41,6 +42,19 @@ public interface Answers {
 
     record History(long watermark, List<Point> points) {}
 
+    /**
+     * Rows in no particular order. A page may be short, or even empty.
+     *
+     * @param next the cursor of the next page, which is at the same watermark; null after the last
+     */
+    record ExportPage(
+            long watermark,
+            List<String> columns,
+            long[][] rows,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            String next) {}
+
     Count count(Moment moment);
 
     /** One row for each number, in the order asked. */
@@ -55,4 +69,11 @@ public interface Answers {
 
     /** Evenly spaced past values, ending at the watermark, for one subscriber or (number 0) the whole graph. */
     History history(long number, int windowS, int points, Moment moment);
+
+    /**
+     * Fails with HISTORY_GONE once the first page's watermark is older than the cluster's history.
+     *
+     * @param cursor null for the first page
+     */
+    ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment);
 }

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Whole engines on the simulated runtime: by default four sites of two nodes, and a random graph whose counts are known. */
@@ -207,6 +208,28 @@ final class Cluster implements AutoCloseable {
         } catch (TercetException refused) {
             return false;
         }
+    }
+
+    /** Number, triangles and contacts, for everybody who has a contact. */
+    List<List<Long>> subscriberRows() {
+        return IntStream.range(0, SUBSCRIBERS)
+                .filter(one -> !neighbours.get(one).isEmpty())
+                .mapToObj(one -> List.of(
+                        number(one),
+                        neighbours.get(one).stream()
+                                        .mapToLong(other -> common(one, other))
+                                        .sum()
+                                / 2,
+                        (long) neighbours.get(one).cardinality()))
+                .toList();
+    }
+
+    List<List<Long>> edgeRows() {
+        return IntStream.range(0, SUBSCRIBERS)
+                .boxed()
+                .flatMap(one -> neighbours.get(one).stream().mapToObj(other -> List.of(number(one), number(other))))
+                .filter(edge -> edge.getFirst() < edge.getLast())
+                .toList();
     }
 
     long lastStamp() {

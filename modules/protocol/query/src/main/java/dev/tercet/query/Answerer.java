@@ -1,6 +1,7 @@
 package dev.tercet.query;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
@@ -34,6 +35,7 @@ public final class Answerer implements Answers {
     private final TallyClient tallies;
     private final TriangleLister lister;
     private final RingFinder ringFinder;
+    private final Exporter exporter;
 
     public Answerer(Platform platform, Membership membership) {
         this.state = membership.state();
@@ -44,6 +46,8 @@ public final class Answerer implements Answers {
         this.gather = new Gather(platform, state, watermarks);
         this.tallies = new TallyClient(platform.tuning().query(), state, peers, hedge);
         this.lister = new TriangleLister(state, watermarks, gather, graphs);
+        this.exporter = new Exporter(
+                watermarks, new PartScan(watermarks, hedge, platform.tuning().query().graphTimeoutMillis));
         this.ringFinder = new RingFinder(platform, state, watermarks, gather, tallies, graphs);
     }
 
@@ -133,6 +137,12 @@ public final class Answerer implements Answers {
                                 counts.get(i).triangles(),
                                 counts.get(i).edges()))
                         .toList());
+    }
+
+    @Override
+    public ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment) {
+        requireWithin("limit", limit, 1, MAX_EXPORT_ROWS);
+        return exporter.page(table, limit, cursor, moment);
     }
 
     private Mark roundedForGlobalCounts(Mark mark) {

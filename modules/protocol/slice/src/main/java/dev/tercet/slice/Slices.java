@@ -19,6 +19,7 @@ public final class Slices {
                 HostedParts.SLICES,
                 (part, scope, folder) -> new Slice(platform, membership, feeds, part, scope, folder));
         new SliceQuestions(membership.network(), hosted, platform.tuning().slice().epochWaitMillis);
+        EdgeScan.serve(membership.network(), hosted, platform.tuning().slice().epochWaitMillis);
         Patches.serve(membership.network(), hosted);
         new SiteGraph(platform, membership);
     }

@@ -3,6 +3,7 @@ package dev.tercet.tally;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Scheduler;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * points to the one before, so the cost depends on how often the subscriber changed, not on how far back the epoch is.
  */
 final class Lookup {
+    /** A page of an export is looked up while the node's other tasks wait, so it must be short. */
+    private static final int MAX_SCANNED = 25_000;
+
     private final Scheduler scheduler;
     private final Store store;
     private final long origin;
@@ -65,6 +70,32 @@ final class Lookup {
                             walks.stream().map(walk -> walk.found[index]).toList())
                     .toList();
         });
+    }
+
+    TallyCalls.Scanned scan(TallyCalls.AskScan ask) {
+        int limit = Math.min(ask.limit(), MAX_SCANNED);
+        List<Long> numbers = new ArrayList<>();
+        long[] next = store.settled(() -> {
+            long id = ask.id();
+            for (long shard = ask.shard(); shard < Table.SHARDS; shard++, id = 0) {
+                Records records = store.table().shard((int) shard).records();
+                for (; id < records.size(); id++) {
+                    if (numbers.size() == limit) {
+                        return new long[] {shard, id};
+                    }
+                    numbers.add(records.get((int) id, Records.NUMBER));
+                }
+            }
+            return new long[0];
+        });
+        List<Counts> counts = subscribers(numbers, List.of(ask.epoch())).getFirst();
+        long[] rows = IntStream.range(0, numbers.size())
+                .filter(i -> counts.get(i).edges() > 0)
+                .boxed()
+                .flatMapToLong(i -> LongStream.of(
+                        numbers.get(i), counts.get(i).triangles(), counts.get(i).edges()))
+                .toArray();
+        return new TallyCalls.Scanned(rows, next.length == 0 ? null : next);
     }
 
     static void requireHistory(Span span, long epoch) {

@@ -103,6 +103,13 @@ final class Session {
         });
     }
 
+    TallyCalls.Scanned scan(TallyCalls.AskScan ask) {
+        return query(() -> {
+            awaitApplied(TallyCalls.Epochs.all(List.of(ask.epoch())));
+            return lookup.scan(ask);
+        });
+    }
+
     ReplicaCopy.Tail tail(long after) {
         return serve(scope, () -> ReplicaCopy.tail(scheduler, store, after, follower.lacksCredits()));
     }

@@ -31,6 +31,7 @@ public final class Tallies {
         network.serve(TallyCalls.GLOBAL, ask -> session(ask.part()).global(ask));
         network.serve(TallyCalls.SUBSCRIBERS, ask -> session(ask.part()).subscribers(ask));
         network.serve(TallyCalls.SURGES, ask -> session(ask.part()).surges(ask));
+        network.serve(TallyCalls.SCAN, ask -> session(ask.part()).scan(ask));
         network.serve(ReplicaCopy.TAIL, ask -> session(ask.part()).tail(ask.after()));
         network.serve(ReplicaCopy.ENTRY, ask -> replicas.get(ask.part()).entry(ask.epoch()));
         network.serve(ReplicaCopy.HISTORY, ask -> session(ask.part()).history(ask));

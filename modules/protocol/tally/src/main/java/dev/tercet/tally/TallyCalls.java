@@ -3,6 +3,7 @@ package dev.tercet.tally;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Rpc;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a tally can be asked. It answers at any epoch that it has applied. The caller must show none that is after T.
@@ -38,6 +39,16 @@ public final class TallyCalls {
 
     public record Surges(List<List<Rank>> byEpoch) {}
 
+    /** For the subscribers from an id of a shard on. Both replicas give a subscriber the same id. */
+    public record AskScan(Part part, long epoch, long shard, long id, int limit) {}
+
+    /**
+     * @param rows number, triangles and contacts, for those who had a contact at the epoch
+     * @param next the shard and id to go on from; null at the end
+     */
+    public record Scanned(long[] rows, long @Nullable [] next) {}
+
+    public static final Rpc<AskScan, Scanned> SCAN = new Rpc<>("tally.scan", AskScan.class, Scanned.class);
     public static final Rpc<AskGlobal, Global> GLOBAL = new Rpc<>("tally.global", AskGlobal.class, Global.class);
     public static final Rpc<AskSubscribers, Subscribers> SUBSCRIBERS =
             new Rpc<>("tally.subscribers", AskSubscribers.class, Subscribers.class);

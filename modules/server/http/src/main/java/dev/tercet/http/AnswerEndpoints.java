@@ -2,6 +2,7 @@ package dev.tercet.http;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Role;
 import java.util.List;
@@ -43,12 +44,25 @@ final class AnswerEndpoints {
                         .taking("limit", "cursor"),
                 route("/v1/surges", search(this::surges)).taking("window_s", "limit"),
                 route("/v1/rings", search(this::rings)).taking("window_s", "limit"),
-                route("/v1/history", this::history).taking("number", "window_s", "points"));
+                route("/v1/history", this::history).taking("number", "window_s", "points"),
+                export(ExportTable.SUBSCRIBERS),
+                export(ExportTable.EDGES));
     }
 
     private Route route(String template, Question question) {
         return Route.get(template, exchange -> exchange.reply(ask(exchange, question)), Role.ANALYST)
                 .taking("consistency", "min_watermark", "timeout_ms", "at");
+    }
+
+    /** For operators alone, since it would let an analyst round the audit log's daily quota of look-ups. */
+    private Route export(ExportTable table) {
+        Question page = (exchange, given, moment) -> {
+            int limit = given.count("limit", Answers.MAX_EXPORT_ROWS, Answers.MAX_EXPORT_ROWS);
+            audit.record(exchange.token(), exchange.client(), "export", table.id());
+            return answers.export(table, limit, given.text("cursor"), moment);
+        };
+        return Route.get("/v1/export/" + table.id(), exchange -> exchange.reply(ask(exchange, search(page))))
+                .taking("consistency", "min_watermark", "timeout_ms", "at", "limit", "cursor");
     }
 
     private Question search(Question question) {

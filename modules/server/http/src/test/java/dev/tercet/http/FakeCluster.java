@@ -1,6 +1,7 @@
 package dev.tercet.http;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
@@ -119,6 +120,12 @@ final class FakeCluster implements Ingest, Answers, Operations {
     public History history(long number, int windowS, int points, Moment moment) {
         long at = resolve(moment);
         return new History(at, List.of(new Point(at, number, points)));
+    }
+
+    @Override
+    public ExportPage export(ExportTable table, int limit, String cursor, Moment moment) {
+        return new ExportPage(
+                resolve(moment), table.columns(), new long[][] {{71, limit}}, cursor == null ? "more" : null);
     }
 
     @Override

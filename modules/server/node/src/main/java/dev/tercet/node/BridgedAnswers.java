@@ -1,6 +1,7 @@
 package dev.tercet.node;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,5 +36,10 @@ record BridgedAnswers(Bridge bridge) implements Answers {
     @Override
     public History history(long number, int windowS, int points, Moment moment) {
         return bridge.call(backend -> backend.answers().history(number, windowS, points, moment));
+    }
+
+    @Override
+    public ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment) {
+        return bridge.call(backend -> backend.answers().export(table, limit, cursor, moment));
     }
 }

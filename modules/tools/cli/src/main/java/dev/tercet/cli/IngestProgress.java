@@ -1,25 +1,20 @@
 package dev.tercet.cli;
 
 import dev.tercet.client.Producer;
-import java.io.Console;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
-import me.tongfei.progressbar.ProgressBarBuilder;
-import me.tongfei.progressbar.ProgressBarStyle;
 import org.jspecify.annotations.Nullable;
 
 /** Shows how far an ingest has come: as a bar on a terminal if the size is known, and otherwise as lines for a log. */
 final class IngestProgress implements AutoCloseable {
     private static final int LINE_EVERY_MS = 2_000;
     private static final int BAR_EVERY_MS = 250;
-    private static final int BAR_COLUMNS = 79;
-    private static final String ERASE_LINE = "\r\033[K";
 
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor();
+    private final long startNanos = System.nanoTime();
     private final Producer producer;
     private final RecordFiles files;
     private final Rejects rejects;
@@ -36,26 +31,20 @@ final class IngestProgress implements AutoCloseable {
         this.shown = producer.progress();
     }
 
-    @SuppressWarnings("SystemConsoleNull") // In JDK 25 the console is null again when there is no terminal.
     void start() {
-        Console console = System.console();
-        if (console == null || !console.isTerminal() || files.totalBytes() == 0) {
+        if (!output.isTerminal() || files.totalBytes() == 0) {
             ticker.scheduleAtFixedRate(this::printLine, LINE_EVERY_MS, LINE_EVERY_MS, TimeUnit.MILLISECONDS);
             return;
         }
-        ProgressBar started = bar(files.totalBytes(), text -> output.draw(ERASE_LINE + text));
+        ProgressBar started = bar(files.totalBytes(), text -> output.draw(JobProgress.ERASE_LINE + text));
         bar = started;
         ticker.scheduleAtFixedRate(() -> move(started), 0, BAR_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
     static ProgressBar bar(long totalBytes, Consumer<String> draw) {
-        return new ProgressBarBuilder()
+        return JobProgress.styled(draw)
                 .setInitialMax(totalBytes)
                 .setUnit(" MB", 1_000_000)
-                .setStyle(ProgressBarStyle.ASCII)
-                .setUpdateIntervalMillis(BAR_EVERY_MS)
-                .continuousUpdate()
-                .setConsumer(new DelegatingProgressBarConsumer(draw, BAR_COLUMNS))
                 .build();
     }
 
@@ -64,14 +53,14 @@ final class IngestProgress implements AutoCloseable {
         ticker.close();
         if (bar != null) {
             bar.close();
-            output.draw(ERASE_LINE);
+            output.draw(JobProgress.ERASE_LINE);
         }
     }
 
     private void move(ProgressBar moving) {
         Producer.Progress now = producer.progress();
         if (now.retries() > shown.retries()) {
-            output.draw(ERASE_LINE);
+            output.draw(JobProgress.ERASE_LINE);
             output.note("Trying again: " + now.lastSetback());
         }
         moving.stepTo(files.bytesRead());
@@ -87,7 +76,9 @@ final class IngestProgress implements AutoCloseable {
             output.note(Words.number(now.records()) + " acknowledged, "
                     + Words.number((now.records() - shown.records()) * 1000 / LINE_EVERY_MS) + " a second"
                     + (rejected > 0 ? ", " + Words.number(rejected) + " rejected" : "")
-                    + (totalBytes > 0 ? ", " + 100 * files.bytesRead() / totalBytes + "% read" : "")
+                    + (totalBytes > 0
+                            ? ", " + JobProgress.estimate((double) files.bytesRead() / totalBytes, startNanos)
+                            : "")
                     + (now.retries() > shown.retries() ? "; trying again: " + now.lastSetback() : ""));
         }
         shown = now;

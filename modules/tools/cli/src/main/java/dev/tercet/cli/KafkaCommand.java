@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "kafka", description = "Feed one site from Kafka topics whose values are lines of a,b.")
+@Command(name = "kafka", description = "Feed one site from Kafka topics of text, JSON or Avro.")
 final class KafkaCommand implements Callable<Void> {
     private static final long PROGRESS_EVERY_S = 10;
     private static final long STOP_TIMEOUT_S = 15;
@@ -54,6 +54,9 @@ final class KafkaCommand implements Callable<Void> {
     private @Nullable Path config;
 
     @Mixin
+    private MessageOptions messages;
+
+    @Mixin
     private Target target;
 
     @Mixin
@@ -62,7 +65,8 @@ final class KafkaCommand implements Callable<Void> {
     @Override
     public Void call() throws IOException {
         String dead = Objects.requireNonNullElse(deadLetterTopic, topics.getFirst() + ".dead");
-        KafkaSource source = new KafkaSource(target.client(), new KafkaSource.Options(topics, dead, settings()));
+        KafkaSource source =
+                new KafkaSource(target.client(), new KafkaSource.Options(topics, messages.format(), dead, settings()));
         CompletableFuture<Void> stopped = new CompletableFuture<>();
         // Leaving the group hands the partitions over at once.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -98,6 +102,9 @@ final class KafkaCommand implements Callable<Void> {
                 progress,
                 () -> Words.number(progress.records()) + " records acknowledged, "
                         + Words.number(progress.deadLetters()) + " dead letters"
-                        + (progress.paused() ? ", paused" : ""));
+                        + (progress.paused() ? ", paused" : "")
+                        + (progress.reasons().isEmpty()
+                                ? ""
+                                : "\n" + Rejects.summary(">MESSAGES", progress.reasons())));
     }
 }

@@ -19,6 +19,7 @@ import picocli.CommandLine.HelpCommand;
             SurgesCommand.class,
             RingsCommand.class,
             WatchCommand.class,
+            ExportCommand.class,
             StatusCommand.class,
             SiteCommand.class,
             ReplanCommand.class,

@@ -1,6 +1,7 @@
 package dev.tercet.cli;
 
 import dev.tercet.model.Json;
+import java.io.Console;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -25,6 +26,13 @@ final class Output {
         if (out.checkError() || System.out.checkError()) {
             throw new UncheckedIOException(new IOException("standard output is closed"));
         }
+    }
+
+    /** Whether a person is watching, so that a line may be drawn over. */
+    @SuppressWarnings("SystemConsoleNull") // In JDK 25 the console is null again when there is no terminal.
+    boolean isTerminal() {
+        Console console = System.console();
+        return !json && console != null && console.isTerminal();
     }
 
     /** Writes to a terminal without ending the line. */

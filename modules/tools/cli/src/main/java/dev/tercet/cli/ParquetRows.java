@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.logging.Level;
 import java.util.logging.Logger;
-import org.jspecify.annotations.Nullable;
 
 /** Reads two columns of a Parquet file. Rows are numbered from 1, and take the place of lines. */
 final class ParquetRows {
@@ -40,7 +39,7 @@ final class ParquetRows {
                     Object caller = rows.getValue(columns.get(0));
                     Object callee = rows.getValue(columns.get(1));
                     try {
-                        parser.addFields(text(caller), text(callee));
+                        parser.addValues(caller, callee);
                     } catch (Rejected e) {
                         rejects.add(file, row, e.reason(), caller + "," + callee);
                     }
@@ -48,14 +47,5 @@ final class ParquetRows {
                 }
             }
         }
-    }
-
-    /** A floating-point number may have been rounded to somebody else's. */
-    private static String text(@Nullable Object value) throws Rejected {
-        return switch (value) {
-            case null -> "";
-            case String _, Long _, Integer _ -> value.toString();
-            default -> throw new Rejected("a number must be stored as a string or an integer");
-        };
     }
 }

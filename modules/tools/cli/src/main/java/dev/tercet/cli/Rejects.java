@@ -41,9 +41,13 @@ final class Rejects implements Closeable {
         return count.get();
     }
 
-    /** The most common reason first. */
     Table summary() {
-        Table table = new Table(">LINES", "REASON");
+        return summary(">LINES", byReason);
+    }
+
+    /** The most common reason first. */
+    static Table summary(String heading, Map<String, Long> byReason) {
+        Table table = new Table(heading, "REASON");
         byReason.entrySet().stream()
                 .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
                 .forEach(entry -> table.row(Words.number(entry.getValue()), entry.getKey()));

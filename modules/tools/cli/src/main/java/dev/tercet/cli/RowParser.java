@@ -25,6 +25,11 @@ final class RowParser {
         addStrictly(digits(caller.strip()) + "," + digits(callee.strip()));
     }
 
+    /** The same, for a format whose fields have types. */
+    void addValues(@Nullable Object caller, @Nullable Object callee) throws Rejected {
+        addFields(text(caller), text(callee));
+    }
+
     /** A line of a file without a header. It may also be empty, or a comment. */
     void addLine(String line) throws Rejected {
         String[] fields = line.split("[,\t]", -1);
@@ -33,6 +38,15 @@ final class RowParser {
         } else {
             addStrictly(line);
         }
+    }
+
+    /** A floating-point number may have been rounded to somebody else's. */
+    private static String text(@Nullable Object value) throws Rejected {
+        return switch (value) {
+            case null -> "";
+            case CharSequence _, Long _, Integer _ -> value.toString();
+            default -> throw new Rejected("a number must be stored as a string or an integer");
+        };
     }
 
     private String digits(String field) throws Rejected {

@@ -1,6 +1,7 @@
 package dev.tercet.client;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
@@ -70,6 +71,13 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         String target =
                 "/v1/history?window_s=" + windowS + "&points=" + points + (number == 0 ? "" : "&number=" + number);
         return ask(target, moment, History.class, History::watermark);
+    }
+
+    @Override
+    public ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment) {
+        String target =
+                "/v1/export/" + table.id() + "?limit=" + limit + (cursor == null ? "" : "&cursor=" + encoded(cursor));
+        return ask(target, moment, ExportPage.class, ExportPage::watermark);
     }
 
     public Status status() {

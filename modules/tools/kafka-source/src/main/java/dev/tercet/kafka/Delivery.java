@@ -1,7 +1,6 @@
 package dev.tercet.kafka;
 
 import dev.tercet.api.BadRecord;
-import dev.tercet.api.CsvRecords;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -23,29 +22,39 @@ import org.jspecify.annotations.Nullable;
 final class Delivery {
     private static final int BATCH_RECORDS = 100_000;
 
-    private record Totals(long records, int deadLetters) {}
+    private record Totals(long records, Map<String, Long> reasons) {}
 
     private final Map<TopicPartition, OffsetAndMetadata> nextOffsets;
     private final FutureTask<Totals> task;
     private volatile @Nullable String retryReason;
 
-    Delivery(ConsumerRecords<byte[], byte[]> messages, Destination destination, DeadLetters deadLetters) {
+    Delivery(
+            ConsumerRecords<byte[], byte[]> messages,
+            MessageFormat format,
+            Destination destination,
+            DeadLetters deadLetters) {
         nextOffsets = new HashMap<>(messages.nextOffsets());
-        task = new FutureTask<>(() -> deliver(messages, destination, deadLetters));
+        task = new FutureTask<>(() -> deliver(messages, format, destination, deadLetters));
         Thread.startVirtualThread(task);
     }
 
-    private Totals deliver(ConsumerRecords<byte[], byte[]> messages, Destination destination, DeadLetters deadLetters)
+    private Totals deliver(
+            ConsumerRecords<byte[], byte[]> messages,
+            MessageFormat format,
+            Destination destination,
+            DeadLetters deadLetters)
             throws InterruptedException, ExecutionException {
         List<Future<?>> rejected = new ArrayList<>();
+        Map<String, Long> reasons = new HashMap<>();
         Edges batch = new Edges(messages.count());
         long records = 0;
         for (ConsumerRecord<byte[], byte[]> message : messages) {
             Edges parsed = new Edges(1);
             try {
-                parse(message.value(), parsed);
+                parse(format, message.value(), parsed);
             } catch (BadRecord e) {
                 rejected.add(deadLetters.send(message, e.getMessage()));
+                reasons.merge(e.reason(), 1L, Long::sum);
                 continue;
             }
             for (int i = 0; i < parsed.size(); i++, records++) {
@@ -62,12 +71,12 @@ final class Delivery {
         for (Future<?> sent : rejected) {
             sent.get();
         }
-        return new Totals(records, rejected.size());
+        return new Totals(records, reasons);
     }
 
-    private static void parse(byte @Nullable [] value, Edges into) {
+    private static void parse(MessageFormat format, byte @Nullable [] value, Edges into) {
         if (value != null) {
-            CsvRecords.read(value, into::add);
+            format.read(value, into::add);
         }
         if (into.size() == 0) {
             throw new BadRecord(1, null, "the message holds no record");
@@ -105,8 +114,9 @@ final class Delivery {
         return task.resultNow().records;
     }
 
-    int deadLetters() {
-        return task.resultNow().deadLetters;
+    /** How many dead letters had each. */
+    Map<String, Long> reasons() {
+        return task.resultNow().reasons;
     }
 
     void cancel() {

@@ -13,7 +13,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
- * Feeds a cluster from Kafka topics whose values are lines of {@code a,b}.
+ * Feeds a cluster from Kafka topics.
  *
  * <p>An offset is committed only when every message before it is acknowledged by Tercet or by the dead-letter topic, so
  * a crash repeats messages and loses none. Batches carry no producer name: a replay is cut into different batches,
@@ -23,14 +23,19 @@ public final class KafkaSource {
     private static final Duration FOR_EVER = Duration.ofDays(365_000);
 
     /** @param kafka client settings, which must name {@code bootstrap.servers} and {@code group.id} */
-    public record Options(List<String> topics, String deadLetterTopic, Map<String, String> kafka) {}
+    public record Options(
+            List<String> topics, MessageFormat format, String deadLetterTopic, Map<String, String> kafka) {}
 
-    /** What is acknowledged so far. */
-    public record Progress(long records, long deadLetters, boolean paused) {}
+    /**
+     * What is acknowledged so far.
+     *
+     * @param reasons how many of the dead letters had each
+     */
+    public record Progress(long records, long deadLetters, Map<String, Long> reasons, boolean paused) {}
 
     private final TercetClient client;
     private final Options options;
-    private volatile Progress progress = new Progress(0, 0, false);
+    private volatile Progress progress = new Progress(0, 0, Map.of(), false);
     private volatile boolean stopping;
 
     public KafkaSource(TercetClient client, Options options) {
@@ -56,7 +61,7 @@ public final class KafkaSource {
         try (DeadLetters deadLetters = DeadLetters.connect(options.kafka, options.deadLetterTopic);
                 KafkaConsumer<byte[], byte[]> consumer =
                         new KafkaConsumer<>(settings(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
-                PollLoop loop = new PollLoop(consumer, destination, deadLetters)) {
+                PollLoop loop = new PollLoop(consumer, options.format, destination, deadLetters)) {
             consumer.subscribe(options.topics, loop);
             while (!stopping) {
                 progress = loop.step();

@@ -24,15 +24,18 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(20);
 
     private final Consumer<byte[], byte[]> consumer;
+    private final MessageFormat format;
     private final Destination destination;
     private final DeadLetters deadLetters;
     private final Deque<Delivery> deliveries = new ArrayDeque<>();
+    private final Map<String, Long> reasons = new HashMap<>();
     private long acknowledgedRecords;
-    private long rejectedMessages;
     private boolean paused;
 
-    PollLoop(Consumer<byte[], byte[]> consumer, Destination destination, DeadLetters deadLetters) {
+    PollLoop(
+            Consumer<byte[], byte[]> consumer, MessageFormat format, Destination destination, DeadLetters deadLetters) {
         this.consumer = consumer;
+        this.format = format;
         this.destination = destination;
         this.deadLetters = deadLetters;
     }
@@ -42,11 +45,12 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         // A paused consumer still polls, so it keeps its partitions however long Tercet refuses.
         var messages = consumer.poll(POLL);
         if (!messages.isEmpty()) {
-            deliveries.add(new Delivery(messages, destination, deadLetters));
+            deliveries.add(new Delivery(messages, format, destination, deadLetters));
         }
         commitAcknowledged();
         applyBackpressure();
-        return new KafkaSource.Progress(acknowledgedRecords, rejectedMessages, paused);
+        long rejected = reasons.values().stream().mapToLong(Long::longValue).sum();
+        return new KafkaSource.Progress(acknowledgedRecords, rejected, Map.copyOf(reasons), paused);
     }
 
     @Override
@@ -73,7 +77,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             Delivery delivery = deliveries.removeFirst();
             offsets.putAll(delivery.nextOffsets());
             acknowledgedRecords += delivery.records();
-            rejectedMessages += delivery.deadLetters();
+            delivery.reasons().forEach((reason, count) -> reasons.merge(reason, count, Long::sum));
         }
         if (!offsets.isEmpty()) {
             consumer.commitAsync(offsets, (_, failure) -> {

@@ -3,6 +3,7 @@ package dev.tercet.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.CsvRecords;
 import dev.tercet.model.Edges;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -37,7 +38,8 @@ class PollLoopTest {
             new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private final List<String> saved = new CopyOnWriteArrayList<>();
-    private final PollLoop loop = new PollLoop(consumer, this::save, new DeadLetters(dead, "calls.dead"));
+    private final PollLoop loop =
+            new PollLoop(consumer, CsvRecords::read, this::save, new DeadLetters(dead, "calls.dead"));
     private long nextOffset;
 
     @BeforeEach
@@ -90,6 +92,7 @@ class PollLoopTest {
         assertThat(committed()).isZero();
         dead.flush();
         stepUntil(progress -> progress.deadLetters() == 3);
+        assertThat(loop.step().reasons()).hasSize(3).containsEntry("the message holds no record", 1L);
         assertThat(committed()).isEqualTo(4);
     }
 

@@ -1,0 +1,26 @@
+package dev.tercet.api;
+
+import java.util.List;
+import java.util.Locale;
+
+/** What can be exported. */
+public enum ExportTable {
+    /** Everybody who has a contact. */
+    SUBSCRIBERS("subscriber", "triangles", "contacts"),
+    /** Each edge once, with the smaller number first. */
+    EDGES("a", "b");
+
+    private final List<String> columns;
+
+    ExportTable(String... columns) {
+        this.columns = List.of(columns);
+    }
+
+    public List<String> columns() {
+        return columns;
+    }
+
+    public String id() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,24 @@
+package dev.tercet.query;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an export needs from the graph's storage. Every row at the epoch is on exactly one page, in any order, whichever
+ * nodes are asked. A page may be short or empty. If that can no longer be kept to, a call fails with HISTORY_GONE.
+ *
+ * <p>A position means something only to the source. It is empty for the first page. It comes back from a client, so it
+ * may be anything.
+ */
+interface ExportSource {
+    /**
+     * @param values the rows, one after another
+     * @param next the position after this page; null after the last
+     */
+    record Page(long[] values, long @Nullable [] next) {}
+
+    /** Rows of number, triangles and contacts, for those who have a contact. */
+    Page subscribers(long epoch, long[] after, int limit);
+
+    /** Rows of smaller and larger number. */
+    Page edges(long epoch, long[] after, int limit);
+}

@@ -1,0 +1,111 @@
+package dev.tercet.cli;
+
+import dev.tercet.api.BadRecord;
+import dev.tercet.api.CsvRecords;
+import dev.tercet.kafka.MessageFormat;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.apache.avro.AvroRuntimeException;
+import org.apache.avro.Schema;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** How to find the records in Kafka's messages. */
+final class MessageOptions {
+    enum Format {
+        TEXT,
+        JSON,
+        AVRO
+    }
+
+    @Option(
+            names = "--format",
+            paramLabel = "text|json|avro",
+            description = "Lines of a,b, or one object in each message. Default: text.")
+    private Format format = Format.TEXT;
+
+    @Option(
+            names = "--fields",
+            split = ",",
+            paramLabel = "FIELD",
+            description =
+                    "For JSON and Avro: the two that hold the numbers, as in caller,callee or from.msisdn,to.msisdn.")
+    private List<String> fields = List.of();
+
+    @Option(
+            names = "--avro-schema",
+            paramLabel = "FILE",
+            description = "The schema that wrote every message, if they are bare Avro.")
+    private @Nullable Path avroSchema;
+
+    @Option(
+            names = "--schema-registry",
+            paramLabel = "URL",
+            description = "For Avro messages that begin with the id of their schema. It may hold USER:PASSWORD@.")
+    private @Nullable URI schemaRegistry;
+
+    @Option(
+            names = "--region",
+            paramLabel = "CC",
+            description = "Read numbers as they are dialled in this country, such as NO, and reject invalid ones.")
+    private @Nullable String region;
+
+    @Option(names = "--national", description = "With --region: every foreign number has a + or a prefix such as 00.")
+    private boolean national;
+
+    MessageFormat format() throws IOException {
+        refuseIf(national && region == null, "--national needs --region");
+        refuseIf(format == Format.TEXT && !fields.isEmpty(), "--fields needs --format json or avro");
+        refuseIf(
+                format != Format.TEXT
+                        && (fields.size() != 2 || fields.getFirst().equals(fields.getLast())),
+                "--fields must name two different fields, as in caller,callee");
+        refuseIf(
+                Stream.of(avroSchema, schemaRegistry).filter(Objects::nonNull).count()
+                        != (format == Format.AVRO ? 1 : 0),
+                "--format avro, and no other, needs either --avro-schema or --schema-registry");
+        PhoneNumbers numbers = region == null ? null : new PhoneNumbers(region, national);
+        return switch (format) {
+            case TEXT ->
+                numbers == null ? CsvRecords::read : (value, sink) -> readLines(value, new RowParser(numbers, sink));
+            case JSON -> new MappedFields(MappedFields::json, fields, numbers);
+            case AVRO -> new MappedFields(avro(), fields, numbers);
+        };
+    }
+
+    private MappedFields.Decoder avro() throws IOException {
+        if (schemaRegistry != null) {
+            return new SchemaRegistry(schemaRegistry);
+        }
+        try {
+            return new AvroDecoder(new Schema.Parser().parse(Files.readString(Objects.requireNonNull(avroSchema))));
+        } catch (AvroRuntimeException e) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, avroSchema + " is not an Avro schema: " + e.getMessage());
+        }
+    }
+
+    private static void readLines(byte[] value, RowParser parser) {
+        String[] lines = new String(value, StandardCharsets.UTF_8).split("\n");
+        for (int i = 0; i < lines.length; i++) {
+            try {
+                parser.addLine(lines[i]);
+            } catch (Rejected e) {
+                throw new BadRecord(i + 1, i + 1L, e.reason());
+            }
+        }
+    }
+
+    private static void refuseIf(boolean wrong, String why) {
+        if (wrong) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, why);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tercet.cli;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
+import dev.tercet.api.Moment;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a table page by page, and holds its sums against the whole graph's counts at the same watermark. */
+final class TableCopy {
+    private final Answers cluster;
+    private final ExportTable table;
+    private final Answers.Count whole;
+    private final AtomicLong rows = new AtomicLong();
+    /** An edge has two ends, and a triangle has three corners. */
+    private final AtomicLong ends = new AtomicLong();
+
+    private long corners;
+
+    TableCopy(Answers cluster, ExportTable table, Answers.Count whole) {
+        this.cluster = cluster;
+        this.table = table;
+        this.whole = whole;
+    }
+
+    void into(TableFile file) throws IOException {
+        String cursor = null;
+        do {
+            Answers.ExportPage page = page(cursor);
+            for (long[] row : page.rows()) {
+                file.add(row);
+                count(row);
+            }
+            cursor = page.next();
+        } while (cursor != null);
+        if (ends.get() != 2 * whole.edges() || table == ExportTable.SUBSCRIBERS && corners != 3 * whole.triangles()) {
+            throw new TercetException(
+                    ErrorCode.INTERNAL, "the rows do not add up to " + Words.count(whole) + ", so nothing was written");
+        }
+    }
+
+    /** Any thread may ask, as for {@link #shareDone}. */
+    long rows() {
+        return rows.get();
+    }
+
+    double shareDone() {
+        return ends.get() / (2.0 * Math.max(1, whole.edges()));
+    }
+
+    private Answers.ExportPage page(@Nullable String cursor) {
+        try {
+            return cluster.export(table, Answers.MAX_EXPORT_ROWS, cursor, Moment.asOf(whole.watermark()));
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.HISTORY_GONE || cursor == null) {
+                throw e;
+            }
+            throw new TercetException(
+                    e.code(),
+                    "the cluster no longer has this export's T (" + e.getMessage() + "). It was "
+                            + (int) (100 * shareDone())
+                            + "% done, and nothing was written. Start it again; if it needs more time, raise history_s");
+        }
+    }
+
+    private void count(long[] row) {
+        rows.incrementAndGet();
+        if (table == ExportTable.SUBSCRIBERS) {
+            corners += row[1];
+            ends.addAndGet(row[2]);
+        } else {
+            ends.addAndGet(2);
+        }
+    }
+}

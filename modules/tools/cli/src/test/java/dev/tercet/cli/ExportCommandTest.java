@@ -1,0 +1,87 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tercet.client.ClusterFile;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Against a stand-in for a node, which has one triangle and gives its rows in two pages. */
+class ExportCommandTest {
+    @TempDir
+    Path folder;
+
+    private HttpServer node;
+    private volatile String lastPage = "{'watermark': 7, 'rows': [[3, 1, 2]], 'next': null}";
+
+    @BeforeEach
+    void start() throws IOException {
+        node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        node.createContext("/", exchange -> {
+            String target = exchange.getRequestURI().toString();
+            String json = target.startsWith("/v1/count")
+                    ? "{'watermark': 7, 'triangles': 1, 'edges': 3}"
+                    : target.contains("cursor=more")
+                            ? lastPage
+                            : "{'watermark': 7, 'rows': [[1, 1, 2], [2, 1, 2]], 'next': 'more'}";
+            byte[] body = json.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+            try (exchange) {
+                exchange.sendResponseHeaders(json.contains("history_gone") ? 410 : 200, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+        node.start();
+        new ClusterFile(
+                        "t",
+                        null,
+                        List.of(new ClusterFile.Node(
+                                "a-1",
+                                "a",
+                                null,
+                                "http://127.0.0.1:" + node.getAddress().getPort(),
+                                "")))
+                .write(folder);
+    }
+
+    @AfterEach
+    void stop() {
+        node.stop(0);
+    }
+
+    @Test
+    void writesEveryPageUnderAHeader() throws IOException {
+        Path out = folder.resolve("counts.csv");
+        assertThat(export(out).json().get("rows").asLong()).isEqualTo(3);
+        assertThat(out).hasContent("subscriber,triangles,contacts\n1,1,2\n2,1,2\n3,1,2\n");
+    }
+
+    @Test
+    void anExportThatCannotFinishLeavesTheEarlierFileAsItWas() throws IOException {
+        Path out =
+                Files.writeString(Files.createDirectory(folder.resolve("out")).resolve("counts.parquet"), "earlier");
+
+        lastPage = "{'status': 410, 'code': 'history_gone', 'detail': 'kept for 960 seconds'}";
+        Run late = export(out);
+        assertThat(late.exitCode()).isEqualTo(Exit.ABSENT.code());
+        assertThat(late.err()).contains("66% done", "history_s");
+
+        lastPage = "{'watermark': 7, 'rows': [], 'next': null}";
+        assertThat(export(out).err()).contains("do not add up");
+
+        assertThat(out).hasContent("earlier");
+        assertThat(out.getParent().toFile().list()).hasSize(1);
+    }
+
+    private Run export(Path out) {
+        return Run.tercet("export", "subscribers", "-c", folder, "--out", out, "--json");
+    }
+}

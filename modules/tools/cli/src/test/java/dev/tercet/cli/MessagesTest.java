@@ -1,0 +1,179 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tercet.api.BadRecord;
+import dev.tercet.kafka.MessageFormat;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecordBuilder;
+import org.apache.avro.io.EncoderFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+class MessagesTest {
+    private static final Schema PARTY =
+            SchemaBuilder.record("Party").fields().optionalString("msisdn").endRecord();
+    private static final Schema CALL = SchemaBuilder.record("Call")
+            .fields()
+            .requiredString("cell")
+            .requiredLong("caller")
+            .name("to")
+            .type(PARTY)
+            .noDefault()
+            .endRecord();
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void jsonFieldsAreMappedAndNormalised() throws IOException {
+        MessageFormat json = format("--format", "json", "--fields", "a,to.n", "--region", "NO");
+        assertThat(read(json, "{'a': '912 34 567', 'x': [1], 'to': {'n': 4791234568}}"))
+                .isEqualTo("4791234567,4791234568");
+        assertThat(read(json, "{'a': '91234567', 'to': {'n': 4791234568.0}}")).contains("a string or an integer");
+        assertThat(read(json, "{'a': '91234567', 'to': 4791234568}")).isEqualTo("the field to.n is missing");
+        assertThat(read(json, "{'a': 'BANK', 'to': {'n': 91234568}}")).contains("only digits");
+        String good = "{'a': 91234567, 'to': {'n': 91234568}}";
+        for (String text : List.of("", "1,2", good + good, good.replace("'to'", "'a': 91234569, 'to'"))) {
+            assertThat(read(json, text)).contains("not one JSON object");
+        }
+    }
+
+    @Test
+    void textIsNormalisedToo() throws IOException {
+        assertThat(read(format("--region", "NO"), "912 34 567,+34 612 345 678\n"))
+                .isEqualTo("4791234567,34612345678");
+        assertThat(read(format(), "07911123456,07911123457")).contains("country code");
+    }
+
+    @Test
+    void bareAvroMustFitItsSchemaExactly() throws IOException {
+        Path schema = Files.writeString(folder.resolve("call.avsc"), CALL.toString());
+        MessageFormat avro =
+                format("--format", "avro", "--fields", "caller,to.msisdn", "--avro-schema", schema.toString());
+        byte[] call = call("+4791234568");
+        assertThat(read(avro, call)).isEqualTo("4791234567,4791234568");
+        assertThat(read(avro, call(null))).isEqualTo("the field to.msisdn is missing");
+        byte[] hugeString = {-2, -1, -1, -1, 7};
+        for (byte[] bad :
+                List.of(Arrays.copyOf(call, call.length - 1), Arrays.copyOf(call, call.length + 1), hugeString)) {
+            assertThat(read(avro, bad)).contains("does not fit");
+        }
+    }
+
+    @Test
+    void onlyTheRegistrysOwnWordMakesADeadLetter() throws IOException {
+        List<String> asked = new CopyOnWriteArrayList<>();
+        HttpServer registry = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        registry.createContext("/schemas/ids/", exchange -> {
+            String id = exchange.getRequestURI().getPath().substring("/schemas/ids/".length());
+            asked.add(id + " " + exchange.getRequestHeaders().getFirst("Authorization"));
+            byte[] body = Json.write(
+                    id.equals("7")
+                            ? Map.of("schema", CALL.toString())
+                            : Map.of("error_code", id.equals("8") ? 40403 : 50001));
+            try (exchange) {
+                exchange.sendResponseHeaders(id.equals("7") ? 200 : id.equals("8") ? 404 : 500, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+        registry.start();
+        try {
+            MessageFormat avro = format(
+                    "--format",
+                    "avro",
+                    "--fields",
+                    "caller,to.msisdn",
+                    "--schema-registry",
+                    "http://u:secret@127.0.0.1:" + registry.getAddress().getPort());
+            assertThat(read(avro, framed(7))).isEqualTo("4791234567,4791234568").isEqualTo(read(avro, framed(7)));
+            assertThat(asked).containsExactly("7 Basic dTpzZWNyZXQ=");
+            assertThat(read(avro, framed(8))).contains("does not have");
+            assertThat(read(avro, "1,2")).contains("does not begin with");
+            assertThatThrownBy(() -> read(avro, framed(9)))
+                    .isInstanceOf(TercetException.class)
+                    .hasMessageNotContaining("secret");
+        } finally {
+            registry.stop(0);
+        }
+    }
+
+    @Test
+    void optionsThatDoNotFitAreRefused() {
+        for (String words : List.of(
+                "--fields a,b",
+                "--format json",
+                "--format json --fields a,a",
+                "--format avro --fields a,b",
+                "--avro-schema x",
+                "--national")) {
+            assertThatThrownBy(() -> format(words.split(" "))).as(words).isInstanceOf(TercetException.class);
+        }
+    }
+
+    private static MessageFormat format(String... arguments) throws IOException {
+        MessageOptions options = new MessageOptions();
+        new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
+        return options.format();
+    }
+
+    private static String read(MessageFormat format, String text) {
+        return read(format, text.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** The records, or why there are none. */
+    private static String read(MessageFormat format, byte[] value) {
+        List<String> records = new ArrayList<>();
+        try {
+            format.read(value, (a, b) -> records.add(a + "," + b));
+            return String.join(" ", records);
+        } catch (BadRecord e) {
+            return e.reason();
+        }
+    }
+
+    private static byte[] framed(int id) throws IOException {
+        byte[] call = call("4791234568");
+        return ByteBuffer.allocate(5 + call.length)
+                .put((byte) 0)
+                .putInt(id)
+                .put(call)
+                .array();
+    }
+
+    private static byte[] call(String callee) throws IOException {
+        ByteArrayOutputStream out = new ByteArrayOutputStream();
+        new GenericDatumWriter<>(CALL)
+                .write(
+                        new GenericRecordBuilder(CALL)
+                                .set("cell", "x")
+                                .set("caller", 4791234567L)
+                                .set(
+                                        "to",
+                                        new GenericRecordBuilder(PARTY)
+                                                .set("msisdn", callee)
+                                                .build())
+                                .build(),
+                        EncoderFactory.get().directBinaryEncoder(out, null));
+        return out.toByteArray();
+    }
+}

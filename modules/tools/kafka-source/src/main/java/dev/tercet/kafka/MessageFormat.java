@@ -1,0 +1,13 @@
+package dev.tercet.kafka;
+
+import dev.tercet.api.BadRecord;
+import dev.tercet.api.RecordSink;
+
+/** Finds the records in a message's value. Several threads use it at once. */
+public interface MessageFormat {
+    /**
+     * Fails with a {@link BadRecord} if the message belongs with the dead letters. Its reason is counted, so it must not
+     * quote the message. Any other failure ends the source, and the message is read again at the next start.
+     */
+    void read(byte[] value, RecordSink sink);
+}
