@@ -16,7 +16,11 @@ class WarmUpTest {
     void theScratchClusterTakesRecordsAndLeavesNothingBehind(@TempDir Path data) throws IOException {
         Files.createFile(Files.createDirectories(data.resolve("scratch")).resolve("left by a crash"));
 
-        long records = WarmUp.run(data.resolve("scratch"), 2, Instant.now().plusSeconds(15));
+        // A warm-up ends on time whatever it has achieved, so a slow machine needs a longer one.
+        long records = 0;
+        for (int seconds = 8; records == 0 && seconds <= 128; seconds *= 2) {
+            records = WarmUp.run(data.resolve("scratch"), 2, Instant.now().plusSeconds(seconds));
+        }
 
         assertThat(records).isPositive();
         assertThat(data).isEmptyDirectory();

@@ -96,7 +96,7 @@ class WanTest {
     @Test
     void connectionsShareTheCapAndASmallOneIsNotStuckBehindALargeOne() throws Exception {
         wan.apply(layout, Faults.NONE.slow("oslo", "madrid", 8));
-        sendAndClose(dial("oslo-1"), new byte[2_000_000]);
+        sendAndClose(dial("oslo-1"), new byte[50_000_000]);
         InputStream large = accept().getInputStream();
         AtomicLong largeBytes = new AtomicLong();
         threads.submit(() -> {
@@ -109,7 +109,7 @@ class WanTest {
         sendAndClose(dial("oslo-2"), new byte[300_000]);
 
         assertThat(accept().getInputStream().readAllBytes()).hasSize(300_000);
-        assertThat(largeBytes.get()).isLessThan(2_000_000);
+        assertThat(largeBytes.get()).isLessThan(20_000_000);
         // 300 kB at half of 1 MB/s.
         assertThat(Duration.ofNanos(System.nanoTime() - start)).isGreaterThan(Duration.ofMillis(580));
     }

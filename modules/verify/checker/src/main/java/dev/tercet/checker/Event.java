@@ -19,7 +19,11 @@ sealed interface Event {
     record Run(int version, long seed, List<String> sites, long from, long until) implements Event {}
 
     /** Records {@code first} to {@code first + size} of a stream of {@link Traffic}. */
-    record Batch(String site, long sequence, int stream, long first, int size) {}
+    record Batch(String site, long sequence, int stream, long first, int size) {
+        boolean isCostly() {
+            return stream == Traffic.COSTLY_STREAM;
+        }
+    }
 
     enum Purpose {
         SAVE,
@@ -28,9 +32,7 @@ sealed interface Event {
         /** The batch has been acknowledged, and other records are sent under its sequence. */
         CONFLICT,
         /** Its last record is invalid. */
-        MALFORMED,
-        /** It has no producer, and holds only records that were counted long ago. */
-        FLOOD
+        MALFORMED
     }
 
     record Attempt(Batch batch, Purpose purpose, Reply reply) implements Event {

@@ -70,7 +70,10 @@ final class ExactnessChecks {
     private void replayThrough(long watermark) {
         while (!waiting.isEmpty() && waiting.firstKey() <= watermark) {
             var next = waiting.pollFirstEntry();
-            recount.add(next.getKey(), next.getValue().stream().flatMap(this::unreplayedRecords));
+            next.getValue().stream().filter(Batch::isCostly).forEach(batch -> recount.addApart(batch.size()));
+            recount.add(
+                    next.getKey(),
+                    next.getValue().stream().filter(batch -> !batch.isCostly()).flatMap(this::unreplayedRecords));
         }
     }
 

@@ -17,8 +17,11 @@ enum Format {
         this.type = type;
     }
 
-    /** Mostly binary, which is cheapest. */
+    /** Mostly binary, which is cheapest. A flood must cost its senders as little as possible. */
     static Format suiting(Event.Batch batch) {
+        if (batch.isCostly()) {
+            return BINARY;
+        }
         return batch.sequence() % 10 == 0 ? CSV : batch.sequence() % 10 == 1 ? JSON : BINARY;
     }
 

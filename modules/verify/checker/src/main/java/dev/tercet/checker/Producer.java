@@ -10,8 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Sends one site's batches, each in a task of its own, and follows each until its fate is known. */
 final class Producer {
@@ -28,8 +27,9 @@ final class Producer {
     private final int stream;
     private final Semaphore inFlight = new Semaphore(MAX_IN_FLIGHT);
     private final List<Batch> acknowledged = Collections.synchronizedList(new ArrayList<>());
+    private final AtomicLong lastSequence = new AtomicLong();
+    private final AtomicLong costlyBatches = new AtomicLong();
     private volatile boolean finishing;
-    private long nextSequence;
     private long nextRecord;
 
     Producer(Recording recording, String site) {
@@ -47,15 +47,13 @@ final class Producer {
         if (!inFlight.tryAcquire()) {
             return Optional.empty();
         }
-        // Sequences may have gaps.
-        nextSequence += chance(0.1) ? 5 : 1;
         long first = nextRecord;
         if (onlyRepeats) {
             first = ThreadLocalRandom.current().nextLong(Math.max(1, nextRecord - size));
         } else {
             nextRecord += size;
         }
-        Batch batch = new Batch(site, nextSequence, stream, first, size);
+        Batch batch = new Batch(site, nextSequence(), stream, first, size);
         return Optional.of(() -> {
             try {
                 follow(batch);
@@ -65,23 +63,19 @@ final class Producer {
         });
     }
 
-    /** Repeats the older half of what has been acknowledged, so it cannot change any answer. */
-    Recorder.Task flood(int size, long until) {
-        List<Batch> all = List.copyOf(acknowledged);
-        long[] old = all.subList(0, all.size() / 2).stream()
-                .flatMapToLong(batch -> LongStream.of(numbersOf(batch)))
-                .limit(2L * size)
-                .toArray();
-        byte[] body = Format.BINARY.encode(
-                IntStream.range(0, 2 * size).mapToLong(i -> old[i % old.length]).toArray());
-        return () -> {
-            while (System.currentTimeMillis() < until) {
-                Reply reply =
-                        recording.endpoints.post(recording.endpoints.pick(site), "/v1/edges", Format.BINARY.type, body);
-                recording.write(new Attempt(new Batch(site, 0, stream, 0, size), Purpose.FLOOD, reply));
-                Thread.sleep(reply.succeeded() ? 0 : RETRY_MS);
-            }
-        };
+    /** Follows one batch of the costly stream until it is saved or given up. Any number of threads may call this. */
+    void sendCostly(int size) throws InterruptedException {
+        // Each site takes every n-th batch of the stream, so that none is sent twice.
+        long turn =
+                costlyBatches.getAndIncrement() * recording.endpoints.sites().size() + stream;
+        if (!save(new Batch(site, nextSequence(), Traffic.COSTLY_STREAM, turn * size, size))) {
+            Thread.sleep(RETRY_MS);
+        }
+    }
+
+    /** Sequences may have gaps. */
+    private long nextSequence() {
+        return lastSequence.addAndGet(chance(0.1) ? 5 : 1);
     }
 
     /** From now on, batches that are surely not saved are given up. */
@@ -176,12 +170,14 @@ final class Producer {
         long[] numbers = new long[2 * batch.size()];
         int newest = 0;
         for (int i = 0; i < batch.size(); i++) {
-            Traffic.Edge edge = recording.traffic.edge(stream, batch.first() + i);
+            Traffic.Edge edge = recording.traffic.edge(batch.stream(), batch.first() + i);
             numbers[2 * i] = recording.traffic.numberOf(edge.a());
             numbers[2 * i + 1] = recording.traffic.numberOf(edge.b());
             newest = Math.max(newest, edge.a());
         }
-        recording.newestVertex.accumulateAndGet(newest, Math::max);
+        if (!batch.isCostly()) {
+            recording.newestVertex.accumulateAndGet(newest, Math::max);
+        }
         return numbers;
     }
 

@@ -67,17 +67,11 @@ public final class Recorder implements AutoCloseable {
         load = other;
     }
 
-    /** Sends, on top of the load, batches of a million repeats from many senders at each site, as fast as they go. */
-    public void flood(int sendersPerSite, Duration length) {
-        ExecutorService flooding = Executors.newVirtualThreadPerTaskExecutor();
-        long until = System.currentTimeMillis() + length.toMillis();
-        for (Producer producer : producers) {
-            Task task = producer.flood(MAX_BATCH_RECORDS, until);
-            for (int i = 0; i < sendersPerSite; i++) {
-                run(flooding, task);
-            }
-        }
-        flooding.close();
+    /** Sends more than the cluster can count, on top of the load, until the flood is closed. */
+    public Flood flood() {
+        Flood flood = new Flood(recording, producers, task -> run(sending, task));
+        run(sending, flood::keepRising);
+        return flood;
     }
 
     /** The codes that ingest has been refused with so far. */

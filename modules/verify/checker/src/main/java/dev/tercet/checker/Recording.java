@@ -28,6 +28,8 @@ final class Recording implements AutoCloseable {
     final AtomicInteger newestVertex = new AtomicInteger(Traffic.HUBS);
 
     final Set<String> refusalCodes = ConcurrentHashMap.newKeySet();
+    /** Attempts of a {@link Flood} that were refused because counting was behind. */
+    final AtomicLong floodRefusals = new AtomicLong();
 
     private final Writer history;
     private final ExecutorService computing =
@@ -41,7 +43,11 @@ final class Recording implements AutoCloseable {
 
     void write(Event event) {
         if (event instanceof Event.Attempt attempt && attempt.refused()) {
-            refusalCodes.add(attempt.reply().text("code"));
+            String code = attempt.reply().text("code");
+            refusalCodes.add(code);
+            if (attempt.batch().isCostly() && code.equals("falling_behind")) {
+                floodRefusals.incrementAndGet();
+            }
         }
         try {
             history.write(History.JSON.writeValueAsString(event) + "\n");

@@ -46,6 +46,11 @@ final class Recount {
         }
     }
 
+    /** Takes edges that are known to be new, to close nothing, and to touch nobody who is asked about. */
+    void addApart(int count) {
+        edges += count;
+    }
+
     private void add(int a, int b) {
         if (a == b || connects(a, b)) {
             return;

@@ -11,6 +11,14 @@ record Traffic(long seed) {
     static final int HUBS = 16;
     static final long LARGEST_NUMBER = 999_999_999_999_999L;
 
+    /**
+     * One more stream, which all sites share. Its records are the edges of an ever larger complete bipartite graph on
+     * vertices of its own. So each is new, none closes a triangle, and the n-th joins two vertices with about the square
+     * root of n contacts, which the cluster must compare.
+     */
+    static final int COSTLY_STREAM = -1;
+
+    private static final int FIRST_COSTLY_VERTEX = 900_000_000;
     private static final int COMMUNITY_SIZE = 64;
     private static final int RECORDS_PER_COMMUNITY = 120;
     private static final int OPEN_COMMUNITIES = 40;
@@ -25,6 +33,9 @@ record Traffic(long seed) {
     }
 
     Edge edge(int stream, long index) {
+        if (stream == COSTLY_STREAM) {
+            return costly(index);
+        }
         long dice = hash(stream, index, 0);
         if (dice % 100 >= 30) {
             return original(stream, index);
@@ -33,6 +44,15 @@ record Traffic(long seed) {
         long back = hash(stream, index, 2) % (dice % 100 < 20 ? 100 : 1_000_000);
         Edge repeated = original(other, Math.max(0, index / weightOf(stream) - back) * weightOf(other));
         return dice / 100 % 2 == 0 ? repeated : new Edge(repeated.b(), repeated.a());
+    }
+
+    /** Grows a square by a row and then a column. The sides' vertices alternate, so their order gives no shortcut. */
+    private static Edge costly(long index) {
+        int side = (int) Math.sqrt((double) index);
+        int step = (int) (index - (long) side * side);
+        int row = step <= side ? side : step - side - 1;
+        int column = Math.min(step, side);
+        return new Edge(FIRST_COSTLY_VERTEX + 2 * row, FIRST_COSTLY_VERTEX + 2 * column + 1);
     }
 
     private Edge original(int stream, long index) {
