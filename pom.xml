@@ -25,6 +25,7 @@
     <module>modules/protocol/slice</module>
     <module>modules/protocol/tally</module>
     <module>modules/protocol/query</module>
+    <module>modules/protocol/alerts</module>
     <module>modules/protocol/engine</module>
     <module>modules/server/console</module>
     <module>modules/server/http</module>
@@ -178,6 +179,11 @@
       <dependency>
         <groupId>dev.tercet</groupId>
         <artifactId>tercet-query</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tercet</groupId>
+        <artifactId>tercet-alerts</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>dev.tercet</groupId>
-      <artifactId>tercet-query</artifactId>
+      <artifactId>tercet-alerts</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.tercet</groupId>

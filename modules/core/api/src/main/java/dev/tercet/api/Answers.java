@@ -28,6 +28,16 @@ public interface Answers {
             @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
             String next) {}
 
+    record Contact(long subscriber) {}
+
+    /** @param next the cursor of the next page, which is at the same watermark; null after the last */
+    record ContactPage(
+            long watermark,
+            List<Contact> contacts,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            String next) {}
+
     record Surge(long subscriber, long closed) {}
 
     record Surges(long watermark, long since, List<Surge> subscribers) {}
@@ -62,6 +72,9 @@ public interface Answers {
 
     /** @param cursor null for the first page */
     TrianglePage triangles(long number, int limit, @Nullable String cursor, Moment moment);
+
+    /** In ascending order. The cursor is null for the first page. */
+    ContactPage contacts(long number, int limit, @Nullable String cursor, Moment moment);
 
     Surges surges(int windowS, int limit, Moment moment);
 

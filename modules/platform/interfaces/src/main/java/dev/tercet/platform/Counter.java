@@ -57,6 +57,13 @@ public enum Counter {
     TALLY_HISTORY_FETCHES("Pieces of the global history that were fetched from another tally"),
     TALLY_REBUILDS("Tallies whose files were beyond repair or too old, and that were started from nothing"),
     TALLY_DISPUTES("Generations that this node found to have tallies that disagree"),
+
+    // Alerts.
+    ALERT_SCAN_RETRIES("Scans for rings that failed, and were tried again"),
+    ALERT_SCAN_GAPS("Stretches of time that were not scanned for rings, because their history was about to go"),
+    ALERT_PAGES_FETCHED("Pages of alerts that this node lacked or found damaged, and fetched from another"),
+    ALERTS_DROPPED("Alerts that were deleted early, or not raised, because the store was full"),
+    WEBHOOK_RETRIES("Attempts to deliver an alert to the webhook that failed, and will be repeated"),
     ;
 
     private final String description;

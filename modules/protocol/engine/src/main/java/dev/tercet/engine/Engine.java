@@ -1,5 +1,8 @@
 package dev.tercet.engine;
 
+import dev.tercet.alerts.Alerting;
+import dev.tercet.alerts.Poster;
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Operations;
@@ -32,6 +35,7 @@ public final class Engine {
     private @Nullable Scrubber scrubber;
     private @Nullable Lanes lanes;
     private @Nullable Answerer answerer;
+    private @Nullable Alerting alerting;
     private @Nullable ControlPlane control;
 
     /** @param configured founds the cluster if there is none; after that the cluster's own record counts */
@@ -54,13 +58,14 @@ public final class Engine {
         new Slices(platform, membership, feeds).start();
         new Tallies(platform, membership, feeds).start();
         answerer = new Answerer(platform, membership);
+        alerting = new Alerting(platform, membership, answerer);
         control = new ControlPlane(platform, configured, membership, lanes, answerer);
         platform.scope().spawn("publisher", new Publisher(platform, membership.state(), membership.peers())::run);
         platform.scope().spawn("retirement watch", () -> awaitRetirement(membership.state()));
         LOG.info("{} has joined the cluster", name);
     }
 
-    /** Like the next three methods, this fails with NOT_READY until the node has joined. */
+    /** Like the next five methods, this fails with NOT_READY until the node has joined. */
     public Ingest ingest() {
         return onceJoined(lanes);
     }
@@ -71,6 +76,15 @@ public final class Engine {
 
     public Operations operations() {
         return onceJoined(control);
+    }
+
+    public Alerts alerts() {
+        return onceJoined(alerting).alerts();
+    }
+
+    /** Starts the background work of alerts. No count depends on it, so a scratch cluster can leave it out. */
+    public void watchForRings(Poster poster) {
+        onceJoined(alerting).start(poster);
     }
 
     /** For what the node stores outside the engine. Register in the task that called {@link #start}, right after it. */

@@ -35,6 +35,7 @@ public final class Answerer implements Answers {
     private final TallyClient tallies;
     private final TriangleLister lister;
     private final RingFinder ringFinder;
+    private final Contacts contacts;
     private final Exporter exporter;
 
     public Answerer(Platform platform, Membership membership) {
@@ -48,6 +49,7 @@ public final class Answerer implements Answers {
         this.lister = new TriangleLister(state, watermarks, gather, graphs);
         this.exporter = new Exporter(
                 watermarks, new PartScan(watermarks, hedge, platform.tuning().query().graphTimeoutMillis));
+        this.contacts = new Contacts(state, gather, graphs);
         this.ringFinder = new RingFinder(platform, state, watermarks, gather, tallies, graphs);
     }
 
@@ -87,9 +89,25 @@ public final class Answerer implements Answers {
     }
 
     @Override
+    public ContactPage contacts(long number, int limit, @Nullable String cursor, Moment moment) {
+        requireWithin("a subscriber", number, 1, Numbers.MAX);
+        requireWithin("limit", limit, 1, MAX_LIMIT);
+        return new ContactLister(watermarks, contacts).page(number, limit, cursor, moment);
+    }
+
+    public Contacts contacts() {
+        return contacts;
+    }
+
+    @Override
     public Surges surges(int windowS, int limit, Moment moment) {
         requireWithin("window_s", windowS, 1, MAX_WINDOW_S);
         requireWithin("limit", limit, 1, MAX_LIMIT);
+        return topSurges(windowS, limit, moment);
+    }
+
+    /** Like {@link #surges}, without the limit that clients have. */
+    public Surges topSurges(int windowS, int limit, Moment moment) {
         long length = state.record().epochs(windowS * 1000L);
         // A subscriber has one tally, so the best of all are among the best of each.
         Gather.Result<List<Rank>> result = gather.at(

@@ -11,6 +11,7 @@ import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -50,6 +52,13 @@ public final class SiteGraph {
     /** The edges among the numbers that this site is the one to count. */
     public record EdgeList(List<Edge> edges) {}
 
+    public record ListContacts(int generation, long since, long epoch, long[] numbers, long after, int limit) {}
+
+    /** For each number, the contacts that this site counts, each followed by its epoch if that is after {@code since}. */
+    public record ContactLists(List<long[]> contacts) {}
+
+    public static final Rpc<ListContacts, ContactLists> CONTACTS =
+            new Rpc<>("site.contacts", ListContacts.class, ContactLists.class);
     public static final Rpc<ListTriangles, Triangles> TRIANGLES =
             new Rpc<>("site.triangles", ListTriangles.class, Triangles.class);
     public static final Rpc<ListEdges, EdgeList> EDGES = new Rpc<>("site.edges", ListEdges.class, EdgeList.class);
@@ -64,6 +73,7 @@ public final class SiteGraph {
         this.membership = membership;
         membership.network().serve(TRIANGLES, this::triangles);
         membership.network().serve(EDGES, this::edges);
+        membership.network().serve(CONTACTS, this::contacts);
     }
 
     /** The work is bounded by looking at only so many neighbours at once, however few triangles they give. */
@@ -131,6 +141,63 @@ public final class SiteGraph {
                 .filter(edge -> epochs.getOrDefault(edge, 0L) <= q.epoch)
                 .map(edge -> new Edge(edge.low, edge.high, epochs.containsKey(edge)))
                 .toList());
+    }
+
+    private ContactLists contacts(ListContacts q) {
+        Plan plan = generation(q.generation).plan();
+        Homes homes = membership.state().homes();
+        int site = membership.state().site();
+        int page = Math.max(q.limit, neighboursPerPage);
+        List<SliceQuestions.Found> found = askAll(
+                q.generation,
+                SliceQuestions.ROWS,
+                platform.tuning().slice().lookupMillis,
+                part -> new SliceQuestions.Rows(part, q.epoch, q.numbers, q.after, page));
+        List<long[]> rows = platform.scheduler().offload(() -> rows(found, q.numbers.length, page));
+        IntFunction<LongStream> counted = i -> Arrays.stream(rows.get(i))
+                .filter(other -> plan.contactCounter(homes.of(q.numbers[i]), homes.of(other)) == site);
+        List<Corners> edges = platform.scheduler()
+                .offload(() -> IntStream.range(0, rows.size())
+                        .boxed()
+                        .flatMap(i -> counted.apply(i).mapToObj(other -> side(q.numbers[i], other)))
+                        .distinct()
+                        .toList());
+        Map<Corners, Long> epochs = date(q.generation, edges, q.since, found);
+        List<long[]> lists = new ArrayList<>();
+        for (int i = 0; i < rows.size(); i++) {
+            long number = q.numbers[i];
+            LongStream.Builder pairs = LongStream.builder();
+            counted.apply(i).forEach(other -> {
+                long epoch = epochs.getOrDefault(side(number, other), 0L);
+                if (epoch <= q.epoch) {
+                    pairs.add(other).add(epoch);
+                }
+            });
+            long[] list = pairs.build().toArray();
+            int missing = q.limit - list.length / 2;
+            if (missing > 0 && rows.get(i).length == page) {
+                var rest = new ListContacts(
+                        q.generation, q.since, q.epoch, new long[] {number}, rows.get(i)[page - 1], missing);
+                list = LongStream.concat(
+                                Arrays.stream(list),
+                                Arrays.stream(contacts(rest).contacts.getFirst()))
+                        .toArray();
+            }
+            lists.add(Arrays.copyOf(list, Math.min(list.length, 2 * q.limit)));
+        }
+        return new ContactLists(lists);
+    }
+
+    /** Puts the slices' shares of each number's neighbours together, and keeps the lowest. */
+    private static List<long[]> rows(List<SliceQuestions.Found> found, int numbers, int limit) {
+        List<LongStream.Builder> rows =
+                Stream.generate(LongStream::builder).limit(numbers).toList();
+        found.stream()
+                .flatMap(SiteGraph::pairs)
+                .forEach(pair -> rows.get((int) pair.low).add(pair.high));
+        return rows.stream()
+                .map(row -> row.build().sorted().limit(limit).toArray())
+                .toList();
     }
 
     /** The epochs of those of the edges that were first seen after the given one. */

@@ -23,6 +23,9 @@ final class SliceQuestions {
     /** @param numbers ascending */
     record Among(Part part, long epoch, long[] numbers) {}
 
+    /** The reply pairs the index of each number with each of its neighbours. */
+    record Rows(Part part, long epoch, long[] numbers, long after, int limit) {}
+
     record Dates(Part part, long after, long through, long[] ends) {}
 
     /** @param applied no edge that went into the answer is newer than this epoch */
@@ -31,6 +34,7 @@ final class SliceQuestions {
     static final Rpc<Neighbours, Found> NEIGHBOURS = new Rpc<>("slice.neighbours", Neighbours.class, Found.class);
     static final Rpc<Wedges, Found> WEDGES = new Rpc<>("slice.wedges", Wedges.class, Found.class);
     static final Rpc<Among, Found> AMONG = new Rpc<>("slice.among", Among.class, Found.class);
+    static final Rpc<Rows, Found> ROWS = new Rpc<>("slice.rows", Rows.class, Found.class);
     static final Rpc<Dates, Found> DATES = new Rpc<>("slice.dates", Dates.class, Found.class);
 
     private final HostedParts<Slice> hosted;
@@ -42,6 +46,7 @@ final class SliceQuestions {
         network.serve(NEIGHBOURS, q -> look(q.part, q.epoch, graph -> graph.neighbours(q.number, q.after, q.limit)));
         network.serve(WEDGES, q -> look(q.part, q.epoch, graph -> wedges(graph, q)));
         network.serve(AMONG, q -> look(q.part, q.epoch, graph -> among(graph, q.numbers)));
+        network.serve(ROWS, q -> look(q.part, q.epoch, graph -> rows(graph, q)));
         network.serve(DATES, q -> {
             Slice slice = hosted.get(q.part);
             return slice.ask(
@@ -64,6 +69,16 @@ final class SliceQuestions {
             for (long apex : graph.apexes(q.number, other, i == 0 ? Math.max(other, q.afterApex) : other, left)) {
                 pairs.add(other).add(apex);
                 left--;
+            }
+        }
+        return pairs.build().toArray();
+    }
+
+    private static long[] rows(SliceGraph graph, Rows q) {
+        LongStream.Builder pairs = LongStream.builder();
+        for (int i = 0; i < q.numbers.length; i++) {
+            for (long other : graph.neighbours(q.numbers[i], q.after, q.limit)) {
+                pairs.add(i).add(other);
             }
         }
         return pairs.build().toArray();

@@ -6,6 +6,7 @@ import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Role;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The analysts' questions. */
 final class AnswerEndpoints {
@@ -42,7 +43,9 @@ final class AnswerEndpoints {
                 route("/v1/subscribers/{number}", this::subscriber),
                 route("/v1/subscribers/{number}/triangles", search(this::triangles))
                         .taking("limit", "cursor"),
-                route("/v1/surges", search(this::surges)).taking("window_s", "limit"),
+                route("/v1/subscribers/{number}/contacts", search(this::contacts))
+                        .taking("limit", "cursor"),
+                route("/v1/surges", search(this::surges)).taking("window_s", "limit", "max_contacts"),
                 route("/v1/rings", search(this::rings)).taking("window_s", "limit"),
                 route("/v1/history", this::history).taking("number", "window_s", "points"),
                 export(ExportTable.SUBSCRIBERS),
@@ -105,13 +108,43 @@ final class AnswerEndpoints {
         return answers.triangles(number, limit, cursor == null || cursor.isEmpty() ? null : cursor, moment);
     }
 
+    private Object contacts(Exchange exchange, Parameters given, Moment moment) {
+        long number = given.subscriber("number");
+        int limit = Math.min(given.count("limit", PAGE, Integer.MAX_VALUE), Answers.MAX_LIMIT);
+        String cursor = given.text("cursor");
+        record(exchange, "contacts", List.of(number));
+        return answers.contacts(number, limit, cursor == null || cursor.isEmpty() ? null : cursor, moment);
+    }
+
     private Object surges(Exchange exchange, Parameters given, Moment moment) {
-        Answers.Surges surges = answers.surges(windowS(given), given.count("limit", RANKED, Answers.MAX_LIMIT), moment);
+        int limit = given.count("limit", RANKED, Answers.MAX_LIMIT);
+        Answers.Surges surges = given.has("max_contacts")
+                ? surgesWithoutHubs(windowS(given), limit, given.integer("max_contacts", 1, Long.MAX_VALUE), moment)
+                : answers.surges(windowS(given), limit, moment);
         record(
                 exchange,
                 "surges",
                 surges.subscribers().stream().map(Answers.Surge::subscriber).toList());
         return surges;
+    }
+
+    /** The hubs are taken out of the longest ranking that there is, so the rest is exact but may be short. */
+    private Answers.Surges surgesWithoutHubs(int windowS, int limit, long maxContacts, Moment moment) {
+        Answers.Surges top = answers.surges(windowS, Answers.MAX_LIMIT, moment);
+        List<Answers.Subscriber> counts = answers.subscribers(
+                        top.subscribers().stream()
+                                .map(Answers.Surge::subscriber)
+                                .toList(),
+                        new Moment(moment.local(), 0, top.watermark(), moment.timeoutMs()))
+                .subscribers();
+        return new Answers.Surges(
+                top.watermark(),
+                top.since(),
+                IntStream.range(0, counts.size())
+                        .filter(i -> counts.get(i).contacts() <= maxContacts)
+                        .limit(limit)
+                        .mapToObj(top.subscribers()::get)
+                        .toList());
     }
 
     private Object rings(Exchange exchange, Parameters given, Moment moment) {

@@ -75,8 +75,11 @@ public final class ApiServer implements AutoCloseable {
                 requests,
                 metrics.quota("anonymous requests", limits.connections() / 4));
         IngestQuota quota = new IngestQuota(backend.operations(), requests);
-        routes.addAll(new IngestEndpoints(backend.ingest(), quota, status, auditCounts, metrics, limits).routes());
+        routes.addAll(
+                new IngestEndpoints(backend.ingest(), backend.alerts(), quota, status, auditCounts, metrics, limits)
+                        .routes());
         routes.addAll(new AnswerEndpoints(backend.answers(), audit, metrics, limits).routes());
+        routes.addAll(new AlertEndpoints(backend.alerts(), audit, metrics, limits).routes());
         routes.add(new WatchEndpoint(backend.answers(), ticker, status, gate, audit, metrics, limits).route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());
         routes.addAll(new TokenEndpoints(backend.operations(), audit, metrics).routes());

@@ -51,6 +51,11 @@ final class AuditCounts {
         add(token, new Kind(client, "ingest", IngestEndpoints.EDGES), records);
     }
 
+    /** A backfill keeps edges from raising alerts, so it matters who sent one. */
+    void backfilled(Token token, String client, long records) {
+        add(token, new Kind(client, "backfill", IngestEndpoints.EDGES), records);
+    }
+
     /** To be called every {@link #FLUSH_MS}, and at the end. */
     void flush() {
         Map<Optional<Token>, Map<Kind, Count>> due;

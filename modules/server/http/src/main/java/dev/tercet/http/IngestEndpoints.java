@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.api.BinaryRecords;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Role;
@@ -21,6 +22,7 @@ final class IngestEndpoints {
     private record Saved(long stamp) {}
 
     private final Ingest ingest;
+    private final Alerts alerts;
     private final IngestQuota quota;
     private final RecentStatus status;
     private final AuditCounts audit;
@@ -29,8 +31,15 @@ final class IngestEndpoints {
     private final Quota lookUps;
 
     IngestEndpoints(
-            Ingest ingest, IngestQuota quota, RecentStatus status, AuditCounts audit, Metrics metrics, Limits limits) {
+            Ingest ingest,
+            Alerts alerts,
+            IngestQuota quota,
+            RecentStatus status,
+            AuditCounts audit,
+            Metrics metrics,
+            Limits limits) {
         this.ingest = ingest;
+        this.alerts = alerts;
         this.quota = quota;
         this.status = status;
         this.audit = audit;
@@ -42,7 +51,7 @@ final class IngestEndpoints {
     List<Route> routes() {
         return List.of(
                 Route.post(EDGES, exchange -> exchange.reply(save(exchange)), Role.INGEST)
-                        .taking("producer", "sequence"),
+                        .taking("producer", "sequence", "backfill"),
                 Route.get(
                         "/v1/batches/{site}/{producer}/{sequence}",
                         exchange -> exchange.reply(lookUp(exchange)),
@@ -54,12 +63,20 @@ final class IngestEndpoints {
         Parameters given = exchange.parameters();
         String producer = given.has("producer") ? given.name("producer") : null;
         long sequence = producer != null || given.has("sequence") ? sequence(given) : 0;
+        boolean isBackfill = given.flag("backfill");
         Format format = format(exchange);
         if (exchange.body().announcedBytes() > SMALL_BODY_BYTES) {
             ingest.checkRoom(producer, sequence);
         }
         try (Quota.Share share = memory.take(exchange.token().id(), REQUEST_BYTES)) {
-            return save(exchange, new Ingest.Batch(producer, sequence, format.read(exchange.body(), share::take)));
+            Ingest.Receipt receipt =
+                    save(exchange, new Ingest.Batch(producer, sequence, format.read(exchange.body(), share::take)));
+            if (isBackfill) {
+                // If this fails the outcome is unknown, so the producer sends the batch again and it is marked then.
+                alerts.markBackfill(receipt.stamp());
+                audit.backfilled(exchange.token(), exchange.client(), receipt.records());
+            }
+            return receipt;
         }
     }
 

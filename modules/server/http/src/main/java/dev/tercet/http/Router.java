@@ -4,7 +4,9 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
@@ -47,7 +49,7 @@ final class Router extends Handler.Abstract {
         String[] segments = exchange.path().split("/", -1);
         Route route = routes.stream()
                 .filter(candidate -> candidate.matches(segments))
-                .findFirst()
+                .max(Comparator.comparing(candidate -> candidate.method().equals(exchange.method())))
                 .orElse(FILES);
         try (Connections.Client client = connections.begin(request)) {
             serve(route, segments, exchange, client);
@@ -80,11 +82,12 @@ final class Router extends Handler.Abstract {
     private void serve(Route route, String[] segments, Exchange exchange, Connections.Client client)
             throws IOException {
         if (route != FILES && !route.method().equals(exchange.method())) {
-            exchange.setHeader("Allow", route.method());
-            fail(
-                    route,
-                    exchange,
-                    Problem.of(405, ErrorCode.BAD_REQUEST, route.template() + " takes " + route.method()));
+            String allowed = routes.stream()
+                    .filter(other -> other.template().equals(route.template()))
+                    .map(Route::method)
+                    .collect(Collectors.joining(", "));
+            exchange.setHeader("Allow", allowed);
+            fail(route, exchange, Problem.of(405, ErrorCode.BAD_REQUEST, route.template() + " takes " + allowed));
             return;
         }
         try {

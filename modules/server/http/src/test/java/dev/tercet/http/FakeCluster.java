@@ -19,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class FakeCluster implements Ingest, Answers, Operations {
     static final long START = 1_000_000;
 
+    final FakeAlerts alerts = new FakeAlerts();
     final List<Batch> saved = new CopyOnWriteArrayList<>();
     final List<Moment> moments = new CopyOnWriteArrayList<>();
     final Set<String> revoked = ConcurrentHashMap.newKeySet();
@@ -102,6 +103,11 @@ final class FakeCluster implements Ingest, Answers, Operations {
     public TrianglePage triangles(long number, int limit, String cursor, Moment moment) {
         return new TrianglePage(
                 resolve(moment), List.of(new Triangle(List.of(1L, 2L, number))), cursor == null ? "more" : null);
+    }
+
+    @Override
+    public ContactPage contacts(long number, int limit, String cursor, Moment moment) {
+        return new ContactPage(resolve(moment), List.of(new Contact(number + 1)), cursor == null ? "more" : null);
     }
 
     @Override

@@ -29,7 +29,9 @@ class OpenApiTest extends Served {
     void listsExactlyTheRoutesAndTheErrorCodes() throws IOException {
         assertThat(call("GET /openapi.json", null).json()).isEqualTo(DOCUMENT);
         assertThat(DOCUMENT.get("paths").properties())
-                .map(path -> path.getValue().fieldNames().next() + " " + path.getKey())
+                .flatMap(path -> path.getValue().properties().stream()
+                        .map(method -> method.getKey() + " " + path.getKey())
+                        .toList())
                 .containsExactlyInAnyOrderElementsOf(server.routes().stream()
                         .map(route -> method(route) + " " + route.template())
                         .toList());

@@ -36,7 +36,7 @@ abstract class Served {
         TokenIssuer issuer = TokenIssuer.loadOrCreate(scratch);
         try (ApiServer server = ApiServer.start(
                         new ApiServer.Options("127.0.0.1", 0, null, Tokens.load(scratch), scratch, Limits.forHeap(0)),
-                        new Backend(cluster, cluster, cluster));
+                        new Backend(cluster, cluster, cluster, cluster.alerts));
                 Wiretap wire = new Wiretap(server.port())) {
             wire.post(
                     "/v1/edges?producer=p&sequence=1",
@@ -61,7 +61,7 @@ abstract class Served {
     private void serve(Limits limits) throws IOException {
         server = ApiServer.start(
                 new ApiServer.Options("127.0.0.1", 0, null, Tokens.load(folder), folder.resolve("audit"), limits),
-                new Backend(cluster, cluster, cluster));
+                new Backend(cluster, cluster, cluster, cluster.alerts));
         server.expose(counters);
     }
 

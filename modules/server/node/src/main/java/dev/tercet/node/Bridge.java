@@ -31,7 +31,11 @@ final class Bridge {
 
     /** What the HTTP server calls. */
     Backend outside() {
-        return new Backend(new BridgedIngest(this), new BridgedAnswers(this), new BridgedOperations(this, amendStatus));
+        return new Backend(
+                new BridgedIngest(this),
+                new BridgedAnswers(this),
+                new BridgedOperations(this, amendStatus),
+                new BridgedAlerts(this));
     }
 
     /** Makes the call in a new task, and waits for it. */

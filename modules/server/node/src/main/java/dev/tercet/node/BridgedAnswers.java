@@ -24,6 +24,11 @@ record BridgedAnswers(Bridge bridge) implements Answers {
     }
 
     @Override
+    public ContactPage contacts(long number, int limit, @Nullable String cursor, Moment moment) {
+        return bridge.call(backend -> backend.answers().contacts(number, limit, cursor, moment));
+    }
+
+    @Override
     public Surges surges(int windowS, int limit, Moment moment) {
         return bridge.call(backend -> backend.answers().surges(windowS, limit, moment));
     }

@@ -138,7 +138,9 @@ public final class Node {
                                         throttle -> throttle.accept(
                                                 scheduler.offload(() -> storage.scrub(PageCache::dropIfPossible))));
                         bridge.open(
-                                platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
+                                platform.scope(),
+                                new Backend(engine.ingest(), engine.answers(), engine.operations(), engine.alerts()));
+                        engine.watchForRings(new HttpPoster());
                         network.dialAll();
                         return scheduler.await(engine.retired());
                     })

@@ -136,7 +136,9 @@ final class WarmUp implements AutoCloseable {
         Bridge bridge = new Bridge(UnaryOperator.identity());
         platform.scope().spawn("start", () -> {
             engine.start();
-            bridge.open(platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
+            bridge.open(
+                    platform.scope(),
+                    new Backend(engine.ingest(), engine.answers(), engine.operations(), engine.alerts()));
         });
         return bridge.outside();
     }

@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.client.TercetClient;
@@ -7,15 +8,12 @@ import dev.tercet.local.ClusterOptions;
 import dev.tercet.local.LocalCluster;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
-import dev.tercet.workload.Workload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +27,6 @@ import picocli.CommandLine.Option;
 final class DemoCommand implements Callable<Void> {
     private static final int RECORDS_PER_S_PER_CORE = 1_500;
     private static final long SHOW_EVERY_MS = 1_000;
-    private static final int SHOWS_PER_RING_SEARCH = 3;
-    private static final int RING_WINDOW_S = 10;
-    private static final int RINGS_ASKED = 20;
 
     private record Started(String console, String cluster) {}
 
@@ -53,7 +48,7 @@ final class DemoCommand implements Callable<Void> {
     @Mixin
     private Output output;
 
-    private final Set<Workload.Ring> announced = new HashSet<>();
+    private String lastAlert = "0";
     private volatile boolean stopping;
 
     @Override
@@ -98,14 +93,12 @@ final class DemoCommand implements Callable<Void> {
                         sites.getLast().name()));
         TercetClient client = cluster.client();
         DemoTraffic traffic = DemoTraffic.start(cluster.topology(), client, rate);
-        for (long shown = 1; !stopping; shown++) {
+        while (!stopping) {
             Thread.sleep(SHOW_EVERY_MS);
             try {
                 Answers.Count count = client.count(Moment.LATEST);
                 output.print(count, () -> Words.count(count));
-                if (shown % SHOWS_PER_RING_SEARCH == 0) {
-                    announceRings(client, traffic);
-                }
+                announceAlerts(client, traffic);
             } catch (TercetException e) {
                 if (!stopping) {
                     output.note("No answer just now: " + e.getMessage());
@@ -114,16 +107,13 @@ final class DemoCommand implements Callable<Void> {
         }
     }
 
-    private void announceRings(TercetClient client, DemoTraffic traffic) {
-        for (Answers.Ring found :
-                client.rings(RING_WINDOW_S, RINGS_ASKED, Moment.LATEST).rings()) {
-            if (traffic.planted(found.members()).filter(announced::add).isPresent()) {
-                output.print(
-                        found,
-                        () -> "  Caught a planted ring: " + found.members().size() + " numbers closed " + found.closed()
-                                + " triangles among themselves, such as "
-                                + Words.numbers(found.members().subList(0, 2)));
-            }
+    private void announceAlerts(TercetClient client, DemoTraffic traffic) {
+        Alerts.Feed feed = client.alertFeed(lastAlert, Answers.MAX_LIMIT);
+        lastAlert = feed.after();
+        for (Alerts.Alert alert : feed.alerts()) {
+            boolean isPlanted = traffic.planted(alert.members()).isPresent();
+            output.print(
+                    alert, () -> "  " + (isPlanted ? "Caught a planted ring. " : "") + AlertsCommand.headline(alert));
         }
     }
 

@@ -33,6 +33,9 @@ final class IngestCommand implements Callable<Void> {
             description = "Batches under way at once. Default: ${DEFAULT-VALUE}.")
     private int inFlight = Producer.Options.DEFAULT.batchesInFlight();
 
+    @Option(names = "--backfill", description = "These are old records, so they raise no alerts.")
+    private boolean backfill;
+
     @Option(names = "--wait", description = "Return only once the records are counted, and show the count.")
     private boolean wait;
 
@@ -49,7 +52,7 @@ final class IngestCommand implements Callable<Void> {
 
     @Override
     public Void call() throws IOException {
-        TercetClient client = target.client(TIMEOUT);
+        TercetClient client = backfill ? target.client(TIMEOUT).forBackfill() : target.client(TIMEOUT);
         Producer producer =
                 new Producer(client, new Producer.Options(batchRecords, inFlight, Producer.Options.DEFAULT.linger()));
         Rejects rejects = files.openRejects();

@@ -65,8 +65,13 @@ final class KafkaCommand implements Callable<Void> {
     @Override
     public Void call() throws IOException {
         String dead = Objects.requireNonNullElse(deadLetterTopic, topics.getFirst() + ".dead");
-        KafkaSource source =
-                new KafkaSource(target.client(), new KafkaSource.Options(topics, messages.format(), dead, settings()));
+        KafkaSource source = new KafkaSource(
+                target.client(),
+                new KafkaSource.Options(
+                        topics,
+                        messages.format(),
+                        dead,
+                        settings(config, Map.of("bootstrap.servers", brokers, "group.id", group))));
         CompletableFuture<Void> stopped = new CompletableFuture<>();
         // Leaving the group hands the partitions over at once.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -84,15 +89,15 @@ final class KafkaCommand implements Callable<Void> {
         return null;
     }
 
-    private Map<String, String> settings() throws IOException {
+    /** The properties in the file, if there is one, with some of them overridden. */
+    static Map<String, String> settings(@Nullable Path config, Map<String, String> overrides) throws IOException {
         Properties properties = new Properties();
         if (config != null) {
             try (Reader in = Files.newBufferedReader(config)) {
                 properties.load(in);
             }
         }
-        properties.setProperty("bootstrap.servers", brokers);
-        properties.setProperty("group.id", group);
+        overrides.forEach(properties::setProperty);
         return properties.stringPropertyNames().stream()
                 .collect(Collectors.toMap(name -> name, properties::getProperty));
     }

@@ -18,6 +18,8 @@ import picocli.CommandLine.HelpCommand;
             TrianglesCommand.class,
             SurgesCommand.class,
             RingsCommand.class,
+            AlertsCommand.class,
+            WebhookCommand.class,
             WatchCommand.class,
             ExportCommand.class,
             StatusCommand.class,

@@ -36,14 +36,24 @@ public final class NodeClient extends Requests {
     private final Transport transport;
     private final URI url;
     private final @Nullable String site;
+    private final boolean isBackfill;
     private final PauseDetector pauses;
 
     /** @param site null if not known */
     public NodeClient(Transport transport, URI url, @Nullable String site) {
+        this(transport, url, site, false);
+    }
+
+    private NodeClient(Transport transport, URI url, @Nullable String site, boolean isBackfill) {
+        this.isBackfill = isBackfill;
         this.transport = transport;
         this.url = url;
         this.site = site;
         this.pauses = new PauseDetector(transport, url);
+    }
+
+    NodeClient forBackfill() {
+        return new NodeClient(transport, url, site, true);
     }
 
     public URI url() {
@@ -74,7 +84,8 @@ public final class NodeClient extends Requests {
         }
         String target =
                 "/v1/edges" + (producer == null ? "" : "?producer=" + encoded(producer) + "&sequence=" + sequence);
-        HttpRequest.Builder request = request(target, SEND_TIMEOUT)
+        String backfill = isBackfill ? (producer == null ? "?" : "&") + "backfill=true" : "";
+        HttpRequest.Builder request = request(target + backfill, SEND_TIMEOUT)
                 .header("Content-Type", "application/octet-stream")
                 .POST(BodyPublishers.ofByteArray(packed));
         try {
@@ -138,10 +149,10 @@ public final class NodeClient extends Requests {
     }
 
     @Override
-    byte[] post(String target, byte[] json) {
+    byte[] change(String method, String target, byte[] json) {
         return exchange(request(target, OPERATION_TIMEOUT)
                 .header("Content-Type", "application/json")
-                .POST(BodyPublishers.ofByteArray(json)));
+                .method(method, BodyPublishers.ofByteArray(json)));
     }
 
     /** @param lastEventId 0 to start at the present */

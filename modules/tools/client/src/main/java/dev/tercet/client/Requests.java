@@ -1,5 +1,6 @@
 package dev.tercet.client;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
@@ -29,7 +30,11 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
 
     abstract <T> T get(String target, Class<T> type);
 
-    abstract byte[] post(String target, byte[] json);
+    abstract byte[] change(String method, String target, byte[] json);
+
+    private byte[] post(String target, byte[] json) {
+        return change("POST", target, json);
+    }
 
     @Override
     public Count count(Moment moment) {
@@ -57,6 +62,13 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     }
 
     @Override
+    public ContactPage contacts(long number, int limit, @Nullable String cursor, Moment moment) {
+        String target = "/v1/subscribers/" + number + "/contacts?limit=" + limit
+                + (cursor == null ? "" : "&cursor=" + encoded(cursor));
+        return ask(target, moment, ContactPage.class, ContactPage::watermark);
+    }
+
+    @Override
     public Surges surges(int windowS, int limit, Moment moment) {
         return ask("/v1/surges?window_s=" + windowS + "&limit=" + limit, moment, Surges.class, Surges::watermark);
     }
@@ -78,6 +90,38 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         String target =
                 "/v1/export/" + table.id() + "?limit=" + limit + (cursor == null ? "" : "&cursor=" + encoded(cursor));
         return ask(target, moment, ExportPage.class, ExportPage::watermark);
+    }
+
+    /** @param cursor null for the first page */
+    public Alerts.Page alerts(Alerts.Filter filter, int limit, @Nullable String cursor) {
+        String target = "/v1/alerts?since=" + filter.since() + "&limit=" + limit + "&state="
+                + filter.states().stream().map(Alerts.State::id).collect(Collectors.joining(","))
+                + (filter.owner() == null ? "" : "&owner=" + encoded(filter.owner()))
+                + (cursor == null ? "" : "&cursor=" + encoded(cursor));
+        return get(target, Alerts.Page.class);
+    }
+
+    /** @param after "0" for the first alert on */
+    public Alerts.Feed alertFeed(String after, int limit) {
+        return get("/v1/alert-feed?after=" + encoded(after) + "&limit=" + limit, Alerts.Feed.class);
+    }
+
+    public Alerts.Details alert(String id) {
+        return get("/v1/alerts/" + encoded(id), Alerts.Details.class);
+    }
+
+    public Alerts.Details editAlert(String id, Alerts.Edit edit) {
+        return Json.read(change("PATCH", "/v1/alerts/" + encoded(id), Json.write(edit)), Alerts.Details.class);
+    }
+
+    public Alerts.WebhookStatus webhook() {
+        return get("/v1/alert-webhook", Alerts.WebhookStatus.class);
+    }
+
+    /** @param webhook null to remove it */
+    public Alerts.WebhookStatus setWebhook(Alerts.@Nullable Webhook webhook) {
+        byte[] json = webhook == null ? new byte[0] : Json.write(webhook);
+        return Json.read(change("PUT", "/v1/alert-webhook", json), Alerts.WebhookStatus.class);
     }
 
     public Status status() {

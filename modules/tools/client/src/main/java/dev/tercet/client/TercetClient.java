@@ -74,6 +74,11 @@ public final class TercetClient extends Requests {
         return new TercetClient(nodes(), timeout, highest);
     }
 
+    /** A client whose batches hold old records, and so raise no alerts. It shares this one's watermark. */
+    public TercetClient forBackfill() {
+        return new TercetClient(nodes().stream().map(NodeClient::forBackfill).toList(), timeout, highest);
+    }
+
     public List<NodeClient> nodes() {
         return nodes.all();
     }
@@ -158,8 +163,8 @@ public final class TercetClient extends Requests {
     }
 
     @Override
-    byte[] post(String target, byte[] json) {
-        return failingOver(node -> node.post(target, json), null);
+    byte[] change(String method, String target, byte[] json) {
+        return failingOver(node -> node.change(method, target, json), null);
     }
 
     /** @param fallback is tried at the nodes that have no quorum, after all the others have failed */

@@ -16,6 +16,7 @@ public record Tuning(
         SliceTuning slice,
         TallyTuning tally,
         QueryTuning query,
+        AlertTuning alerts,
         EngineTuning engine) {
     public static final Tuning SHIPPED = from(Draw.SHIPPED);
 
@@ -38,6 +39,7 @@ public record Tuning(
                 new SliceTuning(draw, deadlines),
                 new TallyTuning(draw, deadlines),
                 new QueryTuning(draw, deadlines),
+                new AlertTuning(draw, deadlines),
                 new EngineTuning(draw, deadlines));
     }
 }

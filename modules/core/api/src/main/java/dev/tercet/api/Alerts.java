@@ -1,0 +1,136 @@
+package dev.tercet.api;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rings that the cluster has found by itself, and the analysts' work on them. Calls block, and fail with a
+ * TercetException. A change is saved at two sites before it returns, and making it twice does no harm.
+ */
+public interface Alerts {
+    enum State {
+        NEW,
+        OPEN,
+        FRAUD,
+        BENIGN;
+
+        @JsonValue
+        public String id() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    enum ListName {
+        /** These numbers are left out of new alerts. */
+        ALLOW,
+        /** A group with one of these numbers needs less surprise to raise an alert. */
+        WATCH
+    }
+
+    /**
+     * @param formed the stamp of the edge that made the group a ring
+     * @param updated when it last grew or was edited
+     * @param closed the triangles that its sudden edges closed among the members
+     * @param watched those members who are on the watch-list now
+     */
+    record Alert(
+            String id,
+            List<Long> members,
+            long formed,
+            long updated,
+            double score,
+            long closed,
+            String reason,
+            State state,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            String owner,
+
+            List<Long> watched) {}
+
+    /** @param stamp 0 if the two had been in touch long before */
+    record Edge(List<Long> members, long stamp) {}
+
+    record Note(String author, long stamp, String text) {}
+
+    /** @param history the latest changes of state and owner, in words */
+    record Details(
+            long watermark, @JsonUnwrapped Alert alert, List<Edge> edges, List<Note> notes, List<Note> history) {}
+
+    /** @param states empty for all */
+    record Filter(long since, Set<State> states, @Nullable String owner) {}
+
+    /** @param counts of all alerts by state, whatever the filter */
+    record Page(
+            long watermark,
+            List<Alert> alerts,
+
+            @JsonInclude(JsonInclude.Include.ALWAYS) @Nullable
+            String next,
+
+            Map<String, Long> counts) {}
+
+    /** @param after where the next call should continue */
+    record Feed(List<Alert> alerts, String after) {}
+
+    /**
+     * What is null stays as it is.
+     *
+     * @param owner empty for nobody
+     * @param ifOwner the edit fails with CONFLICT unless this is the present owner; empty for nobody
+     */
+    record Edit(
+            @Nullable State state,
+            @Nullable String owner,
+            @Nullable String note,
+            @Nullable String ifOwner) {}
+
+    record Listed(long subscriber, String author, long stamp, String note) {}
+
+    record Numbers(List<Listed> numbers) {}
+
+    /** @param console the address that the messages link to, or null for no link */
+    record Webhook(String url, @Nullable String console) {}
+
+    /**
+     * @param host null if there is no webhook. The rest of its address is a secret, and is never shown.
+     * @param waiting the alerts that have not been delivered yet
+     */
+    record WebhookStatus(@Nullable String host, long waiting) {}
+
+    /** Highest score first. */
+    Page list(Filter filter, int limit, @Nullable String cursor);
+
+    /** The alerts that were raised after this one, in order. Ids count up from 1. */
+    Feed feed(long after, int limit);
+
+    Details get(long id);
+
+    Details edit(long id, Edit edit, String author);
+
+    Numbers numbers(ListName list);
+
+    Numbers add(ListName list, long number, String note, String author);
+
+    Numbers remove(ListName list, long number);
+
+    WebhookStatus webhook();
+
+    /** Sends every later alert there, or nowhere if it is null. */
+    WebhookStatus setWebhook(@Nullable Webhook webhook);
+
+    /** Says that the batch with this stamp holds old records, so that its edges raise no alert. */
+    void markBackfill(long stamp);
+
+    /**
+     * Takes the number's edges up to the stamp out of all alerts, and the number out of notes and lists. Every node that
+     * is up deletes its older files soon after, and any other when it returns.
+     */
+    void forget(long number, long stamp);
+}

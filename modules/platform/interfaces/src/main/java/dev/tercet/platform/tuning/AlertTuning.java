@@ -1,0 +1,71 @@
+package dev.tercet.platform.tuning;
+
+/** Looking for rings, and keeping and delivering alerts. */
+public final class AlertTuning extends DerivedSection {
+    private static final long DAY_MILLIS = 86_400_000;
+
+    /** Each scan starts from those who closed triangles in this window. In a short one, few do so by chance. */
+    public final int windowS = 10;
+
+    /** Half a window, so that a ring on the border of one window lies inside the next. */
+    public final long stepMillis = windowS * 500L;
+
+    /** Scans stay this far behind T, which leaves time to record that a batch was a backfill. */
+    public final long trailMillis = deadlines.lateMillis;
+
+    /** The graph knows the stamps of edges for this long. */
+    public final int lookBackS = 900;
+
+    /** Dating an edge reads the log of all newer ones, so a scan looks back over no more than this many. */
+    public final long lookBackEdges = 4_000_000;
+
+    /** A scan ranks this many of the top surgers against their own past. Hubs may take most of the places. */
+    public final int surgers = 2_000;
+
+    /** It reads the contacts of this many of them. One or two members are enough to lead to a whole ring. */
+    public final int suspects = 500;
+
+    /** A number with more contacts is a hub, and never a member of a ring. */
+    public final int hubContacts = 4_096;
+
+    /** One read of contacts fetches at most this many, which is room for several rings whose members call widely. */
+    public final int contactsPerRead = 100_000;
+
+    /** The stages of a ring are put together if they are at most this far apart. */
+    public final long memoryMillis = DAY_MILLIS;
+
+    /** The edges that are remembered for that, at about 100 bytes each. */
+    public final int rememberedEdges = 100_000;
+
+    /** A group is compared with the sudden groups of this long a time. */
+    public final long lookAlikeMillis = 300_000;
+
+    /** The promise: an alert is kept for 90 days after it formed. */
+    public final long keepMillis = shrink(90 * DAY_MILLIS, 180_000L);
+
+    /** Each change copies one page to every site, so pages are small. */
+    public final int alertsPerPage = shrink(32, 2);
+
+    /** The registry's list of pages then takes about 130 kB, and a node's index of the alerts about 80 MB. */
+    public final int maxPages = shrink(4_000, 4);
+
+    /** How often a node fetches the pages that it lacks, deletes replaced ones, and checks one for damage. */
+    public final long upkeepMillis = 10_000;
+
+    /** A page is tens of kilobytes, so a copy that takes this long has failed. */
+    public final long copyTimeoutMillis = deadlines.lateMillis;
+
+    /** A request that other changes keep overtaking gives up after this long. */
+    public final long patienceMillis = 2 * deadlines.refusalMillis;
+
+    /** How often the webhook's sender looks for new alerts, and its first pause after a failure. */
+    public final long webhookPollMillis = 1_000;
+
+    /** Its longest pause, which bounds how late alerts are once the receiver is back. */
+    public final long webhookMaxPauseMillis = 60_000;
+
+    AlertTuning(Draw draw, Deadlines deadlines) {
+        super(draw, deadlines);
+        requireOrder("a request outlasts a failed copy", copyTimeoutMillis, patienceMillis);
+    }
+}

@@ -1,0 +1,144 @@
+package dev.tercet.alerts;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Registry;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Wire;
+import dev.tercet.platform.tuning.AlertTuning;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.Function;
+
+/**
+ * Keeps the alerts in immutable pages, of which a {@link Manifest} in the registry lists the current ones.
+ *
+ * <p>It has no leader. Any node changes it by writing new pages at two sites and then replacing the manifest by
+ * compare-and-set. If another node was first, it works the change out again from that node's version. So changes happen
+ * one at a time, and a crash leaves all of one or none of it.
+ */
+final class AlertStore {
+    private final Scheduler scheduler;
+    private final AlertTuning tuning;
+    private final PageFiles files;
+    private final Document<Manifest> manifest;
+    private final Turns loading;
+    private final Turns writing;
+    private final Map<PageName, Page.Outline> outlines = new HashMap<>();
+    private Index index =
+            Index.of(new Document.Versioned<>(Registry.ABSENT, Manifest.EMPTY), Lists.EMPTY, new LinkedHashMap<>());
+    private int pagesChecked;
+
+    AlertStore(Platform platform, PageFiles files) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().alerts();
+        this.files = files;
+        this.manifest = new Document<>(platform, "alerts", Manifest.class, Manifest.EMPTY);
+        this.loading = new Turns(platform);
+        this.writing = new Turns(platform);
+    }
+
+    /** Sees every change that was complete before the call. */
+    Index index() {
+        return read(Draft::base);
+    }
+
+    /** The question may be asked more than once, if a page is replaced while it is being read. */
+    <T> T read(Function<Draft, T> question) {
+        Document.Versioned<Manifest> found = manifest.read();
+        while (true) {
+            try {
+                return question.apply(new Draft(indexAtLeast(found), this::page, tuning.alertsPerPage));
+            } catch (TercetException e) {
+                Document.Versioned<Manifest> newer = e.code() == ErrorCode.NOT_READY ? manifest.read() : found;
+                if (newer.version() == found.version()) {
+                    throw e;
+                }
+                found = newer;
+            }
+        }
+    }
+
+    /** The change may be worked out more than once. If this fails with NO_QUORUM, it may still take effect. */
+    <T> T change(Function<Draft, T> change) {
+        record Attempt<T>(Draft draft, T result) {}
+        long deadline = scheduler.monotonicMillis() + tuning.patienceMillis;
+        return writing.take(() -> {
+            do {
+                Attempt<T> attempt = read(draft -> new Attempt<>(draft, change.apply(draft)));
+                if (!attempt.draft.hasChanges() || commit(attempt.draft)) {
+                    return attempt.result;
+                }
+            } while (scheduler.monotonicMillis() < deadline);
+            throw new TercetException(ErrorCode.OVERLOADED, "too many changes to the alerts are under way");
+        });
+    }
+
+    /** @param keepsAll whether this node is the one that holds every page for its site */
+    void tidy(boolean keepsAll) {
+        if (keepsAll) {
+            List<PageName> pages = index().manifest().value().pages();
+            if (!pages.isEmpty()) {
+                // Reading a page repairs it, so this is the scrub.
+                files.read(pages.get(Math.floorMod(pagesChecked++, pages.size())));
+            }
+        } else if (index.manifest().version() != Registry.ABSENT) {
+            // What has been erased must leave this node's memory too.
+            index();
+        }
+    }
+
+    void deleteReplaced() {
+        files.deleteReplaced(manifest.read());
+    }
+
+    private boolean commit(Draft draft) {
+        Draft.Next next = scheduler.offload(draft::next);
+        next.copies().forEach(files::replicate);
+        return manifest.write(next.manifest(), draft.base().manifest().version());
+    }
+
+    private Index indexAtLeast(Document.Versioned<Manifest> wanted) {
+        if (wanted.value().format() > Manifest.FORMAT) {
+            throw new TercetException(ErrorCode.CONFLICT, "the alerts have a newer format; upgrade this node");
+        }
+        return loading.take(() -> {
+            if (index.manifest().version() < wanted.version()) {
+                index = load(wanted);
+            }
+            return index;
+        });
+    }
+
+    /** Outlines are kept as they are read, so a load that fails halfway is not wasted. */
+    private Index load(Document.Versioned<Manifest> wanted) {
+        SequencedMap<PageName, Page.Outline> pages = new LinkedHashMap<>();
+        List<PageName> names = wanted.value().pages();
+        for (PageName name : names) {
+            if (name.page() != PageName.LISTS) {
+                pages.put(name, outlines.computeIfAbsent(name, _ -> page(name).outline()));
+            }
+        }
+        outlines.keySet().retainAll(pages.keySet());
+        Lists lists = names.stream()
+                .filter(name -> name.page() == PageName.LISTS)
+                .findFirst()
+                .map(name ->
+                        index.manifest().value().pages().contains(name) ? index.lists() : decode(name, Lists.class))
+                .orElse(Lists.EMPTY);
+        return scheduler.offload(() -> Index.of(wanted, lists, pages));
+    }
+
+    private Page page(PageName name) {
+        return decode(name, Page.class);
+    }
+
+    private <T> T decode(PageName name, Class<T> type) {
+        byte[] bytes = files.read(name);
+        return scheduler.offload(() -> Wire.decode(bytes, type));
+    }
+}

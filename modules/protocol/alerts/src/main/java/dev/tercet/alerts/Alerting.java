@@ -1,0 +1,66 @@
+package dev.tercet.alerts;
+
+import dev.tercet.api.Alerts;
+import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Peers;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.query.Answerer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Builds and starts the parts of this module. */
+public final class Alerting {
+    private static final Logger LOG = LoggerFactory.getLogger(Alerting.class);
+
+    private final Platform platform;
+    private final Membership membership;
+    private final AlertStore store;
+    private final Deliveries deliveries;
+    private final Scanner scanner;
+    private final Inbox inbox;
+
+    public Alerting(Platform platform, Membership membership, Answerer answerer) {
+        this.platform = platform;
+        this.membership = membership;
+        store = new AlertStore(platform, new PageFiles(platform, membership));
+        deliveries = new Deliveries(platform, store);
+        Lifecycle lifecycle = new Lifecycle(platform, store);
+        Backfills backfills = new Backfills(platform);
+        Graph graph = new CountedGraph(membership.state(), answerer);
+        scanner = new Scanner(platform, membership, graph, store, lifecycle, backfills);
+        inbox = new Inbox(platform, membership, store, lifecycle, backfills, deliveries);
+    }
+
+    public Alerts alerts() {
+        return inbox;
+    }
+
+    public void start(Poster poster) {
+        platform.scope().spawn("ring scans", () -> scanner.run(this::isInCharge));
+        platform.scope().spawn("webhook", () -> deliveries.run(poster, this::isInCharge));
+        platform.scope().spawn("alert upkeep", this::keepTidy);
+    }
+
+    /** The first live node of the cluster scans and delivers. It holds no lock, and two for a moment do no harm. */
+    private boolean isInCharge() {
+        Peers peers = membership.peers();
+        return peers.isSettled()
+                && peers.isSiteLeader()
+                && IntStream.range(0, membership.state().site())
+                        .allMatch(site -> peers.liveNodes(site).isEmpty());
+    }
+
+    private void keepTidy() {
+        while (true) {
+            platform.scheduler().sleep(platform.tuning().alerts().upkeepMillis);
+            try {
+                store.deleteReplaced();
+                store.tidy(membership.peers().isSiteLeader());
+            } catch (TercetException e) {
+                LOG.debug("Could not tidy the alerts: {}", e.getMessage());
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package dev.tercet.alerts;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.model.Settings;
+import dev.tercet.query.Answerer;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** The cluster's own graph, reached by the queries that analysts use. */
+record CountedGraph(ClusterState state, Answerer answerer) implements Graph {
+    @Override
+    public List<Answers.Point> growth(long stamp, int seconds) {
+        return answerer.history(0, seconds, seconds + 1, Moment.asOf(stamp)).points();
+    }
+
+    @Override
+    public List<Answers.Surge> surges(long stamp, int windowS, int limit) {
+        return answerer.topSurges(windowS, limit, Moment.asOf(stamp)).subscribers();
+    }
+
+    @Override
+    public List<Answers.Subscriber> counts(long stamp, List<Long> numbers) {
+        return numbers.stream()
+                .gather(Gatherers.windowFixed(Answers.MAX_SUBSCRIBERS))
+                .flatMap(some -> answerer.subscribers(some, Moment.asOf(stamp)).subscribers().stream())
+                .toList();
+    }
+
+    @Override
+    public List<List<Contact>> contacts(long stamp, long since, List<Long> numbers, int limit) {
+        Settings settings = state.record().settings();
+        long[] asked = numbers.stream().mapToLong(number -> number).toArray();
+        return answerer.contacts().of(asked, settings.epochAt(stamp), settings.epochAt(since), 0, limit).stream()
+                .map(row -> Stream.of(row)
+                        .map(contact -> new Contact(contact.number(), settings.stampOf(contact.epoch())))
+                        .toList())
+                .toList();
+    }
+}

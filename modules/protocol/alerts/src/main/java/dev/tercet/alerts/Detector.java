@@ -1,0 +1,188 @@
+package dev.tercet.alerts;
+
+import dev.tercet.api.Alerts.ListName;
+import dev.tercet.api.Answers;
+import dev.tercet.platform.tuning.AlertTuning;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the rings that gained edges in one window. It reads a bounded part of the graph, and uses no randomness.
+ *
+ * <ol>
+ *   <li>Of those who closed the most triangles, the ones who are furthest ahead of their own past become suspects.
+ *   <li>Their contacts are read and searched for groups. A promising group's other members are then read too.
+ *   <li>A group's score is its {@link Surprise}, less what chance gives in a network of this size. It is lowered further
+ *       if sudden groups of its size are common, as new households are.
+ * </ol>
+ */
+final class Detector {
+    /** With this score, fewer than one scan in a thousand would show such a group by chance. */
+    private static final double MIN_SCORE = 3;
+
+    /** A group with this much surprise is read in full and remembered. With a watched member it raises an alert. */
+    private static final double PROMISING = 3;
+
+    /** This many look-alikes halve a group's surprise. */
+    private static final double HALVING_LOOK_ALIKES = 20;
+
+    private static final int MAX_READS = 3;
+
+    /** Runs computation without holding up the node's other tasks. */
+    interface Offload {
+        <T> T run(Supplier<T> work);
+    }
+
+    private final Graph graph;
+    private final AlertTuning tuning;
+    private final Offload offload;
+    private final Pace pace = new Pace();
+    private final Memory memory;
+
+    Detector(Graph graph, AlertTuning tuning, Offload offload) {
+        this.graph = graph;
+        this.tuning = tuning;
+        this.offload = offload;
+        this.memory = new Memory(tuning);
+    }
+
+    /** @param oldest the graph knows no stamps before this one */
+    List<Ring> scan(long stamp, long oldest, Lists lists, Backfills.Spans backfills) {
+        int unknownS = Math.clamp((stamp - pace.knownThrough()) / 1000, 1, tuning.lookBackS);
+        pace.add(graph.growth(stamp, unknownS), stamp - tuning.memoryMillis);
+        long windowStart = stamp - tuning.windowS * 1000L;
+        long since = Math.min(windowStart, pace.reachOf(tuning.lookBackEdges, oldest));
+        Set<Long> leftOut = new HashSet<>(lists.numbers(ListName.ALLOW));
+        lists.erasures().stream()
+                .filter(erasure -> erasure.stamp() > stamp)
+                .forEach(erasure -> leftOut.add(erasure.number()));
+        Set<Long> watched = lists.numbers(ListName.WATCH);
+
+        Neighbourhood neighbourhood = new Neighbourhood(leftOut);
+        List<Group> groups = List.of();
+        List<Answers.Subscriber> unread = suspects(stamp, leftOut, watched);
+        for (int reads = 1; !unread.isEmpty(); reads++) {
+            read(neighbourhood, unread, stamp, since, backfills);
+            groups = offload.run(() -> new GroupSearch(neighbourhood, pace)
+                    .groups(windowStart).stream()
+                            .filter(group -> group.surprise().digits() >= PROMISING)
+                            .toList());
+            unread = reads == MAX_READS ? List.of() : graph.counts(stamp, unreadMembers(groups, neighbourhood));
+        }
+        List<Group> found = groups;
+        return offload.run(() -> judge(found, neighbourhood, watched, stamp));
+    }
+
+    void forget(List<Erasure> erasures) {
+        offload.run(() -> {
+            erasures.forEach(memory::forget);
+            return true;
+        });
+    }
+
+    private List<Answers.Subscriber> suspects(long stamp, Set<Long> leftOut, Set<Long> watched) {
+        List<Answers.Surge> surges = graph.surges(stamp, tuning.windowS, tuning.surgers);
+        List<Answers.Subscriber> counts = graph.counts(
+                stamp, surges.stream().map(Answers.Surge::subscriber).toList());
+        // Triangles grow three times as fast as edges, since any of their three edges may be the last.
+        double growth = 3 * pace.share(stamp - tuning.windowS * 1000L + 1, stamp, 0);
+        record Suspect(Answers.Subscriber counts, double lead) {}
+        return IntStream.range(0, surges.size())
+                .mapToObj(i -> new Suspect(
+                        counts.get(i),
+                        watched.contains(counts.get(i).subscriber())
+                                ? Double.MAX_VALUE
+                                : lead(surges.get(i).closed(), counts.get(i), growth)))
+                .sorted(Comparator.comparingDouble(Suspect::lead).reversed())
+                .map(Suspect::counts)
+                .filter(suspect -> suspect.contacts() <= tuning.hubContacts && !leftOut.contains(suspect.subscriber()))
+                .limit(tuning.suspects)
+                .toList();
+    }
+
+    /** How far the triangles that a number closed exceed what its earlier ones predict, as a Poisson log-likelihood. */
+    private static double lead(long closed, Answers.Subscriber counts, double growth) {
+        double expected = Math.max(growth, 1e-3) * (Math.max(0, counts.triangles() - closed) + 1);
+        return closed <= expected ? 0 : closed * StrictMath.log(closed / expected) - closed + expected;
+    }
+
+    private void read(
+            Neighbourhood neighbourhood,
+            List<Answers.Subscriber> wanted,
+            long stamp,
+            long since,
+            Backfills.Spans backfills) {
+        List<Long> numbers = new ArrayList<>();
+        long room = tuning.contactsPerRead;
+        for (Answers.Subscriber one : wanted) {
+            if (one.contacts() > tuning.hubContacts) {
+                neighbourhood.leaveOut(one.subscriber());
+            } else if (one.contacts() <= room) {
+                room -= one.contacts();
+                numbers.add(one.subscriber());
+            }
+        }
+        List<List<Graph.Contact>> rows = graph.contacts(stamp, since, numbers, tuning.hubContacts);
+        offload.run(() -> {
+            for (int i = 0; i < rows.size(); i++) {
+                long number = numbers.get(i);
+                neighbourhood.add(
+                        number,
+                        rows.get(i).stream()
+                                .map(contact -> dated(number, contact, backfills))
+                                .toList());
+            }
+            return true;
+        });
+    }
+
+    private Graph.Contact dated(long number, Graph.Contact contact, Backfills.Spans backfills) {
+        long stamp = contact.stamp() == Link.OLD ? memory.stampOf(number, contact.number()) : contact.stamp();
+        return new Graph.Contact(contact.number(), stamp == Link.OLD || backfills.covers(stamp) ? Link.OLD : stamp);
+    }
+
+    private List<Long> unreadMembers(List<Group> groups, Neighbourhood neighbourhood) {
+        return groups.stream()
+                .sorted(Comparator.comparingDouble(group -> -group.surprise().digits()))
+                .flatMap(group -> group.members().stream())
+                .filter(member -> !neighbourhood.read().contains(member))
+                .distinct()
+                .limit(tuning.suspects)
+                .toList();
+    }
+
+    private List<Ring> judge(List<Group> groups, Neighbourhood neighbourhood, Set<Long> watched, long stamp) {
+        memory.age(stamp);
+        groups.forEach(group -> memory.remember(group.surprise().sudden()));
+        // Every recent edge was a chance for a coincidence.
+        double chance = StrictMath.log10(Math.max(1_000, pace.arrivals(stamp - tuning.lookBackS * 1000L, stamp)));
+        List<Group> sudden = groups.stream()
+                .filter(group -> group.isMostlySudden() && neighbourhood.read().containsAll(group.members()))
+                .toList();
+        sudden.stream()
+                .filter(group -> group.surprise().digits() - chance >= MIN_SCORE)
+                .forEach(group -> memory.sight(group, stamp));
+        List<Ring> rings = new ArrayList<>();
+        for (Group group : sudden) {
+            double score = group.surprise().digits() / (1 + memory.lookAlikes(group) / HALVING_LOOK_ALIKES) - chance;
+            boolean isWatched = !Collections.disjoint(group.members(), watched);
+            if (score >= MIN_SCORE || isWatched) {
+                rings.add(new Ring(
+                        group.members(),
+                        group.links(),
+                        group.surprise().sudden().getLast().stamp(),
+                        Math.round(10 * Math.max(score, MIN_SCORE)) / 10.0,
+                        group.closed(),
+                        group.reason(neighbourhood, pace) + (isWatched ? " A member is on the watch-list." : "")));
+            }
+        }
+        rings.sort(Comparator.comparingDouble(Ring::score).reversed());
+        return rings;
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tercet.alerts;
+
+import dev.tercet.model.Json;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Registry;
+import java.util.function.UnaryOperator;
+
+/** A record that is kept in the registry as JSON. Every call fails with NO_QUORUM if the registry does not answer. */
+final class Document<T> {
+    record Versioned<T>(int version, T value) {}
+
+    private final Platform platform;
+    private final String key;
+    private final Class<T> type;
+    private final T initial;
+    private Versioned<T> last;
+
+    Document(Platform platform, String key, Class<T> type, T initial) {
+        this.platform = platform;
+        this.key = key;
+        this.type = type;
+        this.initial = initial;
+        this.last = new Versioned<>(Registry.ABSENT, initial);
+    }
+
+    Versioned<T> read() {
+        Registry.Document found = platform.scheduler().await(platform.registry().read(key));
+        if (found.version() != last.version) {
+            last = new Versioned<>(
+                    found.version(), found.version() == Registry.ABSENT ? initial : Json.read(found.bytes(), type));
+        }
+        return last;
+    }
+
+    /** Returns false if somebody else has written since that version was read. */
+    boolean write(T value, int readVersion) {
+        return platform.scheduler().await(platform.registry().write(key, Json.write(value), readVersion));
+    }
+
+    T change(UnaryOperator<T> change) {
+        while (true) {
+            Versioned<T> found = read();
+            T next = change.apply(found.value);
+            if (next.equals(found.value) || write(next, found.version)) {
+                return next;
+            }
+        }
+    }
+}

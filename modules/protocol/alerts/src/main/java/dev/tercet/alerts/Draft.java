@@ -1,0 +1,131 @@
+package dev.tercet.alerts;
+
+import dev.tercet.platform.Wire;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** Changes to one version of the store, which nobody else sees until {@link AlertStore} commits them. */
+final class Draft {
+    /** The next version, and the pages that are new in it. */
+    record Next(Manifest manifest, List<PageFiles.Copy> copies) {}
+
+    private final Index base;
+    private final Function<PageName, Page> reader;
+    private final int alertsPerPage;
+    private final SortedMap<Long, PageName> names = new TreeMap<>();
+    private final SortedMap<Long, List<StoredAlert>> loaded = new TreeMap<>();
+    private final SortedMap<Long, List<StoredAlert>> changed = new TreeMap<>();
+    private Lists lists;
+    private long lastId;
+    private long erasedThrough;
+
+    Draft(Index base, Function<PageName, Page> reader, int alertsPerPage) {
+        this.base = base;
+        this.reader = reader;
+        this.alertsPerPage = alertsPerPage;
+        base.manifest().value().pages().forEach(name -> names.put(name.page(), name));
+        this.lists = base.lists();
+        this.lastId = base.lastId();
+        this.erasedThrough = base.manifest().value().erasedThrough();
+    }
+
+    Index base() {
+        return base;
+    }
+
+    Lists lists() {
+        return lists;
+    }
+
+    void setLists(Lists others) {
+        lists = others;
+    }
+
+    void setErasedThrough(long stamp) {
+        erasedThrough = Math.max(erasedThrough, stamp);
+    }
+
+    Optional<StoredAlert> get(long id) {
+        return alertsOf(pageOf(id)).stream()
+                .filter(alert -> alert.summary().id() == id)
+                .findFirst();
+    }
+
+    boolean nextAlertNeedsAPage() {
+        return alertsOf(pageOf(lastId + 1)).isEmpty();
+    }
+
+    StoredAlert add(Ring ring) {
+        StoredAlert alert = StoredAlert.raise(++lastId, ring);
+        put(alert);
+        return alert;
+    }
+
+    void put(StoredAlert alert) {
+        long id = alert.summary().id();
+        rewrite(
+                pageOf(id),
+                alerts -> Stream.concat(alerts.filter(other -> other.summary().id() != id), Stream.of(alert))
+                        .sorted(Comparator.comparingLong(
+                                other -> other.summary().id())));
+    }
+
+    /** A page that is left empty goes. */
+    void rewrite(long page, UnaryOperator<Stream<StoredAlert>> change) {
+        List<StoredAlert> before = alertsOf(page);
+        List<StoredAlert> after = change.apply(before.stream()).toList();
+        if (!after.equals(before)) {
+            changed.put(page, after);
+        }
+    }
+
+    boolean hasChanged(long page) {
+        return changed.containsKey(page);
+    }
+
+    boolean hasChanges() {
+        return !changed.isEmpty() || !lists.equals(base.lists());
+    }
+
+    Next next() {
+        int version = base.manifest().version() + 1;
+        SortedMap<Long, PageName> pages = new TreeMap<>(names);
+        List<PageFiles.Copy> copies = new ArrayList<>();
+        changed.forEach((page, alerts) -> {
+            pages.remove(page);
+            if (!alerts.isEmpty()) {
+                copies.add(encode(page, version, new Page(alerts)));
+            }
+        });
+        if (!lists.equals(base.lists())) {
+            copies.add(encode(PageName.LISTS, version, lists));
+        }
+        copies.forEach(copy -> pages.put(copy.name().page(), copy.name()));
+        return new Next(new Manifest(Manifest.FORMAT, lastId, erasedThrough, List.copyOf(pages.values())), copies);
+    }
+
+    private List<StoredAlert> alertsOf(long page) {
+        List<StoredAlert> alerts = changed.get(page);
+        PageName name = names.get(page);
+        if (alerts != null || name == null) {
+            return alerts == null ? List.of() : alerts;
+        }
+        return loaded.computeIfAbsent(page, _ -> reader.apply(name).alerts());
+    }
+
+    private long pageOf(long id) {
+        return PageName.LISTS + 1 + (id - 1) / alertsPerPage;
+    }
+
+    private static PageFiles.Copy encode(long page, int version, Object content) {
+        byte[] bytes = Wire.encode(content);
+        return new PageFiles.Copy(PageName.of(page, version, bytes), bytes);
+    }
+}

@@ -1,0 +1,21 @@
+package dev.tercet.alerts;
+
+import dev.tercet.api.Answers;
+import java.util.List;
+
+/** All that the detector needs to know about the graph. Each call is about the graph as it was at a stamp. */
+interface Graph {
+    /** @param stamp {@link Link#OLD} if it is not after the stamp asked about */
+    record Contact(long number, long stamp) {}
+
+    /** The size of the whole graph at each second of a span that ends at the stamp. */
+    List<Answers.Point> growth(long stamp, int seconds);
+
+    List<Answers.Surge> surges(long stamp, int windowS, int limit);
+
+    /** In the order asked. */
+    List<Answers.Subscriber> counts(long stamp, List<Long> numbers);
+
+    /** In the order asked, each list ascending. */
+    List<List<Contact>> contacts(long stamp, long since, List<Long> numbers, int limit);
+}

@@ -1,0 +1,139 @@
+package dev.tercet.alerts;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Finds the groups in a {@link Neighbourhood}. Each starts as a new edge and the recent contacts that its ends share.
+ * Then it gains whoever is linked to many members, and loses whoever is linked to few. Only links inside the group count,
+ * so a member cannot hide among one-off contacts.
+ */
+final class GroupSearch {
+    /** A member is linked to at least this share of the others. It is low, so that incomplete rings stay whole. */
+    private static final double MIN_SHARE = 0.4;
+
+    private static final int GROWTH_ROUNDS = 3;
+
+    /** The search stops after looking at this many edges. The most suspicious numbers have been searched by then. */
+    private static final long MAX_STEPS = 3_000_000;
+
+    private final Neighbourhood neighbourhood;
+    private final Pace pace;
+    private final Set<Link.Ends> searched = new HashSet<>();
+    private long steps;
+
+    GroupSearch(Neighbourhood neighbourhood, Pace pace) {
+        this.neighbourhood = neighbourhood;
+        this.pace = pace;
+    }
+
+    /** The groups that have gained an edge after the stamp. */
+    List<Group> groups(long after) {
+        List<Group> groups = new ArrayList<>();
+        for (long number : neighbourhood.read()) {
+            neighbourhood.recentOf(number).forEach((other, stamp) -> {
+                if (stamp > after && steps < MAX_STEPS && searched.add(Link.Ends.of(number, other))) {
+                    Group group = around(number, other);
+                    if (!group.members().isEmpty()) {
+                        groups.add(group);
+                    }
+                }
+            });
+        }
+        return groups;
+    }
+
+    private Group around(long one, long other) {
+        SortedSet<Long> members = shared(one, other);
+        if (!members.isEmpty()) {
+            members.addAll(List.of(one, other));
+            peel(members, recentLinks(members));
+            for (int round = 0; round < GROWTH_ROUNDS && grow(members); round++) {
+                peel(members, recentLinks(members));
+            }
+            recentLinks(members).forEach(link -> searched.add(link.ends()));
+            while (members.size() > Ring.MAX_MEMBERS) {
+                members.removeLast();
+            }
+            // This drops the friends and services that a ring's members have in common by chance.
+            peel(members, judge(members).surprise().sudden());
+        }
+        return judge(members);
+    }
+
+    private Group judge(SortedSet<Long> members) {
+        steps += (long) members.size() * members.size();
+        List<Link> links = neighbourhood.linksAmong(members);
+        return new Group(List.copyOf(members), links, Surprise.of(links, pace));
+    }
+
+    private SortedSet<Long> shared(long one, long other) {
+        Set<Long> fewer = neighbourhood.recentOf(one).keySet();
+        Set<Long> more = neighbourhood.recentOf(other).keySet();
+        if (fewer.size() > more.size()) {
+            return shared(other, one);
+        }
+        steps += fewer.size();
+        return new TreeSet<>(fewer.stream().filter(more::contains).toList());
+    }
+
+    private boolean grow(SortedSet<Long> members) {
+        Map<Long, Integer> ties = new HashMap<>();
+        for (long member : members) {
+            steps += neighbourhood.recentOf(member).size();
+            neighbourhood.recentOf(member).keySet().forEach(other -> ties.merge(other, 1, Integer::sum));
+        }
+        ties.values().removeIf(count -> count < tiesNeeded(members.size()));
+        return members.addAll(ties.keySet());
+    }
+
+    /** Drops the member with the fewest of these links, again and again, until all who are left have enough. */
+    private void peel(SortedSet<Long> members, List<Link> links) {
+        Map<Long, Set<Long>> ties = new TreeMap<>();
+        members.forEach(member -> ties.put(member, new HashSet<>()));
+        for (Link link : links) {
+            ties.computeIfAbsent(link.low(), _ -> new HashSet<>()).add(link.high());
+            ties.computeIfAbsent(link.high(), _ -> new HashSet<>()).add(link.low());
+        }
+        while (!ties.isEmpty()) {
+            steps += ties.size();
+            var loosest = Collections.min(
+                    ties.entrySet(),
+                    Comparator.comparingInt(member -> member.getValue().size()));
+            if (loosest.getValue().size() >= tiesNeeded(ties.size() - 1)) {
+                return;
+            }
+            long number = loosest.getKey();
+            loosest.getValue()
+                    .forEach(other -> ties.getOrDefault(other, new HashSet<>()).remove(number));
+            ties.remove(number);
+            members.remove(number);
+        }
+    }
+
+    private List<Link> recentLinks(SortedSet<Long> members) {
+        List<Link> links = new ArrayList<>();
+        for (long low : members) {
+            steps += neighbourhood.recentOf(low).size();
+            neighbourhood.recentOf(low).forEach((high, stamp) -> {
+                if (low < high && members.contains(high)) {
+                    links.add(new Link(low, high, stamp));
+                }
+            });
+        }
+        return links;
+    }
+
+    private static double tiesNeeded(int others) {
+        return Math.max(2, MIN_SHARE * others);
+    }
+}

@@ -1,0 +1,243 @@
+package dev.tercet.alerts;
+
+import dev.tercet.api.Alerts;
+import dev.tercet.cluster.Membership;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The analysts' view of the store, and the rules for their edits. */
+final class Inbox implements Alerts {
+    private static final int MAX_NOTES = 100;
+    private static final int MAX_NOTE_LENGTH = 2_000;
+    private static final int MAX_LISTED = 10_000;
+    private static final int MAX_LABEL_LENGTH = 200;
+
+    private final Scheduler scheduler;
+    private final Membership membership;
+    private final AlertStore store;
+    private final Lifecycle lifecycle;
+    private final Backfills backfills;
+    private final Deliveries deliveries;
+
+    Inbox(
+            Platform platform,
+            Membership membership,
+            AlertStore store,
+            Lifecycle lifecycle,
+            Backfills backfills,
+            Deliveries deliveries) {
+        this.scheduler = platform.scheduler();
+        this.membership = membership;
+        this.store = store;
+        this.lifecycle = lifecycle;
+        this.backfills = backfills;
+        this.deliveries = deliveries;
+    }
+
+    @Override
+    public Alerts.Page list(Filter filter, int limit, @Nullable String cursor) {
+        Predicate<Summary> follows = cursor == null ? _ -> true : after(cursor);
+        Index index = store.index();
+        long watermark = watermark();
+        return scheduler.offload(() -> {
+            List<Summary> found = index.ranked().stream()
+                    .filter(follows.and(alert -> matches(filter, alert)))
+                    .limit(limit + 1L)
+                    .toList();
+            Map<String, Long> counts = new LinkedHashMap<>();
+            Stream.of(State.values()).forEach(state -> counts.put(state.id(), 0L));
+            index.ranked().forEach(alert -> counts.merge(alert.state().id(), 1L, Long::sum));
+            return new Alerts.Page(
+                    watermark,
+                    shown(found.stream().limit(limit).toList(), index),
+                    found.size() > limit ? cursorAt(found.get(limit - 1)) : null,
+                    counts);
+        });
+    }
+
+    @Override
+    public Feed feed(long after, int limit) {
+        Index index = store.index();
+        List<Summary> found = index.after(after, limit);
+        return new Feed(
+                shown(found, index),
+                Long.toString(found.isEmpty() ? after : found.getLast().id()));
+    }
+
+    @Override
+    public Details get(long id) {
+        return store.read(draft -> details(find(draft, id), draft));
+    }
+
+    @Override
+    public Details edit(long id, Edit edit, String author) {
+        requireShort("a note", edit.note(), MAX_NOTE_LENGTH);
+        requireShort("an owner", edit.owner(), MAX_LABEL_LENGTH);
+        return store.change(draft -> {
+            StoredAlert alert = edited(find(draft, id), edit, author);
+            draft.put(alert);
+            return details(alert, draft);
+        });
+    }
+
+    @Override
+    public Numbers numbers(ListName list) {
+        return new Numbers(store.index().lists().entries(list));
+    }
+
+    @Override
+    public Numbers add(ListName list, long number, String note, String author) {
+        requireShort("a note", note, MAX_LABEL_LENGTH);
+        Listed entry = new Listed(number, author, membership.clock().nowMillis(), note);
+        return changeList(list, number, others -> Stream.concat(others, Stream.of(entry)));
+    }
+
+    @Override
+    public Numbers remove(ListName list, long number) {
+        return changeList(list, number, others -> others);
+    }
+
+    @Override
+    public WebhookStatus webhook() {
+        return deliveries.status();
+    }
+
+    @Override
+    public WebhookStatus setWebhook(@Nullable Webhook webhook) {
+        deliveries.sendTo(webhook);
+        return deliveries.status();
+    }
+
+    @Override
+    public void markBackfill(long stamp) {
+        backfills.mark(stamp);
+    }
+
+    @Override
+    public void forget(long number, long stamp) {
+        lifecycle.forget(new Erasure(number, stamp));
+    }
+
+    private StoredAlert edited(StoredAlert alert, Edit edit, String author) {
+        Summary before = alert.summary();
+        String oldOwner = Objects.requireNonNullElse(before.owner(), "");
+        String owner = Objects.requireNonNullElse(edit.owner(), oldOwner);
+        // A retry of an edit that did take the alert is no conflict.
+        if (edit.ifOwner() != null && !edit.ifOwner().equals(oldOwner) && !oldOwner.equals(edit.owner())) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT, "this alert belongs to " + (oldOwner.isEmpty() ? "nobody" : oldOwner));
+        }
+        long now = membership.clock().nowMillis();
+        List<Note> notes = new ArrayList<>(alert.notes());
+        String text = edit.note();
+        if (text != null && !text.isBlank() && !isLatestBy(author, text, notes)) {
+            if (notes.size() == MAX_NOTES) {
+                throw new TercetException(ErrorCode.CONFLICT, "an alert holds at most " + MAX_NOTES + " notes");
+            }
+            notes.add(new Note(author, now, text));
+        }
+        State state = Objects.requireNonNullElse(edit.state(), before.state());
+        List<Note> history = new ArrayList<>(alert.history());
+        if (!owner.equals(oldOwner)) {
+            history.add(new Note(author, now, owner.isEmpty() ? "Released" : "Assigned to " + owner));
+        }
+        if (state != before.state()) {
+            history.add(new Note(author, now, "Marked as " + state.id()));
+        }
+        return new StoredAlert(
+                before.edited(state, owner.isEmpty() ? null : owner, now),
+                alert.links(),
+                notes,
+                List.copyOf(history.subList(Math.max(0, history.size() - MAX_NOTES), history.size())));
+    }
+
+    /** Such a note is the retry of a request whose reply was lost. */
+    private static boolean isLatestBy(String author, String text, List<Note> notes) {
+        return notes.reversed().stream()
+                .filter(note -> note.author().equals(author))
+                .limit(1)
+                .anyMatch(note -> note.text().equals(text));
+    }
+
+    /** @param change is given the entries of all other numbers */
+    private Numbers changeList(ListName list, long number, UnaryOperator<Stream<Listed>> change) {
+        return store.change(draft -> {
+            List<Listed> entries = change.apply(
+                            draft.lists().entries(list).stream().filter(entry -> entry.subscriber() != number))
+                    .sorted(Comparator.comparingLong(Listed::subscriber))
+                    .toList();
+            if (entries.size() > MAX_LISTED) {
+                throw new TercetException(ErrorCode.CONFLICT, "a list holds at most " + MAX_LISTED + " numbers");
+            }
+            draft.setLists(draft.lists().with(list, entries));
+            return new Numbers(entries);
+        });
+    }
+
+    private Details details(StoredAlert alert, Draft draft) {
+        return new Details(
+                watermark(),
+                alert.summary().shown(draft.lists().numbers(ListName.WATCH)),
+                alert.links().stream()
+                        .map(link -> new Edge(List.of(link.low(), link.high()), link.stamp()))
+                        .toList(),
+                alert.notes(),
+                alert.history());
+    }
+
+    private long watermark() {
+        return membership.state().watermarkMillis();
+    }
+
+    private static List<Alert> shown(List<Summary> alerts, Index index) {
+        Set<Long> watched = index.lists().numbers(ListName.WATCH);
+        return alerts.stream().map(alert -> alert.shown(watched)).toList();
+    }
+
+    private static StoredAlert find(Draft draft, long id) {
+        return draft.get(id).orElseThrow(() -> new TercetException(ErrorCode.NOT_FOUND, "there is no alert " + id));
+    }
+
+    private static boolean matches(Filter filter, Summary alert) {
+        return alert.formed() >= filter.since()
+                && (filter.states().isEmpty() || filter.states().contains(alert.state()))
+                && (filter.owner() == null || filter.owner().equals(alert.owner()));
+    }
+
+    private static String cursorAt(Summary alert) {
+        return tenths(alert) + "-" + alert.id();
+    }
+
+    private static Predicate<Summary> after(String cursor) {
+        if (!cursor.matches("\\d{1,15}-\\d{1,15}")) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "the cursor is not one that an earlier page gave");
+        }
+        String[] fields = cursor.split("-", -1);
+        long score = Long.parseLong(fields[0]);
+        long id = Long.parseLong(fields[1]);
+        return alert -> tenths(alert) < score || (tenths(alert) == score && alert.id() < id);
+    }
+
+    private static long tenths(Summary alert) {
+        return Math.round(10 * alert.score());
+    }
+
+    private static void requireShort(String what, @Nullable String text, int maxLength) {
+        if (text != null && text.length() > maxLength) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, what + " holds at most " + maxLength + " characters");
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package dev.tercet.alerts;
+
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * One version of the store, as it is held in memory. It never changes.
+ *
+ * @param pages the pages of alerts, oldest first
+ * @param ranked every alert, highest score first
+ */
+record Index(
+        Document.Versioned<Manifest> manifest,
+        Lists lists,
+        SequencedMap<PageName, Page.Outline> pages,
+        List<Summary> ranked) {
+    static Index of(Document.Versioned<Manifest> manifest, Lists lists, SequencedMap<PageName, Page.Outline> pages) {
+        return new Index(
+                manifest,
+                lists,
+                pages,
+                pages.values().stream()
+                        .flatMap(page -> page.alerts().stream())
+                        .sorted(Summary.HIGHEST_FIRST)
+                        .toList());
+    }
+
+    long lastId() {
+        return manifest.value().lastId();
+    }
+
+    /** In the order in which they were raised. */
+    List<Summary> after(long id, int limit) {
+        return pages.values().stream()
+                .filter(page -> page.alerts().getLast().id() > id)
+                .flatMap(page -> page.alerts().stream())
+                .filter(alert -> alert.id() > id)
+                .limit(limit)
+                .toList();
+    }
+}

@@ -1,0 +1,134 @@
+package dev.tercet.alerts;
+
+import dev.tercet.api.Alerts;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.AlertTuning;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** How alerts are raised, grow, are erased from and expire. Doing any of it twice changes nothing more. */
+final class Lifecycle {
+    private final Platform platform;
+    private final AlertTuning tuning;
+    private final AlertStore store;
+
+    Lifecycle(Platform platform, AlertStore store) {
+        this.platform = platform;
+        this.tuning = platform.tuning().alerts();
+        this.store = store;
+    }
+
+    /**
+     * Adds each ring to the alert that it belongs to, or raises a new one. The two are told apart inside the change, so
+     * a ring is raised once even if two nodes scan the same time, or one scans it again after a failover.
+     */
+    void raise(List<Ring> rings, long scannedAt) {
+        store.change(draft -> {
+            requireNoErasureMissed(draft, rings, scannedAt);
+            SortedMap<Long, Summary> known = platform.scheduler().offload(() -> overlapping(draft.base(), rings));
+            for (Ring ring : rings) {
+                Optional<StoredAlert> same = known.values().stream()
+                        .filter(alert -> isSameRing(alert, ring))
+                        .findFirst()
+                        .flatMap(alert -> draft.get(alert.id()));
+                if (same.isPresent() || makeRoom(draft)) {
+                    StoredAlert alert = same.map(old -> old.grownBy(ring)).orElseGet(() -> draft.add(ring));
+                    draft.put(alert);
+                    known.put(alert.summary().id(), alert.summary());
+                }
+            }
+            return true;
+        });
+    }
+
+    void forget(Erasure erasure) {
+        store.change(draft -> {
+            draft.setLists(draft.lists().without(erasure));
+            platform.scheduler()
+                    .offload(() -> draft.base().pages().entrySet().stream()
+                            .filter(page -> page.getValue().mayName(erasure.number()))
+                            .toList())
+                    .forEach(page ->
+                            draft.rewrite(page.getKey().page(), alerts -> alerts.map(alert -> alert.without(erasure))));
+            return true;
+        });
+    }
+
+    /** Deletes the alerts that are too old by the given time, and the erasures that the scans have passed. */
+    void expire(long scannedThrough) {
+        long formedAfter = scannedThrough - tuning.keepMillis;
+        store.change(draft -> {
+            draft.base().pages().forEach((name, page) -> {
+                if (page.alerts().stream().anyMatch(alert -> alert.formed() < formedAfter)) {
+                    draft.rewrite(
+                            name.page(),
+                            alerts -> alerts.filter(alert -> alert.summary().formed() >= formedAfter));
+                }
+            });
+            List<Erasure> pending = draft.lists().erasures();
+            pending.stream()
+                    .filter(erasure -> erasure.stamp() <= scannedThrough)
+                    .forEach(erasure -> draft.setErasedThrough(erasure.stamp()));
+            draft.setLists(draft.lists()
+                    .withErasures(pending.stream()
+                            .filter(erasure -> erasure.stamp() > scannedThrough)
+                            .toList()));
+            return true;
+        });
+    }
+
+    /** A scan that did not know of an erasure must be repeated, or it would bring the number back. */
+    private static void requireNoErasureMissed(Draft draft, List<Ring> rings, long scannedAt) {
+        if (scannedAt < draft.base().manifest().value().erasedThrough()
+                || draft.lists().erasures().stream()
+                        .anyMatch(erasure -> scannedAt < erasure.stamp()
+                                && rings.stream()
+                                        .anyMatch(ring -> ring.members().contains(erasure.number())))) {
+            throw new TercetException(ErrorCode.CONFLICT, "a number was erased during the scan");
+        }
+    }
+
+    private static SortedMap<Long, Summary> overlapping(Index index, List<Ring> rings) {
+        Set<Long> members = new HashSet<>();
+        rings.forEach(ring -> members.addAll(ring.members()));
+        SortedMap<Long, Summary> found = new TreeMap<>();
+        index.ranked().stream()
+                .filter(alert -> alert.members().stream().anyMatch(members::contains))
+                .forEach(alert -> found.put(alert.id(), alert));
+        return found;
+    }
+
+    /** They share most of the smaller one's members. An old verdict does not hide what those members do later. */
+    private boolean isSameRing(Summary alert, Ring ring) {
+        boolean isDecided = alert.state() == Alerts.State.FRAUD || alert.state() == Alerts.State.BENIGN;
+        long shared = alert.members().stream().filter(ring.members()::contains).count();
+        return 2 * shared > Math.min(alert.members().size(), ring.members().size())
+                && !(isDecided && alert.updated() < ring.formed() - tuning.memoryMillis);
+    }
+
+    /** A full store drops its oldest page on which no analyst has worked. If there is none, the new alert is dropped. */
+    private boolean makeRoom(Draft draft) {
+        if (draft.base().pages().size() < tuning.maxPages || !draft.nextAlertNeedsAPage()) {
+            return true;
+        }
+        var oldest = draft.base().pages().entrySet().stream()
+                .filter(page -> page.getValue().isUntouched()
+                        && !draft.hasChanged(page.getKey().page()))
+                .min(Comparator.comparingLong(page -> page.getKey().page()));
+        oldest.ifPresent(page -> draft.rewrite(page.getKey().page(), _ -> Stream.empty()));
+        int dropped = oldest.map(page -> page.getValue().alerts().size()).orElse(1);
+        for (int i = 0; i < dropped; i++) {
+            platform.counters().increment(Counter.ALERTS_DROPPED);
+        }
+        return oldest.isPresent();
+    }
+}

@@ -1,0 +1,16 @@
+package dev.tercet.alerts;
+
+import java.util.List;
+
+/**
+ * The registry's document that says which pages are current. It holds no subscriber's number, because the registry's own
+ * logs cannot be cleaned on request.
+ *
+ * @param format of this document and of its pages
+ * @param erasedThrough erasures up to this stamp have left the {@link Lists}, so an earlier scan may raise nothing
+ * @param pages in ascending order
+ */
+record Manifest(int format, long lastId, long erasedThrough, List<PageName> pages) {
+    static final int FORMAT = 1;
+    static final Manifest EMPTY = new Manifest(FORMAT, 0, 0, List.of());
+}

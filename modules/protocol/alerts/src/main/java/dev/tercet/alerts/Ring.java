@@ -1,0 +1,14 @@
+package dev.tercet.alerts;
+
+import java.util.List;
+
+/**
+ * A group that a scan found surprising enough for an alert.
+ *
+ * @param members in ascending order
+ * @param formed the stamp of its last sudden edge
+ */
+record Ring(List<Long> members, List<Link> links, long formed, double score, long closed, String reason) {
+    /** This bounds the size of an alert. Of a larger group, the members with the most links are shown. */
+    static final int MAX_MEMBERS = 100;
+}

@@ -1,0 +1,114 @@
+package dev.tercet.alerts;
+
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Membership;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.AlertTuning;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the {@link Detector} over every window in turn, as T passes it. The registry holds how far the scans have got, and
+ * that moves only after the window's alerts are saved. So a node that takes over skips nothing.
+ */
+final class Scanner {
+    private static final Logger LOG = LoggerFactory.getLogger(Scanner.class);
+
+    record Position(long scannedThrough) {}
+
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final AlertTuning tuning;
+    private final ClusterState state;
+    private final Graph graph;
+    private final AlertStore store;
+    private final Lifecycle lifecycle;
+    private final Backfills backfills;
+    private final Document<Position> position;
+    private long scannedThrough;
+
+    Scanner(
+            Platform platform,
+            Membership membership,
+            Graph graph,
+            AlertStore store,
+            Lifecycle lifecycle,
+            Backfills backfills) {
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().alerts();
+        this.state = membership.state();
+        this.graph = graph;
+        this.store = store;
+        this.lifecycle = lifecycle;
+        this.backfills = backfills;
+        this.position = new Document<>(platform, "alerts-scanned", Position.class, new Position(0));
+    }
+
+    void run(BooleanSupplier isInCharge) {
+        while (true) {
+            state.changed().await(isInCharge);
+            // A node that is no longer in charge drops its memory of edges, since it would miss erasures.
+            Detector detector = new Detector(graph, tuning, scheduler::offload);
+            while (isInCharge.getAsBoolean()) {
+                try {
+                    if (state.changed().await(this::isDue, tuning.stepMillis)) {
+                        scanNext(detector);
+                    }
+                } catch (TercetException e) {
+                    LOG.debug("A scan for rings failed: {}", e.getMessage());
+                    platform.counters().increment(Counter.ALERT_SCAN_RETRIES);
+                    scheduler.sleep(tuning.stepMillis);
+                }
+            }
+        }
+    }
+
+    private boolean isDue() {
+        return newest() > scannedThrough;
+    }
+
+    private long newest() {
+        return Math.floorDiv(state.watermarkMillis() - tuning.trailMillis, tuning.stepMillis) * tuning.stepMillis;
+    }
+
+    private void scanNext(Detector detector) {
+        scannedThrough = position.read().value().scannedThrough;
+        if (!isDue()) {
+            return;
+        }
+        long stamp = nextStamp();
+        long oldest = state.watermarkMillis() - Math.min(tuning.lookBackS * 1000L, historyMillis());
+        List<Ring> rings = detector.scan(stamp, oldest, store.index().lists(), backfills.read());
+        if (!rings.isEmpty()) {
+            lifecycle.raise(rings, stamp);
+        }
+        scannedThrough = position.change(old -> new Position(Math.max(old.scannedThrough, stamp))).scannedThrough;
+        detector.forget(store.index().lists().erasures());
+        lifecycle.expire(scannedThrough);
+    }
+
+    /** Scans that have fallen behind stop overlapping, which doubles their speed. */
+    private long nextStamp() {
+        long newest = newest();
+        if (scannedThrough == 0) {
+            return newest;
+        }
+        long next = Math.min(newest, scannedThrough + tuning.windowS * 1000L);
+        long oldest = newest - historyMillis() * 2 / 3 / tuning.stepMillis * tuning.stepMillis;
+        if (next < oldest) {
+            LOG.warn("The time from {} to {} is not scanned for rings", scannedThrough, oldest);
+            platform.counters().increment(Counter.ALERT_SCAN_GAPS);
+        }
+        return Math.max(next, oldest);
+    }
+
+    private long historyMillis() {
+        return state.record().settings().historyS() * 1000L;
+    }
+}

@@ -1,0 +1,74 @@
+package dev.tercet.alerts;
+
+import dev.tercet.api.Alerts;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** The whole of an alert. */
+record StoredAlert(Summary summary, List<Link> links, List<Alerts.Note> notes, List<Alerts.Note> history) {
+    static StoredAlert raise(long id, Ring ring) {
+        return new StoredAlert(
+                new Summary(
+                        id,
+                        ring.members(),
+                        ring.formed(),
+                        ring.formed(),
+                        ring.score(),
+                        ring.closed(),
+                        ring.reason(),
+                        Alerts.State.NEW,
+                        null),
+                ring.links().stream().sorted(Link.OLDEST_FIRST).toList(),
+                List.of(),
+                List.of());
+    }
+
+    /** Adds what a later scan saw of the same ring. The alert is unchanged if that was nothing new. */
+    StoredAlert grownBy(Ring ring) {
+        SortedSet<Long> members = new TreeSet<>(summary.members());
+        ring.members().stream()
+                .takeWhile(_ -> members.size() < Ring.MAX_MEMBERS)
+                .forEach(members::add);
+        Map<Link.Ends, Link> all = new LinkedHashMap<>();
+        Stream.concat(links.stream(), ring.links().stream())
+                .filter(link -> members.containsAll(Set.of(link.low(), link.high())))
+                .forEach(link -> all.putIfAbsent(link.ends(), link));
+        if (all.size() == links.size()) {
+            return this;
+        }
+        return new StoredAlert(
+                new Summary(
+                        summary.id(),
+                        List.copyOf(members),
+                        summary.formed(),
+                        Math.max(summary.updated(), ring.formed()),
+                        Math.max(summary.score(), ring.score()),
+                        Math.max(summary.closed(), ring.closed()),
+                        ring.closed() >= summary.closed() ? ring.reason() : summary.reason(),
+                        summary.state(),
+                        summary.owner()),
+                all.values().stream().sorted(Link.OLDEST_FIRST).toList(),
+                notes,
+                history);
+    }
+
+    /** The number stays a member only if it has edges from after the erasure. */
+    StoredAlert without(Erasure erasure) {
+        List<Link> kept = links.stream().filter(link -> !erasure.covers(link)).toList();
+        boolean stays = kept.stream().anyMatch(link -> link.touches(erasure.number()));
+        return new StoredAlert(
+                summary.withMembers(summary.members().stream()
+                        .filter(member -> stays || member != erasure.number())
+                        .toList()),
+                kept,
+                notes.stream()
+                        .map(note -> new Alerts.Note(note.author(), note.stamp(), erasure.redact(note.text())))
+                        .toList(),
+                history);
+    }
+}

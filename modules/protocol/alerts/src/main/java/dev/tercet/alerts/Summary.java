@@ -1,0 +1,45 @@
+package dev.tercet.alerts;
+
+import dev.tercet.api.Alerts;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** An alert without its evidence and notes. This much of every alert is held in memory. */
+record Summary(
+        long id,
+        List<Long> members,
+        long formed,
+        long updated,
+        double score,
+        long closed,
+        String reason,
+        Alerts.State state,
+        @Nullable String owner) {
+    static final Comparator<Summary> HIGHEST_FIRST = Comparator.comparingDouble(Summary::score)
+            .thenComparingLong(Summary::id)
+            .reversed();
+
+    Alerts.Alert shown(Set<Long> watched) {
+        return new Alerts.Alert(
+                Long.toString(id),
+                members,
+                formed,
+                updated,
+                score,
+                closed,
+                reason,
+                state,
+                owner,
+                members.stream().filter(watched::contains).toList());
+    }
+
+    Summary withMembers(List<Long> others) {
+        return new Summary(id, others, formed, updated, score, closed, reason, state, owner);
+    }
+
+    Summary edited(Alerts.State newState, @Nullable String newOwner, long stamp) {
+        return new Summary(id, members, formed, Math.max(updated, stamp), score, closed, reason, newState, newOwner);
+    }
+}

@@ -1,0 +1,411 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Alerts;
+import dev.tercet.api.Alerts.ListName;
+import dev.tercet.api.Alerts.State;
+import dev.tercet.api.Answers;
+import dev.tercet.api.Ingest;
+import dev.tercet.api.Moment;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.Draw;
+import dev.tercet.platform.tuning.Tuning;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whole engines on the simulated runtime. Node a-1 scans for rings while it is up. */
+@Tag("slow")
+class AlertsTest {
+    private static final long SCANNED_MILLIS = 15_000;
+    private static final Alerts.Filter ALL = new Alerts.Filter(0, Set.of(), null);
+
+    private final Topology topology = Topologies.of(3, 2);
+    private final Map<String, Engine> engines = new TreeMap<>();
+    private final List<String> delivered = new ArrayList<>();
+    private World world;
+    private Tuning tuning = Tuning.SHIPPED;
+    private boolean isReceiverUp = true;
+
+    @AfterEach
+    void stop() {
+        world.close();
+    }
+
+    @Test
+    void aRingThatGrowsStaysOneAlertWithItsEdgesAsEvidence() {
+        start(1);
+        long first = save(clique(ring(0, 6)));
+        world.runFor(SCANNED_MILLIS);
+        long second = save(clique(ring(0, 9)));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("b-2")).singleElement().satisfies(alert -> {
+            assertThat(alert.members()).isEqualTo(ring(0, 9));
+            assertThat(alert.formed()).isEqualTo(first);
+            assertThat(alert.closed()).isEqualTo(84);
+            assertThat(alert.reason()).startsWith("9 numbers made 36 of their 36 possible links");
+        });
+        List<Alerts.Edge> edges = ask("c-1", alerts -> alerts.get(1)).edges();
+        assertThat(edges).filteredOn(edge -> edge.stamp() == first).hasSize(15);
+        assertThat(edges).filteredOn(edge -> edge.stamp() == second).hasSize(21);
+    }
+
+    /** The scanning node dies at another point of each ring's scan, or is paused, or is cut off. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void eachRingIsRaisedOnceAndDeliveredAcrossFailovers(long seed) {
+        start(seed);
+        ask("b-1", alerts -> alerts.setWebhook(new Alerts.Webhook("https://hooks.example/secret", null)));
+        int rings = 10;
+        for (int ring = 0; ring < rings; ring++) {
+            save(clique(ring(ring, 5 + ring)));
+            world.runFor(3_000 + 700L * ring);
+            switch (ring % 3) {
+                case 0 -> world.machine("a-1").losePower();
+                case 1 -> world.machine("a-1").pause();
+                default -> world.cutSite(0);
+            }
+            world.runFor(9_000);
+            world.heal();
+            if (ring % 3 == 0) {
+                boot(world.machine("a-1"));
+            } else if (ring % 3 == 1) {
+                world.machine("a-1").resume();
+            }
+            world.runFor(6_000);
+        }
+        world.runFor(2 * SCANNED_MILLIS);
+
+        assertThat(ask("c-2", alerts -> alerts.feed(0, 100)).alerts())
+                .map(Alerts.Alert::members)
+                .isEqualTo(IntStream.range(0, rings)
+                        .mapToObj(ring -> ring(ring, 5 + ring))
+                        .toList());
+        assertThat(delivered.stream().distinct())
+                .isEqualTo(IntStream.rangeClosed(1, rings)
+                        .mapToObj(Integer::toString)
+                        .toList());
+    }
+
+    @Test
+    void aRingThatFormsWhileASiteIsAwayIsRaisedWhenItReturns() {
+        start(3);
+        world.cutSite(0);
+        world.runFor(10_000);
+        save(clique(ring(0, 7)));
+        world.runFor(60_000);
+        world.heal();
+        world.runFor(2 * SCANNED_MILLIS);
+        assertThat(list("a-1")).map(Alerts.Alert::members).containsExactly(ring(0, 7));
+    }
+
+    @Test
+    void anEditSurvivesTheLossOfItsSiteAtTheMomentOfTheReply() {
+        start(4);
+        raise(0);
+        ask("a-2", alerts -> alerts.edit(1, new Alerts.Edit(State.FRAUD, "nils", "Seen before.", ""), "nils"));
+        world.machines().forEach(Machine::losePower);
+        world.machines(1).forEach(this::launch);
+        world.machines(2).forEach(this::launch);
+        world.runFor(10_000);
+
+        Alerts.Details details = ask("c-2", alerts -> alerts.get(1));
+        assertThat(details.alert().state()).isEqualTo(State.FRAUD);
+        assertThat(details.notes()).map(Alerts.Note::text).containsExactly("Seen before.");
+        assertThat(details.history()).map(Alerts.Note::text).containsExactly("Assigned to nils", "Marked as fraud");
+    }
+
+    @Test
+    void anEditIsRefusedUnlessASecondSiteHasIt() {
+        start(5);
+        raise(0);
+        world.machine("b-1").fillDisk(0);
+        world.machine("c-1").fillDisk(0);
+        assertThatThrownBy(() -> ask("a-1", alerts -> alerts.edit(1, note("Lost."), "nils")))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NO_SECOND_SITE);
+        assertThat(ask("a-1", alerts -> alerts.get(1)).notes()).isEmpty();
+    }
+
+    @Test
+    void editsAtAllNodesAtOnceAreAllKeptAndOnlyOneTakesTheAlert() {
+        start(6);
+        raise(0);
+        List<CompletableFuture<Boolean>> edits = new ArrayList<>();
+        engines.forEach((node, engine) -> edits.add(world.machine(node).start(() -> {
+            engine.alerts().edit(1, note("From " + node), node);
+            try {
+                engine.alerts().edit(1, new Alerts.Edit(null, node, null, ""), node);
+                return true;
+            } catch (TercetException e) {
+                assertThat(e.code()).isEqualTo(ErrorCode.CONFLICT);
+                return false;
+            }
+        })));
+        assertThat(edits.stream().map(world::await)).containsOnlyOnce(true);
+        ask("a-1", alerts -> alerts.edit(1, note("From a-1"), "a-1"));
+        assertThat(ask("b-1", alerts -> alerts.get(1)).notes()).hasSize(engines.size());
+    }
+
+    @Test
+    void aDamagedCopyIsReplaced() {
+        start(7);
+        raise(0);
+        world.runFor(SCANNED_MILLIS);
+        List<String> intact = pages("b-1");
+        Platform platform = world.machine("b-1").platform();
+        world.machine("b-1")
+                .run(() -> platform.scheduler().offload(() -> {
+                    try (Disk.File file = platform.disk()
+                            .open("alerts/" + platform.disk().list("alerts").getFirst())) {
+                        file.truncate(file.size() - 1);
+                    }
+                }));
+        assertThat(pages("b-1")).isNotEqualTo(intact);
+        world.runFor(SCANNED_MILLIS);
+        assertThat(pages("b-1")).isEqualTo(intact);
+    }
+
+    @Test
+    void aForgottenNumberLeavesEveryDiskAndIsNotBroughtBackByAScan() {
+        start(8);
+        long number = ring(0, 8).getFirst();
+        raise(0);
+        raise(1);
+        ask("a-2", alerts -> alerts.add(ListName.WATCH, number, "", "nils"));
+        ask("c-2", alerts -> alerts.edit(2, note("Paid by +1 000 000 000."), "nils"));
+        assertThat(nodesThatHold(number)).contains("a-1", "b-1", "c-1", "c-2");
+        world.machine("c-2").kill();
+
+        // This ring has not been scanned yet when the erasure comes.
+        List<Long> later = new ArrayList<>(ring(2, 7));
+        later.add(number);
+        long stamp = save(clique(later));
+        world.machine("b-2").run(() -> engines.get("b-2").alerts().forget(number, stamp + 60_000));
+        boot(world.machine("c-2"));
+        world.runFor(90_000);
+
+        assertThat(nodesThatHold(number)).isEmpty();
+        assertThat(ask("a-1", alerts -> alerts.feed(0, 10)).alerts())
+                .map(Alerts.Alert::members)
+                .containsExactly(ring(0, 8).subList(1, 8), ring(1, 8), ring(2, 7));
+        assertThat(ask("a-1", alerts -> alerts.get(1)).edges()).hasSize(21);
+        assertThat(ask("a-1", alerts -> alerts.get(2)).notes())
+                .map(Alerts.Note::text)
+                .containsExactly("Paid by [erased].");
+    }
+
+    @Test
+    void backfillsAndAllowedNumbersRaiseNothingAndAWatchedTriangleDoes() {
+        start(9);
+        long stamp = save(clique(ring(0, 12)));
+        world.machine("b-1").run(() -> engines.get("b-1").alerts().markBackfill(stamp));
+        long allowed = ring(1, 8).getLast();
+        ask("c-1", alerts -> alerts.add(ListName.ALLOW, allowed, "The switchboard", "nils"));
+        ask("c-1", alerts -> alerts.add(ListName.WATCH, ring(2, 3).getFirst(), "", "nils"));
+        for (List<Long> ring : List.of(ring(1, 8), ring(2, 3), ring(3, 3))) {
+            world.runFor(3_000);
+            save(clique(ring));
+        }
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("a-1"))
+                .map(Alerts.Alert::members)
+                .containsExactly(ring(1, 8).subList(0, 7), ring(2, 3));
+        assertThat(list("a-1").getLast().watched()).containsExactly(ring(2, 3).getFirst());
+    }
+
+    @Test
+    void theWebhookGetsEveryAlertInOrderOnceItsReceiverIsBack() {
+        start(10);
+        raise(0);
+        ask("b-1", alerts -> alerts.setWebhook(new Alerts.Webhook("https://hooks.example/secret", null)));
+        isReceiverUp = false;
+        raise(1);
+        raise(2);
+        assertThat(ask("c-1", Alerts::webhook)).isEqualTo(new Alerts.WebhookStatus("hooks.example", 2));
+        isReceiverUp = true;
+        world.runFor(70_000);
+        assertThat(delivered).containsExactly("2", "3");
+    }
+
+    /** With tiny sizes, the store holds eight alerts for three minutes. */
+    @Test
+    void aFullStoreDropsOnlyUntouchedAlertsAndAllExpireInTheEnd() {
+        tuning = Tuning.from(new Draw() {
+            @Override
+            public long within(long shipped, long least, long most) {
+                return shipped;
+            }
+
+            @Override
+            public boolean cramped() {
+                return true;
+            }
+        });
+        start(11);
+        raise(0);
+        ask("a-1", alerts -> alerts.edit(1, note("Keep this."), "nils"));
+        for (int ring = 1; ring < 10; ring++) {
+            save(clique(ring(ring, 8 + ring)));
+            world.runFor(5_000);
+        }
+        world.runFor(SCANNED_MILLIS);
+
+        List<String> ids = new ArrayList<>();
+        String cursor = null;
+        do {
+            String from = cursor;
+            Alerts.Page page = ask("b-1", alerts -> alerts.list(ALL, 3, from));
+            page.alerts().forEach(alert -> ids.add(alert.id()));
+            cursor = page.next();
+        } while (cursor != null);
+        assertThat(ids).containsExactly("10", "9", "8", "7", "6", "5", "2", "1");
+
+        world.runFor(tuning.alerts().keepMillis + SCANNED_MILLIS);
+        assertThat(list("b-1")).isEmpty();
+        assertThat(engines.keySet()).allSatisfy(node -> assertThat(pages(node)).isEmpty());
+    }
+
+    @Test
+    void everyPageOfContactsIsAtOneWatermark() {
+        start(12);
+        long hub = 1_000_000_999;
+        List<Long> contacts = LongStream.range(0, 2_500)
+                .map(i -> (1 + i % 3) * 1_000_000_000 + 10_000 + 2 * i)
+                .sorted()
+                .boxed()
+                .toList();
+        long stamp = save(star(hub, contacts));
+        List<Long> listed = new ArrayList<>();
+        String cursor = null;
+        do {
+            String from = cursor;
+            Answers.ContactPage page = world.machine("c-1")
+                    .call(() -> engines.get("c-1").answers().contacts(hub, 500, from, Moment.atLeast(stamp)));
+            page.contacts().forEach(contact -> listed.add(contact.subscriber()));
+            cursor = page.next();
+            save(star(hub, contacts.stream().map(number -> number + 1).toList()));
+            world.runFor(2_000);
+        } while (cursor != null);
+        assertThat(listed).isEqualTo(contacts);
+    }
+
+    private void start(long seed) {
+        world = new World(seed, topology);
+        world.machines().forEach(this::launch);
+        world.runFor(8_000);
+    }
+
+    private void boot(Machine machine) {
+        launch(machine);
+        world.runFor(2_000);
+    }
+
+    private void launch(Machine machine) {
+        Platform platform = machine.boot(tuning);
+        Engine engine = new Engine(platform, topology, machine.name());
+        engines.put(machine.name(), engine);
+        platform.scope().spawn("start", () -> {
+            engine.start();
+            engine.watchForRings(this::receive);
+        });
+    }
+
+    private CompletableFuture<Void> receive(String url, byte[] json) {
+        if (!isReceiverUp) {
+            return CompletableFuture.failedFuture(new TercetException(ErrorCode.NO_REPLY, "down"));
+        }
+        record Message(String text, String id) {}
+        Message message = Json.read(json, Message.class);
+        assertThat(message.text).startsWith("Tercet alert " + message.id);
+        delivered.add(message.id);
+        return CompletableFuture.completedFuture(null);
+    }
+
+    private void raise(int ring) {
+        save(clique(ring(ring, 8)));
+        world.runFor(SCANNED_MILLIS);
+    }
+
+    private long save(Edges edges) {
+        return world.machine("b-2")
+                .call(() -> engines.get("b-2").ingest().save(new Ingest.Batch(null, 0, edges)))
+                .stamp();
+    }
+
+    private <T> T ask(String node, Function<Alerts, T> request) {
+        return world.machine(node).call(() -> request.apply(engines.get(node).alerts()));
+    }
+
+    private List<Alerts.Alert> list(String node) {
+        return ask(node, alerts -> alerts.list(ALL, 100, null)).alerts();
+    }
+
+    /** Looks for the number as CBOR writes it, and as the note spelt it. */
+    private List<String> nodesThatHold(long number) {
+        String binary = new String(ByteBuffer.allocate(4).putInt((int) number).array(), StandardCharsets.ISO_8859_1);
+        return engines.keySet().stream()
+                .filter(node -> pages(node).stream().anyMatch(page -> page.contains(binary) || page.contains("+1 000")))
+                .toList();
+    }
+
+    private List<String> pages(String node) {
+        Platform platform = world.machine(node).platform();
+        Disk disk = platform.disk();
+        return world.machine(node)
+                .call(() -> platform.scheduler()
+                        .offload(() -> disk.list("alerts").stream()
+                                .map(file -> new String(disk.readAll("alerts/" + file), StandardCharsets.ISO_8859_1))
+                                .toList()));
+    }
+
+    private static Alerts.Edit note(String text) {
+        return new Alerts.Edit(null, null, text, null);
+    }
+
+    /** Its members live at all three sites, and a larger ring with the same index has those of a smaller one. */
+    private static List<Long> ring(int index, int size) {
+        return LongStream.range(0, size)
+                .map(member -> (1 + member % 3) * 1_000_000_000 + 100L * index + member)
+                .sorted()
+                .boxed()
+                .toList();
+    }
+
+    private static Edges clique(List<Long> members) {
+        Edges edges = new Edges(0);
+        members.forEach(one -> members.forEach(other -> edges.add(one, other)));
+        return edges;
+    }
+
+    private static Edges star(long hub, List<Long> contacts) {
+        Edges edges = new Edges(0);
+        contacts.forEach(contact -> edges.add(hub, contact));
+        return edges;
+    }
+}

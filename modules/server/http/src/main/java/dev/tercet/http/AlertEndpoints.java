@@ -1,0 +1,209 @@
+package dev.tercet.http;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tercet.api.Alerts;
+import dev.tercet.api.Alerts.ListName;
+import dev.tercet.api.Answers;
+import dev.tercet.api.Role;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Alerts, the analysts' lists of numbers, and the webhook. */
+final class AlertEndpoints {
+    private static final int PAGE = 50;
+    private static final int MAX_BODY_BYTES = 16 << 10;
+    private static final String ALERT = "/v1/alerts/{id}";
+    private static final String WEBHOOK = "/v1/alert-webhook";
+
+    private interface Call {
+        Object serve(Exchange exchange, Parameters given) throws IOException;
+    }
+
+    private final Alerts alerts;
+    private final AuditLog audit;
+    private final Quota requests;
+
+    AlertEndpoints(Alerts alerts, AuditLog audit, Metrics metrics, Limits limits) {
+        this.alerts = alerts;
+        this.audit = audit;
+        this.requests = metrics.quota("alerts", limits.questions());
+    }
+
+    List<Route> routes() {
+        List<Route> routes = new ArrayList<>(List.of(
+                route("GET", "/v1/alerts", this::list, Role.ANALYST)
+                        .taking("since", "state", "owner", "limit", "cursor"),
+                route("GET", "/v1/alert-feed", this::feed, Role.ANALYST).taking("after", "limit"),
+                route("GET", ALERT, (exchange, given) -> shown(exchange, alerts.get(id(given))), Role.ANALYST),
+                route("PATCH", ALERT, this::edit, Role.ANALYST),
+                route("GET", WEBHOOK, (_, _) -> alerts.webhook()),
+                route("PUT", WEBHOOK, this::setWebhook)));
+        for (ListName list : ListName.values()) {
+            String path = "/v1/lists/" + id(list);
+            routes.add(route("GET", path, (exchange, _) -> shown(exchange, alerts.numbers(list)), Role.ANALYST));
+            routes.add(route("PUT", path + "/{number}", (exchange, _) -> add(exchange, list), Role.ANALYST));
+            routes.add(route("DELETE", path + "/{number}", (exchange, _) -> remove(exchange, list), Role.ANALYST));
+        }
+        return routes;
+    }
+
+    private Route route(String method, String template, Call call, Role... roles) {
+        return new Route(method, template, true, Set.of(roles), Set.of(), exchange -> {
+            Object reply;
+            try (Quota.Share _ = requests.take(exchange.token().id(), 1)) {
+                reply = call.serve(exchange, exchange.parameters());
+            }
+            exchange.reply(reply);
+        });
+    }
+
+    private Object list(Exchange exchange, Parameters given) {
+        String states = emptyAsNull(given.text("state"));
+        Alerts.Filter filter = new Alerts.Filter(
+                emptyAsNull(given.text("since")) == null ? 0 : given.integer("since", 0, Long.MAX_VALUE),
+                states == null
+                        ? Set.of()
+                        : Stream.of(states.split(",", -1))
+                                .map(AlertEndpoints::state)
+                                .collect(Collectors.toSet()),
+                emptyAsNull(given.text("owner")));
+        Alerts.Page page = alerts.list(filter, limit(given), emptyAsNull(given.text("cursor")));
+        record(exchange, page.alerts());
+        return page;
+    }
+
+    private Object feed(Exchange exchange, Parameters given) {
+        Alerts.Feed feed =
+                alerts.feed(given.has("after") ? given.integer("after", 0, Long.MAX_VALUE) : 0, limit(given));
+        record(exchange, feed.alerts());
+        return feed;
+    }
+
+    private Object edit(Exchange exchange, Parameters given) throws IOException {
+        long id = id(given);
+        Map<String, String> fields = fields(exchange, "state", "owner", "note", "if_owner");
+        String state = fields.get("state");
+        Alerts.Edit edit = new Alerts.Edit(
+                state == null ? null : state(state), fields.get("owner"), fields.get("note"), fields.get("if_owner"));
+        String action = "edit alert" + (state == null ? "" : " to " + state);
+        audit.lookUp(exchange.token(), exchange.client(), action, List.of(id));
+        return shown(exchange, alerts.edit(id, edit, exchange.token().name()));
+    }
+
+    private Object add(Exchange exchange, ListName list) throws IOException {
+        long number = exchange.parameters().subscriber("number");
+        String note = fields(exchange, "note").getOrDefault("note", "");
+        audit.lookUp(exchange.token(), exchange.client(), "add to " + id(list), List.of(number));
+        return shown(exchange, alerts.add(list, number, note, exchange.token().name()));
+    }
+
+    private Object remove(Exchange exchange, ListName list) {
+        long number = exchange.parameters().subscriber("number");
+        audit.lookUp(exchange.token(), exchange.client(), "remove from " + id(list), List.of(number));
+        return shown(exchange, alerts.remove(list, number));
+    }
+
+    private Object setWebhook(Exchange exchange, Parameters given) throws IOException {
+        Map<String, String> fields = fields(exchange, "url", "console");
+        String url = address(fields, "url");
+        Alerts.Webhook webhook = url == null ? null : new Alerts.Webhook(url, address(fields, "console"));
+        audit.record(exchange.token(), exchange.client(), "webhook", url == null ? "removed" : "set");
+        return alerts.setWebhook(webhook);
+    }
+
+    private Alerts.Details shown(Exchange exchange, Alerts.Details details) {
+        record(exchange, List.of(details.alert()));
+        return details;
+    }
+
+    private Alerts.Numbers shown(Exchange exchange, Alerts.Numbers list) {
+        audit.lookUp(
+                exchange.token(),
+                exchange.client(),
+                "lists",
+                list.numbers().stream().map(Alerts.Listed::subscriber).toList());
+        return list;
+    }
+
+    private void record(Exchange exchange, List<Alerts.Alert> shown) {
+        audit.lookUp(
+                exchange.token(),
+                exchange.client(),
+                "alerts",
+                shown.stream().flatMap(alert -> alert.members().stream()).toList());
+    }
+
+    /** Reads a JSON object of strings, in which null stands for the empty string. A misspelt name is refused. */
+    private static Map<String, String> fields(Exchange exchange, String... known) throws IOException {
+        byte[] json = exchange.body().readNBytes(MAX_BODY_BYTES + 1);
+        if (json.length > MAX_BODY_BYTES) {
+            throw new TercetException(ErrorCode.TOO_LARGE, "this body holds at most " + MAX_BODY_BYTES + " bytes");
+        }
+        JsonNode object;
+        try {
+            object = json.length == 0 ? Json.MAPPER.createObjectNode() : Json.MAPPER.readTree(json);
+        } catch (JacksonException e) {
+            throw Parameters.bad("the body is not JSON");
+        }
+        Map<String, String> fields = new HashMap<>();
+        object.properties().stream()
+                .filter(field -> List.of(known).contains(field.getKey()))
+                .filter(field ->
+                        field.getValue().isTextual() || field.getValue().isNull())
+                .forEach(field -> fields.put(field.getKey(), field.getValue().asText("")));
+        if (!object.isObject() || fields.size() < object.size()) {
+            throw Parameters.bad(
+                    "the body must be an object whose fields are strings, of: " + String.join(", ", known));
+        }
+        return fields;
+    }
+
+    private static @Nullable String address(Map<String, String> fields, String name) {
+        String text = emptyAsNull(fields.get(name));
+        if (text != null && !text.matches("https?://[^\\s/]+\\S*")) {
+            throw Parameters.bad(name + " must be an http or https address");
+        }
+        return text;
+    }
+
+    private static Alerts.State state(String text) {
+        return Stream.of(Alerts.State.values())
+                .filter(state -> state.id().equals(text))
+                .findFirst()
+                .orElseThrow(() -> Parameters.bad("state must be new, open, fraud or benign"));
+    }
+
+    /** Ids are opaque to clients, so one of another shape is not found rather than malformed. */
+    private static long id(Parameters given) {
+        String text = Objects.requireNonNull(given.text("id"));
+        if (!text.matches("[1-9]\\d{0,17}")) {
+            throw new TercetException(ErrorCode.NOT_FOUND, "there is no such alert");
+        }
+        return Long.parseLong(text);
+    }
+
+    private static String id(ListName list) {
+        return list.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static int limit(Parameters given) {
+        return Math.min(given.count("limit", PAGE, Integer.MAX_VALUE), Answers.MAX_LIMIT);
+    }
+
+    private static @Nullable String emptyAsNull(@Nullable String text) {
+        return text == null || text.isEmpty() ? null : text;
+    }
+}

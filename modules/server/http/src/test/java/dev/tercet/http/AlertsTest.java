@@ -1,0 +1,61 @@
+package dev.tercet.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Alerts;
+import dev.tercet.api.Alerts.State;
+import dev.tercet.model.Json;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class AlertsTest extends Served {
+    @Test
+    void readsFiltersAndEdits() throws IOException {
+        get("/v1/alerts?since=5&state=new,open&owner=nils");
+        get("/v1/alerts?since=&state=&cursor=");
+        Wiretap.Reply edited = send("PATCH /v1/alerts/7", "{\"state\": \"fraud\", \"owner\": null}");
+        assertThat(cluster.alerts.asked)
+                .containsExactly(
+                        new Alerts.Filter(5, Set.of(State.NEW, State.OPEN), "nils"),
+                        new Alerts.Filter(0, Set.of(), null),
+                        new Alerts.Edit(State.FRAUD, "", null, null));
+        assertThat(Json.MAPPER.treeToValue(edited.json(), Alerts.Details.class)).isEqualTo(cluster.alerts.get(7));
+    }
+
+    @Test
+    void refusesAnEditThatItDoesNotWhollyUnderstand() throws IOException {
+        for (String body : List.of("{\"state\": \"done\"}", "{\"notes\": \"x\"}", "{\"owner\": 3}", "[]", "{")) {
+            assertThat(send("PATCH /v1/alerts/7", body).status()).as(body).isEqualTo(400);
+        }
+        assertThat(send("PATCH /v1/alerts/x", "{}").status()).isEqualTo(404);
+        assertThat(send("POST /v1/alerts/7", "{}").headers()).containsEntry("Allow", "GET, PATCH");
+        assertThat(cluster.alerts.asked).isEmpty();
+    }
+
+    @Test
+    void aBackfillIsAcknowledgedOnlyOnceItIsMarked() throws IOException {
+        String batch = "{\"edges\": [[1, 2]]}";
+        assertThat(send("POST /v1/edges", batch).status()).isEqualTo(200);
+        assertThat(send("POST /v1/edges?backfill=true", batch).status()).isEqualTo(200);
+        assertThat(cluster.alerts.asked).containsExactly(FakeCluster.START);
+        cluster.alerts.quorum = false;
+        assertThat(send("POST /v1/edges?backfill=true", batch).field("outcome")).isEqualTo("unknown");
+    }
+
+    @Test
+    void surgesCanLeaveOutHubs() throws IOException {
+        assertThat(get("/v1/surges?max_contacts=4").json().get("subscribers")).hasSize(1);
+        assertThat(get("/v1/surges?max_contacts=3").json().get("subscribers")).isEmpty();
+    }
+
+    private Wiretap.Reply send(String request, String json) throws IOException {
+        try (Wiretap wire = connect()) {
+            wire.send(Wiretap.head(
+                            request, operator, "Content-Type: application/json", "Content-Length: " + json.length())
+                    + json);
+            return wire.reply();
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package dev.tercet.http;
+
+import dev.tercet.api.Alerts;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** Holds one alert, and records what it is asked. */
+final class FakeAlerts implements Alerts {
+    private static final Alert ALERT =
+            new Alert("7", List.of(71L, 72L, 73L), 1_000, 2_000, 12.5, 1, "Sudden.", State.NEW, null, List.of(71L));
+    private static final Note NOTE = new Note("nils", 3_000, "Called them.");
+    private static final Details DETAILS =
+            new Details(4_000, ALERT, List.of(new Edge(List.of(71L, 72L), 1_000)), List.of(NOTE), List.of(NOTE));
+    private static final Numbers NUMBERS = new Numbers(List.of(new Listed(71, "nils", 3_000, "")));
+
+    final List<Object> asked = new CopyOnWriteArrayList<>();
+    volatile boolean quorum = true;
+
+    @Override
+    public Page list(Filter filter, int limit, String cursor) {
+        asked.add(filter);
+        return new Page(4_000, List.of(ALERT), null, Map.of("new", 1L));
+    }
+
+    @Override
+    public Feed feed(long after, int limit) {
+        return new Feed(List.of(ALERT), ALERT.id());
+    }
+
+    @Override
+    public Details get(long id) {
+        return DETAILS;
+    }
+
+    @Override
+    public Details edit(long id, Edit edit, String author) {
+        asked.add(edit);
+        return DETAILS;
+    }
+
+    @Override
+    public Numbers numbers(ListName list) {
+        return NUMBERS;
+    }
+
+    @Override
+    public Numbers add(ListName list, long number, String note, String author) {
+        return NUMBERS;
+    }
+
+    @Override
+    public Numbers remove(ListName list, long number) {
+        return NUMBERS;
+    }
+
+    @Override
+    public WebhookStatus webhook() {
+        return new WebhookStatus("hooks.example", 0);
+    }
+
+    @Override
+    public WebhookStatus setWebhook(Webhook webhook) {
+        return webhook();
+    }
+
+    @Override
+    public void markBackfill(long stamp) {
+        if (!quorum) {
+            throw new TercetException(ErrorCode.NO_QUORUM, "no quorum");
+        }
+        asked.add(stamp);
+    }
+
+    @Override
+    public void forget(long number, long stamp) {
+        asked.add(number);
+    }
+}

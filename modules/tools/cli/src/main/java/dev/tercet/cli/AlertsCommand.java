@@ -1,0 +1,143 @@
+package dev.tercet.cli;
+
+import dev.tercet.api.Alerts;
+import dev.tercet.api.Answers;
+import dev.tercet.client.TercetClient;
+import dev.tercet.kafka.AlertTopic;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "alerts", description = "List the rings that the cluster has found, or follow new ones into Kafka.")
+final class AlertsCommand implements Callable<Void> {
+    private static final long POLL_MS = 1_000;
+    private static final Duration FOR_EVER = Duration.ofDays(365_000);
+
+    @Parameters(arity = "0..1", paramLabel = "ID", description = "Show this alert with its evidence and notes.")
+    private @Nullable String id;
+
+    @Option(names = "--state", split = ",", paramLabel = "STATE", description = "Of new, open, fraud and benign.")
+    private Set<Alerts.State> states = Set.of();
+
+    @Option(
+            names = "--last",
+            paramLabel = "SPAN",
+            converter = Span.Seconds.class,
+            description = "Only those that formed within this time.")
+    private @Nullable Integer lastS;
+
+    @Option(names = "--limit", paramLabel = "N", description = "How many at most. Default: ${DEFAULT-VALUE}.")
+    private int limit = 20;
+
+    @Option(names = "--cursor", paramLabel = "CURSOR", description = "Go on where an earlier listing stopped.")
+    private @Nullable String cursor;
+
+    @Option(names = "--follow", description = "Print all alerts in the order raised, and wait for more.")
+    private boolean follow;
+
+    @Option(names = "--after", paramLabel = "ID", description = "When following, begin after this alert.")
+    private long after;
+
+    @Option(
+            names = "--to-kafka",
+            paramLabel = "TOPIC",
+            description = "Follow into this topic, resuming after the last alert in it.")
+    private @Nullable String topic;
+
+    @Option(names = "--bootstrap-server", paramLabel = "HOST:PORT", description = "Brokers, separated by commas.")
+    private @Nullable String brokers;
+
+    @Option(names = "--kafka-config", paramLabel = "FILE", description = "Kafka client properties.")
+    private @Nullable Path config;
+
+    @Mixin
+    private Target target;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Void call() throws IOException, InterruptedException {
+        if (topic != null) {
+            if (brokers == null) {
+                throw new TercetException(ErrorCode.BAD_REQUEST, "--to-kafka needs --bootstrap-server");
+            }
+            Map<String, String> settings = KafkaCommand.settings(config, Map.of("bootstrap.servers", brokers));
+            try (AlertTopic sink = new AlertTopic(settings, topic)) {
+                follow(Math.max(after, sink.lastId()), sink);
+            }
+        } else if (follow) {
+            follow(after, null);
+        } else if (id != null) {
+            Alerts.Details details = target.client().alert(id);
+            output.print(details, () -> describe(details));
+        } else {
+            long since = lastS == null ? 0 : System.currentTimeMillis() - lastS * 1000L;
+            Alerts.Page page = target.client().alerts(new Alerts.Filter(since, states, null), limit, cursor);
+            output.print(page, () -> describe(page));
+        }
+        return null;
+    }
+
+    private void follow(long afterId, @Nullable AlertTopic sink) throws InterruptedException {
+        TercetClient client = target.client(FOR_EVER);
+        String position = Long.toString(afterId);
+        while (true) {
+            Alerts.Feed feed = client.alertFeed(position, Answers.MAX_LIMIT);
+            for (Alerts.Alert alert : feed.alerts()) {
+                if (sink != null) {
+                    sink.send(alert);
+                }
+                output.print(alert, () -> headline(alert));
+            }
+            position = feed.after();
+            Thread.sleep(POLL_MS);
+        }
+    }
+
+    static String headline(Alerts.Alert alert) {
+        return "Alert " + alert.id() + ", score " + alert.score() + ": " + alert.reason();
+    }
+
+    private static String describe(Alerts.Page page) {
+        Table table = new Table(">ID", ">SCORE", "FORMED", "STATE", "OWNER", ">SIZE", "MEMBERS");
+        page.alerts()
+                .forEach(alert -> table.row(
+                        alert.id(),
+                        alert.score(),
+                        Instant.ofEpochSecond(alert.formed() / 1000),
+                        alert.state().id(),
+                        alert.owner(),
+                        alert.members().size(),
+                        Words.numbers(alert.members())));
+        return (page.alerts().isEmpty() ? "No alerts." : table.toString())
+                + (page.next() == null ? "" : "For more: --cursor " + page.next());
+    }
+
+    private static String describe(Alerts.Details details) {
+        Alerts.Alert alert = details.alert();
+        Table edges = new Table("FIRST IN TOUCH", "MEMBERS");
+        details.edges()
+                .forEach(edge -> edges.row(
+                        edge.stamp() == 0 ? "earlier" : Instant.ofEpochMilli(edge.stamp()),
+                        Words.numbers(edge.members())));
+        return headline(alert) + "\nState: " + alert.state().id() + ". Owner: "
+                + Objects.requireNonNullElse(alert.owner(), "nobody") + ".\n\n" + edges
+                + details.notes().stream()
+                        .map(note -> "\n" + note.author() + ": " + note.text().replaceAll("\\p{Cc}", " "))
+                        .collect(Collectors.joining());
+    }
+}

@@ -1,0 +1,104 @@
+package dev.tercet.kafka;
+
+import dev.tercet.api.Alerts;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/**
+ * A Kafka topic of alerts, each as JSON with its id as the key.
+ *
+ * <p>An alert is sent only once the one before it is acknowledged. So the highest key in the topic is where to resume
+ * after a crash, and no other state is needed.
+ */
+public final class AlertTopic implements AutoCloseable {
+    private static final Duration POLL = Duration.ofMillis(200);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
+
+    private final Map<String, Object> settings;
+    private final String topic;
+    private final Producer<byte[], byte[]> producer;
+
+    /** @param kafka client settings, which must name {@code bootstrap.servers} */
+    public AlertTopic(Map<String, String> kafka, String topic) {
+        this.settings = new HashMap<>(kafka);
+        this.topic = topic;
+        settings.put(ProducerConfig.ACKS_CONFIG, "all");
+        settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
+        try {
+            this.producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+        } catch (KafkaException e) {
+            throw failure(e);
+        }
+    }
+
+    /** The id of the last alert in the topic, or 0. */
+    public long lastId() {
+        try (Consumer<byte[], byte[]> consumer =
+                new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
+            List<TopicPartition> partitions = producer.partitionsFor(topic).stream()
+                    .map(partition -> new TopicPartition(topic, partition.partition()))
+                    .toList();
+            consumer.assign(partitions);
+            Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+            consumer.beginningOffsets(partitions)
+                    .forEach((partition, first) ->
+                            consumer.seek(partition, Math.max(first, ends.getOrDefault(partition, 0L) - 1)));
+            long last = 0;
+            while (ends.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
+                for (ConsumerRecord<byte[], byte[]> message : consumer.poll(POLL)) {
+                    last = Math.max(last, idOf(message));
+                }
+            }
+            return last;
+        } catch (KafkaException e) {
+            throw failure(e);
+        }
+    }
+
+    /** Returns once all replicas have it. */
+    public void send(Alerts.Alert alert) throws InterruptedException {
+        try {
+            producer.send(new ProducerRecord<>(topic, alert.id().getBytes(StandardCharsets.UTF_8), Json.write(alert)))
+                    .get();
+        } catch (KafkaException | ExecutionException e) {
+            throw failure(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        producer.close(CLOSE_TIMEOUT);
+    }
+
+    private long idOf(ConsumerRecord<byte[], byte[]> message) {
+        String key = message.key() == null ? "" : new String(message.key(), StandardCharsets.UTF_8);
+        if (!key.matches("\\d{1,18}")) {
+            throw new TercetException(ErrorCode.CONFLICT, "the topic " + topic + " holds something other than alerts");
+        }
+        return Long.parseLong(key);
+    }
+
+    private static TercetException failure(Exception e) {
+        return new TercetException(
+                ErrorCode.NO_REPLY, "Kafka: " + (e.getCause() == null ? e : e.getCause()).getMessage());
+    }
+}
