@@ -45,6 +45,8 @@
   <properties>
     <!-- bin/tercet builds elsewhere, so that it cannot pull classes from under running tests. -->
     <build.folder>target</build.folder>
+    <!-- Tells two builds of one version apart. bin/tercet sets it to the commit. -->
+    <build.id>dev</build.id>
     <!-- Matters of taste, and what we do on purpose: callbacks on futures, arrays in messages, ordinals as indexes, comparing by identity. -->
     <lint.disabled>-Xep:OperatorPrecedence:OFF -Xep:MissingSummary:OFF -Xep:LongDoubleConversion:OFF -Xep:StringSplitter:OFF -Xep:AssignmentExpression:OFF -Xep:AnnotateFormatMethod:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:UndefinedEquals:OFF -Xep:ImmutableEnumChecker:OFF -Xep:CanonicalDuration:OFF -Xep:ThreadPriorityCheck:OFF</lint.disabled>
     <coverage.agent/>

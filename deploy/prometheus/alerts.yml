@@ -117,3 +117,33 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} fails requests unexpectedly; its log says why."
+
+      - alert: TercetCertificateExpiring
+        expr: tercet_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.name }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Replace it, and restart the node."
+
+      - alert: TercetCertificateAboutToExpire
+        expr: tercet_certificate_expiry_timestamp_seconds - time() < 3 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "The {{ $labels.name }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. Other nodes will then refuse it."
+
+      # T advances without records, so nothing else shows that a producer has stopped. A site that is never fed raises nothing.
+      - alert: TercetFeedSilent
+        expr: |
+          sum by (site) (increase(tercet_records_total[5m]) * on (instance) group_left (site) tercet_member) == 0
+          and
+          sum by (site) (increase(tercet_records_total[7d]) * on (instance) group_left (site) tercet_member) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.site }} has acknowledged no record for 10 minutes. Its calls are not being counted; look at its producers."
+
+      - alert: TercetVersionsDiffer
+        expr: count(count by (version) (tercet_build_info)) > 1
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "An upgrade was left unfinished a day ago; `tercet status --all` gives each node's version."

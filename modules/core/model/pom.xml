@@ -16,4 +16,14 @@
       <artifactId>jackson-databind</artifactId>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <!-- Fills in the version. -->
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

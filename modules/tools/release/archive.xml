@@ -19,9 +19,12 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>README.md</include>
+        <include>CHANGELOG.md</include>
         <include>LICENSE</include>
         <include>NOTICE</include>
         <include>CONTRIBUTING.md</include>
+        <include>clients/python/tercet.py</include>
+        <include>clients/python/pyproject.toml</include>
         <include>deploy/**</include>
         <include>docs/**</include>
         <include>journal/**</include>

@@ -55,6 +55,7 @@ public record Status(
 
     public record Site(String name, boolean reachable, boolean retired, long sealed, long counted) {}
 
+    /** @param version null while the node is down */
     public record Node(
             String name,
             String site,
@@ -66,7 +67,8 @@ public record Status(
             long diskFreeBytes,
             long clockSkewMs,
             long work,
-            List<Scrub> scrubs) {}
+            List<Scrub> scrubs,
+            @Nullable String version) {}
 
     /**
      * One thing that a node stores, and reads back in the background.

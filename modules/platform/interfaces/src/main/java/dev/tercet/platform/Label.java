@@ -1,5 +1,6 @@
 package dev.tercet.platform;
 
+import dev.tercet.model.Build;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tercet.model.Crc;
@@ -20,7 +21,7 @@ import java.util.regex.Pattern;
  * @param path without the suffix, which begins at the first dot of the file's name
  */
 record Label(int format, Owner owner, String path) {
-    static final int FORMAT = 1;
+    static final int FORMAT = Build.FORMAT;
 
     private static final int MAX_BYTES = 1024;
     private static final Pattern LINE =

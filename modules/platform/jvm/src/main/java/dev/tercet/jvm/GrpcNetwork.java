@@ -61,7 +61,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         server = sockets.listen(topology.node(node).orElseThrow(), new HandlerRegistry() {
             @Override
             public @Nullable ServerMethodDefinition<?, ?> lookupMethod(String name, String authority) {
-                return methods.get(name);
+                return methods.containsKey(name) ? methods.get(name) : Protocol.refusal(name, node);
             }
         });
         probing = sockets.loops.scheduleWithFixedDelay(

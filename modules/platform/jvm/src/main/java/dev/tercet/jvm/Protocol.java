@@ -1,5 +1,8 @@
 package dev.tercet.jvm;
 
+import org.jspecify.annotations.Nullable;
+import io.grpc.ServerMethodDefinition;
+import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import io.grpc.Metadata;
@@ -13,7 +16,7 @@ import java.io.UncheckedIOException;
 import java.util.stream.Stream;
 
 /**
- * How calls look in gRPC. A message is the bytes of {@code Wire}; a failure is a trailer with its code. The version is
+ * How calls look in gRPC. A message is the bytes of {@code Wire}; a failure is a trailer with its code. The format is
  * part of every method's name, so a node of an incompatible release serves nothing that we ask for.
  */
 final class Protocol {
@@ -21,7 +24,7 @@ final class Protocol {
     static final String PING = "ping";
     static final Metadata.Key<String> SITE = Metadata.Key.of("tercet-site", Metadata.ASCII_STRING_MARSHALLER);
 
-    private static final String VERSION = "tercet.v1";
+    private static final String VERSION = "tercet.v" + Build.FORMAT;
     private static final Metadata.Key<String> CODE = Metadata.Key.of("tercet-code", Metadata.ASCII_STRING_MARSHALLER);
 
     /** Trailers are limited to 8 KiB, and a character may take nine bytes there. */
@@ -53,6 +56,19 @@ final class Protocol {
                 .setType(MethodDescriptor.MethodType.SERVER_STREAMING)
                 .setFullMethodName(MethodDescriptor.generateFullMethodName(VERSION, name))
                 .build();
+    }
+
+    /** Tells a caller of another format why it is not served. Null if the method is of our own format. */
+    static @Nullable ServerMethodDefinition<byte[], byte[]> refusal(String fullName, String node) {
+        if (fullName.startsWith(VERSION + "/")) {
+            return null;
+        }
+        String why = node + " runs release " + Build.VERSION + " of format " + Build.FORMAT
+                + ", and cannot work with a node of another format";
+        return ServerMethodDefinition.create(method("").toBuilder().setFullMethodName(fullName).build(), (call, _) -> {
+            fail(call, new TercetException(ErrorCode.NOT_READY, why));
+            return new ServerCall.Listener<>() {};
+        });
     }
 
     static void fail(ServerCall<?, ?> call, TercetException failure) {

@@ -1,5 +1,6 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.Build;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
@@ -30,7 +31,7 @@ public record ClusterRecord(
         List<Generation> generations,
         List<Revocation> revocations) {
     public static final String KEY = "cluster";
-    public static final int FORMAT = 1;
+    public static final int FORMAT = Build.FORMAT;
 
     private static final int MAX_GENERATIONS = 3;
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param brokenSites at how many sites there is a node that it can reach only through a relay
  * @param slowSites those to which it has found the link too slow, until a probe gets through
  * @param siteSummary only from the site leader
+ * @param version null from a release that did not report it
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record Report(
@@ -31,7 +32,8 @@ public record Report(
         List<Long> bytesSentBySite,
         int brokenSites,
         List<Integer> slowSites,
-        @Nullable SiteSummary siteSummary) {
+        @Nullable SiteSummary siteSummary,
+        @Nullable String version) {
 
     /** @param roundTripsMillis by site; negative while the direct link is down */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)

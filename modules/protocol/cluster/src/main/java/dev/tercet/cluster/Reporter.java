@@ -1,5 +1,6 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.Build;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scrubber;
@@ -84,6 +85,7 @@ public final class Reporter {
                 sentBySite,
                 links.brokenSites(),
                 links.slowSites(),
-                siteSummary);
+                siteSummary,
+ Build.VERSION);
     }
 }

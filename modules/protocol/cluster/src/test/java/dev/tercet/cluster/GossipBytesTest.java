@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Gossip is positional, so adding or moving a field breaks a rolling upgrade. These bytes make that a decision. */
+/** Gossip is positional, so moving a field, or adding one before the end, breaks a rolling upgrade. These bytes make that a decision. */
 class GossipBytesTest {
     @Test
     void news() {
@@ -31,13 +31,13 @@ class GossipBytesTest {
                 List.of(6L, 7L),
                 8,
                 List.of(1),
-                new Report.SiteSummary(List.of("a-2"), List.of(0, 40)));
+                new Report.SiteSummary(List.of("a-2"), List.of(0, 40)), "1.2");
         Progress progress = new Progress(1, 2, 3, 4, Map.of(3, 5L), List.of(2));
         assertBytes(new Gossip.News("a-1", 0, 7, progress, List.of(report)), """
                 9f63612d310007bf6776657273696f6e016977617465726d61726b026a67656e65726174696f6e036861726368697665
                 64046774616c6c696564bf0305ff6864697370757465648102ff819f63612d310102819f00010203040563622d31f5ff
                 819f01008163622d32f4ff819f9f010203ff040506f40708ff819f9f010203ff0405f506440708090aff819f6a736c6963
-                65732f312d3301026764616d61676564ff030424685354455050494e478206070881019f8163612d3282001828ffffff
+                65732f312d3301026764616d61676564ff030424685354455050494e478206070881019f8163612d3282001828ff63312e32ffff
                 """);
     }
 

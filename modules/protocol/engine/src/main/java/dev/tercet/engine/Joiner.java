@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.model.Build;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
@@ -76,6 +77,7 @@ final class Joiner {
             found(onDisk);
             return tryToJoin(onDisk);
         }
+        checkFormat(document.bytes());
         ClusterRecord record = Json.read(document.bytes(), ClusterRecord.class);
         check(record, onDisk);
         Platform labelled = platform.withDisk(new LabelledDisk(platform, owner(record)));
@@ -103,11 +105,19 @@ final class Joiner {
         }
     }
 
-    private void check(ClusterRecord record, Optional<Owner> onDisk) {
-        if (record.format() > ClusterRecord.FORMAT) {
+    /** Before anything else is read, since the rest of another format's record may not parse. */
+    private static void checkFormat(byte[] record) {
+        record Head(int format) {}
+        int format = Json.read(record, Head.class).format;
+        if (format != Build.FORMAT) {
             throw new TercetException(
-                    ErrorCode.CONFLICT, "the cluster has format " + record.format() + "; upgrade this node");
+                    ErrorCode.CONFLICT,
+                    "the cluster has format " + format + ", but this node's release " + Build.VERSION + " has format "
+                            + Build.FORMAT + ". Run a release of the cluster's format; CHANGELOG.md lists them");
         }
+    }
+
+    private void check(ClusterRecord record, Optional<Owner> onDisk) {
         FolderCheck.require(onDisk, owner(record));
         if (record.topology().node(name).isEmpty()) {
             throw new TercetException(

@@ -121,7 +121,7 @@ final class StatusPage {
     private Status.Node node(String name, String site, long now) {
         Report report = peers.report(name).orElse(null);
         if (report == null || !peers.isAlive(name)) {
-            return new Status.Node(name, site, false, List.of(), 0, 0, 0, 0, 0, 0, List.of());
+            return new Status.Node(name, site, false, List.of(), 0, 0, 0, 0, 0, 0, List.of(), null);
         }
         List<String> roles = Stream.concat(
                         report.lanes().stream()
@@ -145,7 +145,7 @@ final class StatusPage {
                 report.diskFreeBytes(),
                 report.clockSkewMillis(),
                 report.slices().stream().mapToLong(SliceReport::work).sum(),
-                report.scrubbed().stream().map(result -> scrub(result, now)).toList());
+                report.scrubbed().stream().map(result -> scrub(result, now)).toList(), report.version());
     }
 
     private static Status.Scrub scrub(Scrubber.Result result, long now) {

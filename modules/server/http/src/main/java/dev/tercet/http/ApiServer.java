@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import java.time.Instant;
 import dev.tercet.platform.Counters;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -114,6 +115,11 @@ public final class ApiServer implements AutoCloseable {
     /** Adds the protocol's counters to {@code /metrics}. The server starts first, so it gets them later. */
     public void expose(Counters counters) {
         metrics.expose(counters);
+    }
+
+    /** Adds a certificate's expiry to {@code /metrics}. */
+    public void exposeExpiry(String certificate, Instant expiry) {
+        metrics.exposeExpiry(certificate, expiry);
     }
 
     public int port() {

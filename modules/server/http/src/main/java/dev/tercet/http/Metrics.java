@@ -1,5 +1,7 @@
 package dev.tercet.http;
 
+import java.time.Instant;
+import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.platform.Counters;
 import io.micrometer.core.instrument.Counter;
@@ -38,6 +40,10 @@ final class Metrics {
     Metrics(RecentStatus status, Connections connections) {
         this.status = status;
         new JvmMemoryMetrics().bindTo(registry);
+        Gauge.builder("tercet.build.info", () -> 1)
+                .description("1, with this node's version and format")
+                .tags("version", Build.VERSION, "format", Integer.toString(Build.FORMAT))
+                .register(registry);
         Gauge.builder("tercet.ready", () -> status.isReady() ? 1 : 0)
                 .description("1 once this node has joined and caught up")
                 .register(registry);
@@ -61,6 +67,13 @@ final class Metrics {
                     .description(counter.description())
                     .register(registry);
         }
+    }
+
+    void exposeExpiry(String certificate, Instant expiry) {
+        Gauge.builder("tercet.certificate.expiry.timestamp.seconds", expiry::getEpochSecond)
+                .description("When a certificate that this node has loaded expires")
+                .tag("name", certificate)
+                .register(registry);
     }
 
     Quota quota(String what, long capacity) {

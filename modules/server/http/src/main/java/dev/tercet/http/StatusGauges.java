@@ -40,6 +40,10 @@ final class StatusGauges {
                 "Nodes that are not heard from",
                 status -> status.nodes().stream().filter(node -> !node.up()).count());
         add(
+                "member",
+                "1, with this node's name and site",
+                status -> Stream.of(row(Tags.of("node", status.node(), "site", status.site()), 1)));
+        add(
                 "held.back",
                 "1 for each thing that holds T back",
                 status -> status.heldBackBy().stream()

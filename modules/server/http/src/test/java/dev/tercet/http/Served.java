@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Role;
@@ -63,6 +64,7 @@ abstract class Served {
                 new ApiServer.Options("127.0.0.1", 0, null, Tokens.load(folder), folder.resolve("audit"), limits),
                 new Backend(cluster, cluster, cluster, cluster.alerts));
         server.expose(counters);
+        server.exposeExpiry("node", Instant.ofEpochSecond(5));
     }
 
     @AfterEach

@@ -1,5 +1,6 @@
 package dev.tercet.node;
 
+import dev.tercet.model.Build;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tercet.bookkeeper.Storage;
 import dev.tercet.engine.Engine;
@@ -159,6 +160,8 @@ public final class Node {
                 new ApiServer.Options(
                         httpHost(), self.httpPort(), secrets.tls(), secrets.tokens(), data.audit(), limits),
                 bridge.outside());
+        secrets.expiries().forEach(server::exposeExpiry);
+        LOG.info("This is Tercet {}, of format {}", Build.VERSION, Build.FORMAT);
         LOG.info(
                 "{} serves {}://{}:{} {}, with {} threads and {} MB for the graph; waiting for a majority of the sites",
                 self.name(),

@@ -1,5 +1,6 @@
 package dev.tercet.node;
 
+import java.util.Map;
 import dev.tercet.http.TokenIssuer;
 import dev.tercet.http.Tokens;
 import dev.tercet.model.ErrorCode;
@@ -27,8 +28,9 @@ import org.slf4j.LoggerFactory;
  *
  * @param tokens null only if there is no folder at all
  * @param tls null without certificates
+ * @param expiries of the node's certificate and of the authority's
  */
-record Secrets(@Nullable Tokens tokens, @Nullable SSLContext tls) {
+record Secrets(@Nullable Tokens tokens, @Nullable SSLContext tls, Map<String, Instant> expiries) {
     static final String AUTHORITY = "ca";
     private static final Logger LOG = LoggerFactory.getLogger(Secrets.class);
     private static final Duration EXPIRY_WARNING = Duration.ofDays(30);
@@ -37,7 +39,7 @@ record Secrets(@Nullable Tokens tokens, @Nullable SSLContext tls) {
     static Secrets load(@Nullable Path folder, String node) throws IOException {
         if (folder == null) {
             LOG.warn("This node was given no --secrets, so everybody who can reach it is an operator");
-            return new Secrets(null, null);
+            return new Secrets(null, null, Map.of());
         }
         if (Files.notExists(folder.resolve(Tokens.PUBLIC_KEY_FILE))) {
             throw mistake(folder + " lacks " + Tokens.PUBLIC_KEY_FILE + "; `tercet certs` makes it");
@@ -49,13 +51,13 @@ record Secrets(@Nullable Tokens tokens, @Nullable SSLContext tls) {
                 Pem.certificateFile(folder, AUTHORITY), Pem.certificateFile(folder, node), Pem.keyFile(folder, node));
         List<Path> missing = tlsFiles.stream().filter(Files::notExists).toList();
         if (missing.size() == tlsFiles.size()) {
-            return new Secrets(Tokens.load(folder), null);
+            return new Secrets(Tokens.load(folder), null, Map.of());
         }
         if (!missing.isEmpty()) {
             throw mistake("TLS also needs " + missing.getFirst() + "; `tercet certs` makes it");
         }
         try {
-            return new Secrets(Tokens.load(folder), tls(folder, node));
+            return new Secrets(Tokens.load(folder), tls(folder, node), Map.of("node", expiry(folder, node), AUTHORITY, expiry(folder, AUTHORITY)));
         } catch (GeneralSecurityException e) {
             throw mistake("cannot use the certificate of " + node + " in " + folder + ": " + e.getMessage());
         }
@@ -84,9 +86,17 @@ record Secrets(@Nullable Tokens tokens, @Nullable SSLContext tls) {
         }
     }
 
+    /** The earliest in the file, since a chain is no good once any of its certificates has expired. */
+    private static Instant expiry(Path folder, String name) throws IOException, GeneralSecurityException {
+        return Pem.certificates(folder, name).stream()
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .min(Instant::compareTo)
+                .orElseThrow(() -> mistake(Pem.certificateFile(folder, name) + " holds no certificate"));
+    }
+
     private static SSLContext tls(Path folder, String node) throws IOException, GeneralSecurityException {
         List<X509Certificate> chain = Pem.certificates(folder, node);
-        Instant expiry = chain.getFirst().getNotAfter().toInstant();
+        Instant expiry = expiry(folder, node);
         if (expiry.isBefore(Instant.now().plus(EXPIRY_WARNING))) {
             LOG.warn("This node's certificate is valid only until {}", expiry);
         }

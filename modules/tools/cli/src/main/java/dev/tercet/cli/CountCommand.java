@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.tercet.api.Answers;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -22,6 +23,9 @@ import picocli.CommandLine.Spec;
 @Command(name = "count", description = "Count the triangles and edges of a cluster's graph, or of a file.")
 final class CountCommand implements Callable<Void> {
     private static final List<String> FILE_OPTIONS = List.of("--top", "--per-vertex");
+
+    /** A smaller file is read in about a second. */
+    private static final long SHOWS_PROGRESS_BYTES = 10_000_000;
 
     private record Result(
             long triangles,
@@ -85,7 +89,7 @@ final class CountCommand implements Callable<Void> {
         if (perVertex != null) {
             input.checkIsNot(perVertex);
         }
-        Graph graph = EdgeList.read(input);
+        Graph graph = read(input).build();
         if (perVertex != null) {
             write(graph, perVertex);
         }
@@ -97,6 +101,17 @@ final class CountCommand implements Callable<Void> {
                 graph.selfLoops(),
                 top > 0 ? graph.byTriangles().limit(top).toList() : null);
         output.print(result, () -> describe(result));
+    }
+
+    private Graph.Builder read(InputFile input) throws IOException {
+        long size = input.isRegular() ? Files.size(Path.of(input.name())) : 0;
+        AtomicLong read = new AtomicLong();
+        try (JobProgress progress = new JobProgress(output, () -> (double) read.get() / size, () -> Words.bytes(read.get()) + " read")) {
+            if (size > SHOWS_PROGRESS_BYTES) {
+                progress.start();
+            }
+            return EdgeList.read(input, read::addAndGet);
+        }
     }
 
     private static void write(Graph graph, Path path) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import java.util.function.LongConsumer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,9 +26,10 @@ final class EdgeList {
         this.line = line;
     }
 
-    static Graph read(InputFile file) throws IOException {
+    /** @param bytesRead is told how much more of the file has been read, before decompression */
+    static Graph.Builder read(InputFile file, LongConsumer bytesRead) throws IOException {
         Graph.Builder graph = new Graph.Builder();
-        try (InputStream raw = file.openRaw();
+        try (InputStream raw = file.openRaw(bytesRead);
                 BufferedReader lines =
                         new BufferedReader(new InputStreamReader(file.decompress(raw, true), StandardCharsets.UTF_8))) {
             boolean mayBeHeader = true;
@@ -48,7 +50,7 @@ final class EdgeList {
                 mayBeHeader = false;
             }
         }
-        return graph.build();
+        return graph;
     }
 
     private boolean isBlankOrComment() {

@@ -1,5 +1,7 @@
 package dev.tercet.cli;
 
+import org.apache.commons.io.input.ProxyInputStream;
+import java.util.function.LongConsumer;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.BufferedInputStream;
@@ -18,6 +20,16 @@ record InputFile(String name) {
     /** The bytes as they are stored. */
     InputStream openRaw() throws IOException {
         return isStandardInput() ? System.in : Files.newInputStream(Path.of(name));
+    }
+
+    /** The same, and tells how many more have been read. */
+    InputStream openRaw(LongConsumer bytesRead) throws IOException {
+        return new ProxyInputStream(openRaw()) {
+            @Override
+            protected void afterRead(int bytes) {
+                bytesRead.accept(Math.max(0, bytes));
+            }
+        };
     }
 
     /** @param isText a binary file may begin with any bytes, so only its name can say that it is gzipped */

@@ -8,7 +8,6 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.commons.io.input.ProxyInputStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -81,12 +80,12 @@ final class RecordFiles {
             if (file.isParquet()) {
                 ParquetRows.read(file, columnNames(), parser, rejects, bytesRead::addAndGet);
             } else if (isRowByRow()) {
-                try (InputStream raw = counted(file.openRaw());
+                try (InputStream raw = file.openRaw(bytesRead::addAndGet);
                         InputStream text = file.decompress(raw, true)) {
                     readRows(new TextRows(file, text, parser, rejects));
                 }
             } else {
-                try (InputStream raw = counted(file.openRaw())) {
+                try (InputStream raw = file.openRaw(bytesRead::addAndGet)) {
                     RecordFile.read(file, raw, format, sink);
                 }
             }
@@ -130,15 +129,6 @@ final class RecordFiles {
 
     private boolean isRowByRow() {
         return columns != null || region != null || rejectsPath != null;
-    }
-
-    private InputStream counted(InputStream in) {
-        return new ProxyInputStream(in) {
-            @Override
-            protected void afterRead(int bytes) {
-                bytesRead.addAndGet(Math.max(0, bytes));
-            }
-        };
     }
 
     private static void refuseIf(boolean wrong, String why) {

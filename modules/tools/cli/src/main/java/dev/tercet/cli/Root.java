@@ -1,5 +1,7 @@
 package dev.tercet.cli;
 
+import picocli.CommandLine.IVersionProvider;
+import dev.tercet.model.Build;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
 
@@ -7,9 +9,16 @@ import picocli.CommandLine.ScopeType;
 @Command(
         name = "tercet",
         description = "An exact, continuously updated triangle count over call records that arrive at distant sites.",
-        version = "tercet 0.1.0",
+        versionProvider = Root.Version.class,
         mixinStandardHelpOptions = true,
         scope = ScopeType.INHERIT,
         sortOptions = false,
         usageHelpWidth = 100)
-class Root {}
+class Root {
+    static final class Version implements IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"tercet " + Build.VERSION + ", format " + Build.FORMAT};
+        }
+    }
+}

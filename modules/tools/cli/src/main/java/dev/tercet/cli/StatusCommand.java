@@ -1,5 +1,8 @@
 package dev.tercet.cli;
 
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.Map;
 import dev.tercet.api.Status;
 import dev.tercet.client.TercetClient;
 import java.time.Duration;
@@ -79,6 +82,7 @@ final class StatusCommand implements Callable<Integer> {
             lines.add(
                     "Generation " + status.generation() + " answers while " + status.nextGeneration() + " catches up.");
         }
+        lines.add(versions(status));
         // The links of an unreachable or retired site are all down, so they are not listed.
         List<String> gone = status.sites().stream()
                 .filter(site -> site.retired() || !site.reachable())
@@ -92,6 +96,17 @@ final class StatusCommand implements Callable<Integer> {
                         Collectors.mapping(Status.Link::to, Collectors.joining(", "))))
                 .forEach((from, to) -> lines.add("Link down from " + from + " to " + to));
         return String.join("\n", lines) + "\n";
+    }
+
+    private static String versions(Status status) {
+        Map<String, Long> nodes = status.nodes().stream()
+                .filter(Status.Node::up)
+                .collect(Collectors.groupingBy(node -> Objects.requireNonNullElse(node.version(), "unknown"), TreeMap::new, Collectors.counting()));
+        return nodes.size() == 1
+                ? "Version " + nodes.keySet().iterator().next() + "."
+                : nodes.entrySet().stream()
+                        .map(version -> version.getKey() + " on " + version.getValue())
+                        .collect(Collectors.joining(", ", "The nodes' versions differ: ", "."));
     }
 
     private static Table sites(Status status) {
@@ -116,11 +131,12 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static Table nodes(Status status) {
-        Table table = new Table("NODE", "STATE", ">LAG", ">MEMORY", ">BUDGET", ">DISK FREE", ">SKEW", "ROLES");
+        Table table = new Table("NODE", "STATE", "VERSION", ">LAG", ">MEMORY", ">BUDGET", ">DISK FREE", ">SKEW", "ROLES");
         for (Status.Node node : status.nodes()) {
             table.row(
                     node.name(),
                     node.up() ? "up" : "DOWN",
+ node.version(),
                     status.watermark() == 0 ? null : Words.span(node.lagMs()),
                     Words.bytes(node.memoryBytes()),
                     Words.bytes(node.memoryBudgetBytes()),

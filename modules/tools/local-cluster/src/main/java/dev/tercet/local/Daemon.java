@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,16 +51,10 @@ record Daemon(Folder folder, String name) {
                 .redirectInput(new File("/dev/null"))
                 .redirectOutput(Redirect.appendTo(folder.log(name).toFile()))
                 .redirectErrorStream(true);
-        builder.environment().put("CLASSPATH", absoluteClassPath());
+        builder.environment().put("CLASSPATH", NodeClassPath.ofThisProcess());
         // glibc would keep up to eight heaps for each of the machine's cores, in every process.
         builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
         Folder.replace(folder.pid(name), Long.toString(builder.start().pid()));
-    }
-
-    private static String absoluteClassPath() {
-        return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-                .map(entry -> Path.of(entry).toAbsolutePath().toString())
-                .collect(Collectors.joining(File.pathSeparator));
     }
 
     /** A JVM argument that tells our process from another one that has since been given the same process id. */

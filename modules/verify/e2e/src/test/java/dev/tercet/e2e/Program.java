@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** A Java program in a process of its own, run from the tests' class path. Its output goes to files. */
+/** A program in a process of its own. Java's run from the tests' class path. Its output goes to files. */
 final class Program implements AutoCloseable {
     private static final Duration TIMEOUT = Duration.ofMinutes(6);
 
@@ -23,15 +23,9 @@ final class Program implements AutoCloseable {
     private final Path out;
     private final Path err;
 
-    private Program(Path folder, Map<String, String> environment, String mainClass, Object... arguments)
+    private Program(Path folder, Map<String, String> environment, List<String> program, Object... arguments)
             throws IOException {
-        List<String> command = new ArrayList<>(List.of(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Xmx1g",
-                "-XX:+UseSerialGC",
-                "-XX:TieredStopAtLevel=1",
-                "--enable-native-access=ALL-UNNAMED",
-                mainClass));
+        List<String> command = new ArrayList<>(program);
         Stream.of(arguments).map(Object::toString).forEach(command::add);
         out = Files.createTempFile(folder, "out", ".txt");
         err = Files.createTempFile(folder, "err", ".txt");
@@ -45,7 +39,7 @@ final class Program implements AutoCloseable {
     }
 
     static Program java(Path folder, String mainClass, Object... arguments) throws IOException {
-        return new Program(folder, Map.of(), mainClass, arguments);
+        return new Program(folder, Map.of(), jvm(mainClass), arguments);
     }
 
     static Program tercet(Path folder, Object... arguments) throws IOException {
@@ -53,7 +47,21 @@ final class Program implements AutoCloseable {
     }
 
     static Program tercet(Path folder, Map<String, String> environment, Object... arguments) throws IOException {
-        return new Program(folder, environment, Main.class.getName(), arguments);
+        return new Program(folder, environment, jvm(Main.class.getName()), arguments);
+    }
+
+    static Program run(Path folder, Map<String, String> environment, Object executable, Object... arguments) throws IOException {
+        return new Program(folder, environment, List.of(executable.toString()), arguments);
+    }
+
+    private static List<String> jvm(String mainClass) {
+        return List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx1g",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "--enable-native-access=ALL-UNNAMED",
+                mainClass);
     }
 
     Program reading(byte[] input) throws IOException {

@@ -1,0 +1,224 @@
+"""A client for Tercet that takes and gives pandas data frames.
+
+    client = tercet.Client.from_cluster("/tmp/tercet", site="oslo")
+    client.ingest(calls, columns=("caller", "callee"))
+    client.subscribers([4791234567])    # includes those calls
+
+Every frame that it returns has its T in `frame.attrs["watermark"]`.
+"""
+
+import http.client
+import itertools
+import json
+import pathlib
+import random
+import re
+import ssl
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+import uuid
+
+import numpy as np
+import pandas as pd
+
+MAX_NUMBER = 999_999_999_999_999
+_NUMBERS_PER_QUESTION = 1_000
+_REQUEST_TIMEOUT_S = 30
+_FIRST_PAUSE_S = 0.05
+_LONGEST_PAUSE_S = 2.0
+
+
+class TercetError(Exception):
+    """`code` is one of the API's stable codes. From `ingest`, "in_doubt" means that the last batch may have been saved."""
+
+    def __init__(self, code, detail, status=503, may_be_saved=False, retry_after_s=0):
+        super().__init__(f"{detail} [{code}]")
+        self.code = code
+        self.detail = detail
+        self.status = status
+        self.may_be_saved = may_be_saved
+        self.retry_after_s = retry_after_s
+
+    @property
+    def temporary(self):
+        return self.status >= 500 or self.status == 429 and self.code != "quota_exceeded"
+
+
+class Client:
+    """Tries the nodes in turn, with backoff, for up to `patience_s` for each request. Use it from one thread.
+
+    `watermark` is the highest T or stamp seen. Every question carries it, so answers never go backward, and they
+    include what this client has ingested. To ingest, give the URLs of one site: only that site recognises a retry.
+    """
+
+    def __init__(self, urls, token=None, ca=None, patience_s=60):
+        self._urls = [url.rstrip("/") for url in ([urls] if isinstance(urls, str) else urls)]
+        if not self._urls:
+            raise ValueError("there is no node to ask")
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._tls = ssl.create_default_context(cafile=ca)
+        self._producer = f"python-{uuid.uuid4()}"
+        self._sequences = itertools.count(1)
+        self.patience_s = patience_s
+        self.watermark = 0
+
+    @classmethod
+    def from_cluster(cls, folder, site=None, **options):
+        """A client of one site of a local cluster, by default the first."""
+        cluster = json.loads((pathlib.Path(folder) / "cluster.json").read_text())
+        site = site or cluster["nodes"][0]["site"]
+        urls = [node["url"] for node in cluster["nodes"] if node["site"] == site]
+        return cls(urls, cluster.get("token"), cluster.get("ca"), **options)
+
+    def ingest(self, records, columns=None, batch=100_000):
+        """Sends a frame, or a list of pairs, and returns the highest stamp. Sending it twice changes no count.
+
+        `columns` names the caller's and the callee's, unless there are only two. Nothing is sent if any number is invalid.
+        """
+        frame = pd.DataFrame(records)
+        frame = frame if columns is None else frame[list(columns)]
+        if frame.empty:
+            return 0
+        if frame.shape[1] != 2:
+            raise ValueError("name the two columns that hold the numbers, as in columns=('caller', 'callee')")
+        pairs = np.column_stack([_numbers(frame.iloc[:, side]) for side in (0, 1)]).astype("<i8")
+        return max(self._save(pairs[start : start + batch]) for start in range(0, len(pairs), batch))
+
+    def count(self, at=None):
+        """A dict of `triangles`, `edges` and `watermark`."""
+        return self._ask("/v1/count", at=at)
+
+    def subscribers(self, numbers, at=None):
+        """A row for each number, in the order given, and all at one T."""
+        numbers = _numbers(pd.Series(list(numbers), dtype=object))
+        at = self.count()["watermark"] if at is None else at
+        rows = []
+        for start in range(0, len(numbers), _NUMBERS_PER_QUESTION):
+            some = ",".join(map(str, numbers[start : start + _NUMBERS_PER_QUESTION]))
+            rows += self._ask("/v1/subscribers", numbers=some, at=at)["subscribers"]
+        return _frame(rows, ["subscriber", "triangles", "contacts", "clustering"], at)
+
+    def surges(self, window_s=60, limit=20):
+        answer = self._ask("/v1/surges", window_s=window_s, limit=limit)
+        return _frame(answer["subscribers"], ["subscriber", "closed"], answer["watermark"])
+
+    def rings(self, window_s=60, limit=20):
+        answer = self._ask("/v1/rings", window_s=window_s, limit=limit)
+        return _frame(answer["rings"], ["members", "closed"], answer["watermark"])
+
+    def export(self, table, at=None):
+        """All of "subscribers" or "edges" at one T, in one frame. It needs an operator's token."""
+        pages = list(self.export_pages(table, at))
+        whole = pd.concat(pages, ignore_index=True)
+        whole.attrs = pages[0].attrs
+        return whole
+
+    def export_pages(self, table, at=None, limit=None):
+        """As `export`, but yields one frame for each page, for a table that does not fit in memory."""
+        cursor = None
+        while True:
+            page = self._ask(f"/v1/export/{table}", at=at, limit=limit, cursor=cursor)
+            yield _frame(page["rows"], page["columns"], page["watermark"], "int64")
+            cursor = page["next"]
+            if cursor is None:
+                return
+
+    def _save(self, pairs):
+        query = {"producer": self._producer, "sequence": next(self._sequences)}
+        in_doubt = False
+
+        def send(url):
+            nonlocal in_doubt
+            try:
+                return self._request(url + "/v1/edges", query, pairs.tobytes())
+            except TercetError as error:
+                in_doubt |= error.may_be_saved
+                raise
+
+        try:
+            stamp = self._retry(send)["stamp"]
+        except TercetError as error:
+            # A later refusal says nothing about an earlier attempt that got no reply.
+            if in_doubt:
+                raise TercetError("in_doubt", f"the batch may have been saved: {error.detail}", may_be_saved=True) from error
+            raise
+        self.watermark = max(self.watermark, stamp)
+        return stamp
+
+    def _ask(self, path, **query):
+        query = {name: value for name, value in query.items() if value is not None}
+        if "at" not in query:
+            query["min_watermark"] = self.watermark
+
+        def ask(url):
+            try:
+                return self._request(url + path, query)
+            except TercetError as error:
+                if error.code != "no_quorum":
+                    raise
+            # The site is cut off. Its own answer is still exact, and min_watermark keeps it from going backward.
+            return self._request(url + path, {**query, "consistency": "local"})
+
+        answer = self._retry(ask)
+        self.watermark = max(self.watermark, answer["watermark"])
+        return answer
+
+    def _retry(self, call):
+        deadline = time.monotonic() + self.patience_s
+        pause_s = _FIRST_PAUSE_S
+        while True:
+            try:
+                return call(self._urls[0])
+            except TercetError as error:
+                # Random, so that clients that failed together do not come back together.
+                wait_s = max(error.retry_after_s, random.uniform(pause_s / 2, pause_s))
+                if not error.temporary or time.monotonic() + wait_s > deadline:
+                    raise
+            self._urls.append(self._urls.pop(0))
+            time.sleep(wait_s)
+            pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
+
+    def _request(self, url, query, body=None):
+        request = urllib.request.Request(f"{url}?{urllib.parse.urlencode(query)}", body, self._headers)
+        if body is not None:
+            request.add_header("Content-Type", "application/octet-stream")
+        try:
+            with urllib.request.urlopen(request, timeout=_REQUEST_TIMEOUT_S, context=self._tls) as reply:
+                return json.load(reply)
+        except urllib.error.HTTPError as reply:
+            raise _problem(reply) from None
+        except (OSError, http.client.HTTPException, ValueError) as error:
+            raise TercetError("no_reply", f"{url}: {error}", may_be_saved=True) from None
+
+
+def _problem(reply):
+    with reply:
+        try:
+            problem = json.load(reply)
+            refused = problem.get("outcome") == "refused"
+            retry_after_s = int(reply.headers.get("Retry-After", 0))
+            return TercetError(problem["code"], problem["detail"], reply.code, not refused, retry_after_s)
+        except (OSError, http.client.HTTPException, ValueError, KeyError, AttributeError):
+            # A proxy's reply, or one that was cut short.
+            return TercetError("no_reply", f"HTTP status {reply.code}", reply.code, may_be_saved=True)
+
+
+def _numbers(column):
+    """Refuses whatever may be somebody else's number: a float may have been rounded, and a leading 0 is national."""
+    if pd.api.types.is_integer_dtype(column):
+        valid = column.between(1, MAX_NUMBER).fillna(False)
+    else:
+        column = column.astype(object).map(str)
+        valid = column.map(re.compile(r"\+?[1-9][0-9]{0,14}").fullmatch).notna()
+    if not valid.all():
+        row = int(np.argmin(valid.to_numpy(dtype=bool)))
+        raise ValueError(f"row {column.index[row]}: {column.iloc[row]} is not an international number, as an integer or digits")
+    return column.astype("int64").to_numpy()
+
+
+def _frame(rows, columns, watermark, dtype=None):
+    frame = pd.DataFrame(rows, columns=columns, dtype=dtype)
+    frame.attrs["watermark"] = watermark
+    return frame

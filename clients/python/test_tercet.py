@@ -1,0 +1,77 @@
+"""Run against a local cluster that holds no numbers from 65000000000 on: TERCET_CLUSTER=DIR python3 -m unittest"""
+
+import http.server
+import itertools
+import json
+import os
+import pathlib
+import threading
+import unittest
+import urllib.parse
+
+import pandas as pd
+
+import tercet
+
+CLUSTER = pathlib.Path(os.environ["TERCET_CLUSTER"])
+MEMBERS = [65_000_000_000 + i for i in range(12)]
+NOBODY = "http://127.0.0.1:1"
+PATIENCE_S = 180
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self):
+        cluster = json.loads((CLUSTER / "cluster.json").read_text())
+        self.url = cluster["nodes"][0]["url"]
+        self.token = cluster["token"]
+        self.client = tercet.Client.from_cluster(CLUSTER, patience_s=PATIENCE_S)
+
+    def test_frames_go_in_and_come_out(self):
+        before = self.client.count()
+        calls = pd.DataFrame(itertools.combinations(MEMBERS, 2), columns=["caller", "callee"]).assign(cell="x")
+        calls["callee"] = "+" + calls["callee"].astype(str)
+
+        stamp = self.client.ingest(calls, columns=("caller", "callee"), batch=25)
+
+        after = self.client.count()
+        self.assertGreaterEqual(after["watermark"], stamp)
+        self.assertEqual(after["triangles"] - before["triangles"], 220)
+        rows = self.client.subscribers(MEMBERS + list(range(1, 1_500)))
+        self.assertEqual(rows["triangles"].tolist(), [55] * 12 + [0] * 1_499)
+        self.assertGreaterEqual(rows.attrs["watermark"], after["watermark"])
+        self.assertEqual(self.client.export("subscribers")["triangles"].sum(), 3 * after["triangles"])
+        edges = pd.concat(self.client.export_pages("edges", limit=40))
+        self.assertEqual(len(edges.drop_duplicates()), after["edges"])
+        self.assertTrue(self.client.export("edges", at=before["watermark"]).query("a in @MEMBERS").empty)
+        self.assertLessEqual(set(MEMBERS), set(self.client.surges(900, limit=100)["subscriber"]))
+        self.assertEqual(list(self.client.rings(900).columns), ["members", "closed"])
+
+    def test_a_batch_whose_reply_is_lost_keeps_its_stamp_at_the_next_node(self):
+        stamps = []
+        url, token = self.url, self.token
+
+        class LosesTheReply(http.server.BaseHTTPRequestHandler):
+            def do_POST(self):
+                body = self.rfile.read(int(self.headers["Content-Length"]))
+                direct = tercet.Client(url, token, patience_s=PATIENCE_S)
+                query = dict(urllib.parse.parse_qsl(urllib.parse.urlsplit(self.path).query))
+                stamps.append(direct._retry(lambda node: direct._request(node + "/v1/edges", query, body))["stamp"])
+                direct.watermark = stamps[0] + 1
+                direct.count()  # A new batch would now get a later stamp.
+
+        with http.server.HTTPServer(("127.0.0.1", 0), LosesTheReply) as proxy:
+            threading.Thread(target=proxy.handle_request, daemon=True).start()
+            client = tercet.Client([f"http://127.0.0.1:{proxy.server_port}", NOBODY, url], token, patience_s=PATIENCE_S)
+            self.assertEqual(client.ingest([(MEMBERS[0], MEMBERS[0])]), stamps[0])
+
+    def test_failures_say_what_became_of_the_batch(self):
+        for urls, code in [([self.url], "unauthenticated"), ([NOBODY, self.url], "in_doubt")]:
+            with self.assertRaises(tercet.TercetError) as caught:
+                tercet.Client(urls, "forged").ingest([(1, 2)])
+            self.assertEqual(caught.exception.code, code)
+
+    def test_what_may_be_somebody_elses_number_is_refused(self):
+        missing = pd.array([5, None], dtype="Int64")
+        for callees in [[5, 4791234567.0], [5, None], missing, ["5", "07911123456"], ["5", "47 912"], [5, 0], [5, 10**15]]:
+            with self.assertRaisesRegex(ValueError, "not an international number"):
+                tercet.Client(NOBODY, patience_s=0).ingest(pd.DataFrame({"a": [1, 2], "b": callees}))

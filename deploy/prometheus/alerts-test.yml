@@ -1,0 +1,35 @@
+# Run with: promtool test rules alerts-test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: only a site that was fed, and is no longer fed through any node, is silent
+    interval: 1m
+    input_series:
+      - {series: 'tercet_records_total{instance="oslo-1"}', values: 0+100x10 1000x30}
+      - {series: 'tercet_records_total{instance="madrid-1"}', values: 0+100x10 1000x30}
+      - {series: 'tercet_records_total{instance="madrid-2"}', values: 0x10 0+100x30}
+      - {series: 'tercet_records_total{instance="lagos-1"}', values: 0x40}
+      - {series: 'tercet_member{instance="oslo-1", site="oslo"}', values: 1x40}
+      - {series: 'tercet_member{instance="madrid-1", site="madrid"}', values: 1x40}
+      - {series: 'tercet_member{instance="madrid-2", site="madrid"}', values: 1x40}
+      - {series: 'tercet_member{instance="lagos-1", site="lagos"}', values: 1x40}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: TercetFeedSilent}
+      - eval_time: 22m
+        alertname: TercetFeedSilent
+        exp_alerts:
+          - exp_labels: {severity: page, site: oslo}
+            exp_annotations:
+              summary: "oslo has acknowledged no record for 10 minutes. Its calls are not being counted; look at its producers."
+
+  - name: a certificate with 10 days left is a ticket, and not yet a page
+    input_series:
+      - {series: 'tercet_certificate_expiry_timestamp_seconds{instance="oslo-1", name="node"}', values: "864000"}
+      - {series: 'tercet_certificate_expiry_timestamp_seconds{instance="oslo-1", name="ca"}', values: "86400000"}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: TercetCertificateAboutToExpire}
+      - eval_time: 0m
+        alertname: TercetCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: oslo-1, name: node}
+            exp_annotations:
+              summary: "The node certificate of oslo-1 expires in 10d 0h 0m 0s. Replace it, and restart the node."
