@@ -1,5 +1,15 @@
 package dev.tercet.jvm;
 
+import dev.tercet.platform.Wire;
+import dev.tercet.model.Build;
+import io.grpc.Metadata;
+import io.grpc.Status;
+import io.grpc.ClientCall;
+import io.grpc.CallOptions;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.Grpc;
+import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.ErrorCode;
@@ -101,6 +111,31 @@ class HostRuntimeTest extends RuntimeContract {
             }
             return false;
         }));
+    }
+
+    @Test
+    void aCallerOfAnotherFormatIsToldWhyItIsRefused() {
+        far.network().serve(RPC, blob -> blob);
+        MethodDescriptor<byte[], byte[]> method = Protocol.method(RPC.name()).toBuilder()
+                .setFullMethodName("tercet.v" + (Build.FORMAT + 1) + "/" + RPC.name())
+                .build();
+        ManagedChannel channel = Grpc.newChannelBuilderForAddress("localhost", topology.node("b-1").orElseThrow().port(), InsecureChannelCredentials.create()).build();
+        try {
+            CompletableFuture<Status> end = new CompletableFuture<>();
+            ClientCall<byte[], byte[]> call = channel.newCall(method, CallOptions.DEFAULT);
+            call.start(new ClientCall.Listener<>() {
+                @Override
+                public void onClose(Status status, Metadata trailers) {
+                    end.complete(status);
+                }
+            }, new Metadata());
+            call.request(1);
+            call.sendMessage(Wire.encode(SMALL));
+            call.halfClose();
+            assertThat(finish(end).getDescription()).startsWith("b-1 runs release " + Build.VERSION + " of format " + Build.FORMAT);
+        } finally {
+            channel.shutdownNow();
+        }
     }
 
     @Test
