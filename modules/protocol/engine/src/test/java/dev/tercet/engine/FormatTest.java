@@ -15,6 +15,7 @@ class FormatTest {
         for (int format : List.of(Build.FORMAT - 1, Build.FORMAT + 1)) {
             try (Cluster cluster = new Cluster()) {
                 byte[] record = Json.write(Map.of("format", format, "topology", "as another release writes it"));
+                cluster.world.bootAll();
                 cluster.world.putDocument(ClusterRecord.KEY, new Registry.Document(0, record));
 
                 assertThat(cluster.refusalOf(cluster.world.machine("a-1")))

@@ -1,5 +1,7 @@
 package dev.tercet.cli;
 
+import dev.tercet.model.TercetException;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import java.io.IOException;
@@ -48,9 +50,13 @@ final class ExportCommand implements Callable<Void> {
     @Override
     public Void call() throws IOException {
         TableFile.Format format = TableFile.Format.of(out);
+        Path folder = out.toAbsolutePath().resolveSibling("");
+        if (!Files.isDirectory(folder)) {
+            throw new TercetException(ErrorCode.NOT_FOUND, "there is no folder " + folder);
+        }
         Answers.Count whole = target.ask(client -> client.count(when.moment()));
         TableCopy copy = new TableCopy(target.client(TIMEOUT), table, whole);
-        Path partial = Files.createTempFile(out.toAbsolutePath().getParent(), out.getFileName() + ".", ".partial");
+        Path partial = Files.createTempFile(folder, out.getFileName() + ".", ".partial");
         // Also runs on Ctrl-C.
         partial.toFile().deleteOnExit();
         try {
