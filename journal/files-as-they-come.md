@@ -15,9 +15,14 @@ unless the user says `--national`.
 A quoted field may hold a line end, so reading line by line could take the inside of a note for a record. Rows are therefore parsed as true CSV. The price is that broken
 quoting stops the ingest, even with `--rejects`.
 
-Parquet is read by Hardwood, which is 0.7 MB, needs no Hadoop, and uses codecs that Kafka's client already brings. So the command and the node still share one class path.
+Parquet is read by Hardwood, which is 0.7 MB, needs no Hadoop, and uses codecs that Kafka's client already brings.
 
 Normalising is slow: 600,000 rows with `--region` took 31 s of CPU, in one run on an overloaded machine. A large backfill should run several files at once.
+
+## Kafka's messages
+
+JSON and Avro go through the same rules as a file's fields. Avro has no tags, so a message from another schema can decode to plausible numbers. Bytes left over are often the only sign, and make a dead letter.
+A schema registry that is down ends the source instead, because the message is not at fault. Its client is one HTTP request, and has been tested only against a stand-in.
 
 ## Counting a file
 
@@ -35,3 +40,12 @@ The ranges are of three runs. NetworkX 3.6.1 ran once on the last graph, where b
 | R-MAT, 5M lines | 565,791 | 6.4 to 9.6 | 6.8 to 8.5 | 146 | 126 |
 
 The first three counts are the published ones. On the last graph, the two agree on all 464,677 vertices. NetworkX wins on the two smallest graphs.
+
+Later, beside igraph 0.10.2 through Python (`Read_Ncol`, `simplify`, `transitivity_undirected`), in turn, three runs each, at a load of about 30 to 40. The counts agreed.
+
+| Graph | Triangles | Tercet, wall | igraph, wall |
+|---|--:|--:|--:|
+| ego-Facebook | 1,612,010 | 0.8 to 1.0 | 0.3 to 0.4 |
+| 10M lines among 1M phone numbers | 5,659,393 | 10.8 to 12.6 | 70 to 88 |
+
+igraph's time includes looking the numbers up as names, which it needs for ids that are not dense. We did not time its counting alone.

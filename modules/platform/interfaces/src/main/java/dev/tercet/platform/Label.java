@@ -1,8 +1,8 @@
 package dev.tercet.platform;
 
-import dev.tercet.model.Build;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.tercet.model.Build;
 import dev.tercet.model.Crc;
 import java.util.HexFormat;
 import java.util.Optional;

@@ -1,19 +1,19 @@
 package dev.tercet.jvm;
 
-import org.jspecify.annotations.Nullable;
-import io.grpc.ServerMethodDefinition;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How calls look in gRPC. A message is the bytes of {@code Wire}; a failure is a trailer with its code. The format is
@@ -65,10 +65,11 @@ final class Protocol {
         }
         String why = node + " runs release " + Build.VERSION + " of format " + Build.FORMAT
                 + ", and cannot work with a node of another format";
-        return ServerMethodDefinition.create(method("").toBuilder().setFullMethodName(fullName).build(), (call, _) -> {
-            fail(call, new TercetException(ErrorCode.NOT_READY, why));
-            return new ServerCall.Listener<>() {};
-        });
+        return ServerMethodDefinition.create(
+                method("").toBuilder().setFullMethodName(fullName).build(), (call, _) -> {
+                    fail(call, new TercetException(ErrorCode.NOT_READY, why));
+                    return new ServerCall.Listener<>() {};
+                });
     }
 
     static void fail(ServerCall<?, ?> call, TercetException failure) {

@@ -1,22 +1,22 @@
 package dev.tercet.jvm;
 
-import dev.tercet.platform.Wire;
-import dev.tercet.model.Build;
-import io.grpc.Metadata;
-import io.grpc.Status;
-import io.grpc.ClientCall;
-import io.grpc.CallOptions;
-import io.grpc.InsecureChannelCredentials;
-import io.grpc.Grpc;
-import io.grpc.ManagedChannel;
-import io.grpc.MethodDescriptor;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Wire;
+import io.grpc.CallOptions;
+import io.grpc.ClientCall;
+import io.grpc.Grpc;
+import io.grpc.InsecureChannelCredentials;
+import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.MethodDescriptor;
+import io.grpc.Status;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -119,20 +119,25 @@ class HostRuntimeTest extends RuntimeContract {
         MethodDescriptor<byte[], byte[]> method = Protocol.method(RPC.name()).toBuilder()
                 .setFullMethodName("tercet.v" + (Build.FORMAT + 1) + "/" + RPC.name())
                 .build();
-        ManagedChannel channel = Grpc.newChannelBuilderForAddress("localhost", topology.node("b-1").orElseThrow().port(), InsecureChannelCredentials.create()).build();
+        ManagedChannel channel = Grpc.newChannelBuilderForAddress(
+                        "localhost", topology.node("b-1").orElseThrow().port(), InsecureChannelCredentials.create())
+                .build();
         try {
             CompletableFuture<Status> end = new CompletableFuture<>();
             ClientCall<byte[], byte[]> call = channel.newCall(method, CallOptions.DEFAULT);
-            call.start(new ClientCall.Listener<>() {
-                @Override
-                public void onClose(Status status, Metadata trailers) {
-                    end.complete(status);
-                }
-            }, new Metadata());
+            call.start(
+                    new ClientCall.Listener<>() {
+                        @Override
+                        public void onClose(Status status, Metadata trailers) {
+                            end.complete(status);
+                        }
+                    },
+                    new Metadata());
             call.request(1);
             call.sendMessage(Wire.encode(SMALL));
             call.halfClose();
-            assertThat(finish(end).getDescription()).startsWith("b-1 runs release " + Build.VERSION + " of format " + Build.FORMAT);
+            assertThat(finish(end).getDescription())
+                    .startsWith("b-1 runs release " + Build.VERSION + " of format " + Build.FORMAT);
         } finally {
             channel.shutdownNow();
         }

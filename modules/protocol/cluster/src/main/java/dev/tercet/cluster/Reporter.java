@@ -86,6 +86,6 @@ public final class Reporter {
                 links.brokenSites(),
                 links.slowSites(),
                 siteSummary,
- Build.VERSION);
+                Build.VERSION);
     }
 }

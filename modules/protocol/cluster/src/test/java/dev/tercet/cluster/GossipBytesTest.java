@@ -31,7 +31,8 @@ class GossipBytesTest {
                 List.of(6L, 7L),
                 8,
                 List.of(1),
-                new Report.SiteSummary(List.of("a-2"), List.of(0, 40)), "1.2");
+                new Report.SiteSummary(List.of("a-2"), List.of(0, 40)),
+                "1.2");
         Progress progress = new Progress(1, 2, 3, 4, Map.of(3, 5L), List.of(2));
         assertBytes(new Gossip.News("a-1", 0, 7, progress, List.of(report)), """
                 9f63612d310007bf6776657273696f6e016977617465726d61726b026a67656e65726174696f6e036861726368697665

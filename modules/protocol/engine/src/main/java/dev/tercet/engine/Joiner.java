@@ -1,9 +1,9 @@
 package dev.tercet.engine;
 
-import dev.tercet.model.Build;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
+import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Generation;
 import dev.tercet.model.Json;

@@ -145,7 +145,8 @@ final class StatusPage {
                 report.diskFreeBytes(),
                 report.clockSkewMillis(),
                 report.slices().stream().mapToLong(SliceReport::work).sum(),
-                report.scrubbed().stream().map(result -> scrub(result, now)).toList(), report.version());
+                report.scrubbed().stream().map(result -> scrub(result, now)).toList(),
+                report.version());
     }
 
     private static Status.Scrub scrub(Scrubber.Result result, long now) {

@@ -1,6 +1,7 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.model.Build;
 import dev.tercet.model.Json;

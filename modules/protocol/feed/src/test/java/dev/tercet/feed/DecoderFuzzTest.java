@@ -70,7 +70,8 @@ class DecoderFuzzTest {
                         List.of(4L),
                         2,
                         List.of(1),
-                        new Report.SiteSummary(List.of("a-2"), List.of(0, 40)), "1.2"));
+                        new Report.SiteSummary(List.of("a-2"), List.of(0, 40)),
+                        "1.2"));
         for (Object message : messages) {
             byte[] bytes = Wire.encode(message);
             assertThat(Wire.decode(bytes, message.getClass()))

@@ -1,9 +1,9 @@
 package dev.tercet.http;
 
-import java.time.Instant;
 import dev.tercet.platform.Counters;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.tercet.http;
 
-import java.time.Instant;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.platform.Counters;
@@ -13,6 +12,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;

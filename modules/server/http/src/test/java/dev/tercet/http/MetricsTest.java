@@ -1,8 +1,8 @@
 package dev.tercet.http;
 
-import dev.tercet.model.Build;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.model.Build;
 import dev.tercet.platform.Counter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,9 +23,11 @@ class MetricsTest extends Served {
         assertThat(metric("tercet_watermark_age_seconds")).isEqualTo(20);
         assertThat(metric("tercet_held_back{kind=\"site\",name=\"lagos\"}")).isEqualTo(1);
         assertThat(metric("tercet_link_sent_bytes{from=\"oslo\",to=\"lagos\"}")).isEqualTo(99);
-        assertThat(metric("tercet_build_info{format=\"" + Build.FORMAT + "\",version=\"" + Build.VERSION + "\"}")).isEqualTo(1);
+        assertThat(metric("tercet_build_info{format=\"" + Build.FORMAT + "\",version=\"" + Build.VERSION + "\"}"))
+                .isEqualTo(1);
         assertThat(metric("tercet_member{node=\"oslo-1\",site=\"oslo\"}")).isEqualTo(1);
-        assertThat(metric("tercet_certificate_expiry_timestamp_seconds{name=\"node\"}")).isEqualTo(5);
+        assertThat(metric("tercet_certificate_expiry_timestamp_seconds{name=\"node\"}"))
+                .isEqualTo(5);
         assertThat(metric("tercet_redundant")).isZero();
         assertThat(metric("tercet_scrub_checked_timestamp_seconds{name=\"slices/0-0\"}"))
                 .isEqualTo(1);

@@ -1,6 +1,5 @@
 package dev.tercet.node;
 
-import dev.tercet.model.Build;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tercet.bookkeeper.Storage;
 import dev.tercet.engine.Engine;
@@ -12,6 +11,7 @@ import dev.tercet.jvm.GrpcNetwork;
 import dev.tercet.jvm.HostScheduler;
 import dev.tercet.jvm.PageCache;
 import dev.tercet.jvm.tunnel.Tunnels;
+import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;

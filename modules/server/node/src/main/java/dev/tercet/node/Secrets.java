@@ -1,6 +1,5 @@
 package dev.tercet.node;
 
-import java.util.Map;
 import dev.tercet.http.TokenIssuer;
 import dev.tercet.http.Tokens;
 import dev.tercet.model.ErrorCode;
@@ -16,6 +15,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
@@ -57,7 +57,10 @@ record Secrets(@Nullable Tokens tokens, @Nullable SSLContext tls, Map<String, In
             throw mistake("TLS also needs " + missing.getFirst() + "; `tercet certs` makes it");
         }
         try {
-            return new Secrets(Tokens.load(folder), tls(folder, node), Map.of("node", expiry(folder, node), AUTHORITY, expiry(folder, AUTHORITY)));
+            return new Secrets(
+                    Tokens.load(folder),
+                    tls(folder, node),
+                    Map.of("node", expiry(folder, node), AUTHORITY, expiry(folder, AUTHORITY)));
         } catch (GeneralSecurityException e) {
             throw mistake("cannot use the certificate of " + node + " in " + folder + ": " + e.getMessage());
         }

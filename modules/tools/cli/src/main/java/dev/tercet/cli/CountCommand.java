@@ -1,6 +1,5 @@
 package dev.tercet.cli;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.tercet.api.Answers;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -11,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -106,7 +106,8 @@ final class CountCommand implements Callable<Void> {
     private Graph.Builder read(InputFile input) throws IOException {
         long size = input.isRegular() ? Files.size(Path.of(input.name())) : 0;
         AtomicLong read = new AtomicLong();
-        try (JobProgress progress = new JobProgress(output, () -> (double) read.get() / size, () -> Words.bytes(read.get()) + " read")) {
+        try (JobProgress progress =
+                new JobProgress(output, () -> (double) read.get() / size, () -> Words.bytes(read.get()) + " read")) {
             if (size > SHOWS_PROGRESS_BYTES) {
                 progress.start();
             }

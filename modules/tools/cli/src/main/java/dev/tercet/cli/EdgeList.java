@@ -1,11 +1,11 @@
 package dev.tercet.cli;
 
-import java.util.function.LongConsumer;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
+import java.util.function.LongConsumer;
 import java.util.regex.Pattern;
 
 /**

@@ -1,9 +1,9 @@
 package dev.tercet.cli;
 
-import dev.tercet.model.TercetException;
-import dev.tercet.model.ErrorCode;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

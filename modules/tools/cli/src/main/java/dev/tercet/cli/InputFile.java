@@ -1,7 +1,5 @@
 package dev.tercet.cli;
 
-import org.apache.commons.io.input.ProxyInputStream;
-import java.util.function.LongConsumer;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.BufferedInputStream;
@@ -11,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 
 /** A file that was named on the command line, gzipped or not. The name {@code -} means standard input. */
 record InputFile(String name) {

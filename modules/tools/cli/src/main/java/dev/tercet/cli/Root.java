@@ -1,8 +1,8 @@
 package dev.tercet.cli;
 
-import picocli.CommandLine.IVersionProvider;
 import dev.tercet.model.Build;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
 
 /** What all commands have in common. */

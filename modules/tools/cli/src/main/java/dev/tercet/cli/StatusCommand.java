@@ -1,8 +1,5 @@
 package dev.tercet.cli;
 
-import java.util.Objects;
-import java.util.TreeMap;
-import java.util.Map;
 import dev.tercet.api.Status;
 import dev.tercet.client.TercetClient;
 import java.time.Duration;
@@ -10,6 +7,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +101,10 @@ final class StatusCommand implements Callable<Integer> {
     private static String versions(Status status) {
         Map<String, Long> nodes = status.nodes().stream()
                 .filter(Status.Node::up)
-                .collect(Collectors.groupingBy(node -> Objects.requireNonNullElse(node.version(), "unknown"), TreeMap::new, Collectors.counting()));
+                .collect(Collectors.groupingBy(
+                        node -> Objects.requireNonNullElse(node.version(), "unknown"),
+                        TreeMap::new,
+                        Collectors.counting()));
         return nodes.size() == 1
                 ? "Version " + nodes.keySet().iterator().next() + "."
                 : nodes.entrySet().stream()
@@ -131,12 +134,13 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static Table nodes(Status status) {
-        Table table = new Table("NODE", "STATE", "VERSION", ">LAG", ">MEMORY", ">BUDGET", ">DISK FREE", ">SKEW", "ROLES");
+        Table table =
+                new Table("NODE", "STATE", "VERSION", ">LAG", ">MEMORY", ">BUDGET", ">DISK FREE", ">SKEW", "ROLES");
         for (Status.Node node : status.nodes()) {
             table.row(
                     node.name(),
                     node.up() ? "up" : "DOWN",
- node.version(),
+                    node.version(),
                     status.watermark() == 0 ? null : Words.span(node.lagMs()),
                     Words.bytes(node.memoryBytes()),
                     Words.bytes(node.memoryBudgetBytes()),

@@ -1,16 +1,17 @@
 package dev.tercet.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.local.NodeClassPath;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
-import dev.tercet.local.NodeClassPath;
-import java.util.jar.JarFile;
 
 class NodeClassPathTest {
     private static final Pattern HEAVY = Pattern.compile(
@@ -27,7 +28,9 @@ class NodeClassPathTest {
     void aNodeHasEveryLibraryThatItsModuleDependsOn() throws IOException {
         String classPath = NodeClassPath.ofThisProcess();
         try (InputStream in = getClass().getResourceAsStream("/dev/tercet/node/libraries.txt")) {
-            assertThat(new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().filter(line -> line.contains(":jar:")))
+            assertThat(new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                            .lines()
+                            .filter(line -> line.contains(":jar:")))
                     .hasSizeGreaterThan(20)
                     .allSatisfy(line -> assertThat(classPath).contains("/" + line.split(":")[1] + "/"));
         }
@@ -38,7 +41,8 @@ class NodeClassPathTest {
         for (String entry : classPath.split(File.pathSeparator)) {
             if (entry.endsWith(".jar")) {
                 try (JarFile jar = new JarFile(entry)) {
-                    if (jar.stream().anyMatch(file -> HEAVY.matcher(file.getName()).matches())) {
+                    if (jar.stream()
+                            .anyMatch(file -> HEAVY.matcher(file.getName()).matches())) {
                         heavy.add(entry);
                     }
                 }

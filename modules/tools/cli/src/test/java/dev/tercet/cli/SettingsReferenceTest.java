@@ -1,25 +1,26 @@
 package dev.tercet.cli;
 
-import java.util.regex.MatchResult;
-import java.util.List;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import dev.tercet.model.Json;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import com.fasterxml.jackson.databind.JavaType;
-import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import picocli.CommandLine.Model.OptionSpec;
 
 /** Holds docs/settings.md against the code: each section has a row for every setting, and for nothing else. */
@@ -31,7 +32,8 @@ class SettingsReferenceTest {
     @Test
     void everyFieldOfTheConfigurationFileIsListed() throws IOException {
         assertThat(rows("The configuration file").keySet())
-                .containsExactlyInAnyOrderElementsOf(fields("", Json.MAPPER.constructType(Topology.class)).toList());
+                .containsExactlyInAnyOrderElementsOf(
+                        fields("", Json.MAPPER.constructType(Topology.class)).toList());
     }
 
     @Test
@@ -39,24 +41,30 @@ class SettingsReferenceTest {
         Map<String, String> rows = rows("The configuration file");
         JsonNode defaults = Json.MAPPER.valueToTree(Settings.DEFAULT);
         assertThat(defaults.properties())
-                .filteredOn(setting -> setting.getValue().isValueNode() && !setting.getValue().isNull())
+                .filteredOn(setting ->
+                        setting.getValue().isValueNode() && !setting.getValue().isNull())
                 .isNotEmpty()
-                .allSatisfy(setting -> assertThat(rows).containsEntry("settings." + setting.getKey(), setting.getValue().asText()));
+                .allSatisfy(setting -> assertThat(rows)
+                        .containsEntry(
+                                "settings." + setting.getKey(),
+                                setting.getValue().asText()));
     }
 
     @Test
     void everyOptionOfANodeIsListed() throws IOException {
         assertThat(rows("A node's options").keySet())
-                .containsExactlyInAnyOrderElementsOf(Main.commandLine().getSubcommands().get("node").getCommandSpec().options().stream()
-                        .filter(option -> !option.usageHelp() && !option.versionHelp())
-                        .map(OptionSpec::longestName)
-                        .toList());
+                .containsExactlyInAnyOrderElementsOf(
+                        Main.commandLine().getSubcommands().get("node").getCommandSpec().options().stream()
+                                .filter(option -> !option.usageHelp() && !option.versionHelp())
+                                .map(OptionSpec::longestName)
+                                .toList());
     }
 
     @Test
     void everyEnvironmentVariableIsListed() throws IOException {
         Set<String> used = new TreeSet<>();
-        try (Stream<Path> files = Stream.concat(sources(), Stream.of(ROOT.resolve("bin/tercet"), ROOT.resolve("deploy/systemd/tercet.service")))) {
+        try (Stream<Path> files = Stream.concat(
+                sources(), Stream.of(ROOT.resolve("bin/tercet"), ROOT.resolve("deploy/systemd/tercet.service")))) {
             for (Path file : files.toList()) {
                 VARIABLE.matcher(Files.readString(file)).results().forEach(name -> used.add(name.group()));
             }
@@ -67,11 +75,15 @@ class SettingsReferenceTest {
     /** It keeps out of the build's folders, which other modules' tests may be changing. */
     private static Stream<Path> sources() throws IOException {
         List<Path> sources = new ArrayList<>();
-        for (MatchResult module : Pattern.compile("<module>(.*)</module>").matcher(Files.readString(ROOT.resolve("pom.xml"))).results().toList()) {
+        for (MatchResult module : Pattern.compile("<module>(.*)</module>")
+                .matcher(Files.readString(ROOT.resolve("pom.xml")))
+                .results()
+                .toList()) {
             Path main = ROOT.resolve(module.group(1)).resolve("src/main");
             if (Files.exists(main)) {
                 try (Stream<Path> files = Files.walk(main)) {
-                    files.filter(file -> file.toString().matches(".*\\.(java|xml)")).forEach(sources::add);
+                    files.filter(file -> file.toString().matches(".*\\.(java|xml)"))
+                            .forEach(sources::add);
                 }
             }
         }
@@ -92,10 +104,14 @@ class SettingsReferenceTest {
 
     /** Each setting's default, by its name. */
     private static Map<String, String> rows(String heading) throws IOException {
-        String section = Stream.of(Files.readString(ROOT.resolve("docs/settings.md")).split("\n## "))
+        String section = Stream.of(
+                        Files.readString(ROOT.resolve("docs/settings.md")).split("\n## "))
                 .filter(text -> text.startsWith(heading))
                 .findFirst()
                 .orElseThrow();
-        return ROW.matcher(section).results().collect(Collectors.toMap(row -> row.group(1), row -> row.group(2).strip()));
+        return ROW.matcher(section)
+                .results()
+                .collect(Collectors.toMap(
+                        row -> row.group(1), row -> row.group(2).strip()));
     }
 }

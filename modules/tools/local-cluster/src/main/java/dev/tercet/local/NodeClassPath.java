@@ -30,7 +30,8 @@ public final class NodeClassPath {
         Pattern wanted = wantedJars();
         return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
                 .map(entry -> new File(entry).getAbsoluteFile())
-                .filter(entry -> entry.isDirectory() || wanted.matcher(entry.getName()).matches())
+                .filter(entry ->
+                        entry.isDirectory() || wanted.matcher(entry.getName()).matches())
                 .map(File::getPath)
                 .collect(Collectors.joining(File.pathSeparator));
     }

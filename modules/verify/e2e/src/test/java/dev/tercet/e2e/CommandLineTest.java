@@ -114,18 +114,32 @@ class CommandLineTest {
         assertThat(Files.readAllLines(counts))
                 .startsWith("subscriber,triangles,contacts")
                 .hasSize(1 + CLIQUE.size())
-                .containsAll(IntStream.range(0, CLIQUE.size()).mapToObj(i -> CLIQUE.member(i) + ",91,14").toList());
+                .containsAll(IntStream.range(0, CLIQUE.size())
+                        .mapToObj(i -> CLIQUE.member(i) + ",91,14")
+                        .toList());
 
         Path edges = folder.resolve("edges.parquet");
         tercet("export", "edges", "--out", edges).exitsWith(0);
-        assertThat(tercet("ingest", edges, "--columns", "a,b", "--wait").exitsWith(0).out())
+        assertThat(tercet("ingest", edges, "--columns", "a,b", "--wait")
+                        .exitsWith(0)
+                        .out())
                 .contains("105 records", "455 triangles among 105 edges");
     }
 
     /** With the system's Python, for which the package python3-pandas installs. */
     private void thePythonClientPassesItsTests() throws Exception {
         Map<String, String> environment = Map.of("TERCET_CLUSTER", cluster.toString());
-        assertThat(Program.run(folder, environment, "/usr/bin/python3", "-B", "-m", "unittest", "discover", "../../../clients/python").exitsWith(0).err())
+        assertThat(Program.run(
+                                folder,
+                                environment,
+                                "/usr/bin/python3",
+                                "-B",
+                                "-m",
+                                "unittest",
+                                "discover",
+                                "../../../clients/python")
+                        .exitsWith(0)
+                        .err())
                 .containsPattern("Ran [1-9]");
     }
 

@@ -73,19 +73,32 @@ class KafkaSourceTest {
         }
     }
 
-    private void jsonIsMappedAndNormalisedAndItsRejectsAreCounted(Broker broker, LocalCluster cluster) throws Exception {
+    private void jsonIsMappedAndNormalisedAndItsRejectsAreCounted(Broker broker, LocalCluster cluster)
+            throws Exception {
         try (var producer = new KafkaProducer<>(broker.settings(), new StringSerializer(), new StringSerializer())) {
             for (String callee : List.of("\"912 34 568\"", "4791234569", "null")) {
                 producer.send(new ProducerRecord<>("json", "{\"from\": \"+47 91234567\", \"to\": " + callee + "}"));
             }
         }
-        try (Program source = Program.tercet(folder, "kafka", "--bootstrap-server=" + broker.address(), "--topic=json", "--group=json",
-                "--format=json", "--fields=from,to", "--region=NO", "--cluster=" + cluster.directory(), "--site=oslo")) {
+        try (Program source = Program.tercet(
+                folder,
+                "kafka",
+                "--bootstrap-server=" + broker.address(),
+                "--topic=json",
+                "--group=json",
+                "--format=json",
+                "--fields=from,to",
+                "--region=NO",
+                "--cluster=" + cluster.directory(),
+                "--site=oslo")) {
             source.awaitOutput("2 records acknowledged, 1 dead letters");
             source.awaitOutput("the field to is missing");
         }
         Moment soon = Moment.atLeast(System.currentTimeMillis() + 2_000);
-        assertThat(cluster.client().withPatience(TIMEOUT).subscribers(List.of(4791234567L, 4791234568L), soon).subscribers())
+        assertThat(cluster.client()
+                        .withPatience(TIMEOUT)
+                        .subscribers(List.of(4791234567L, 4791234568L), soon)
+                        .subscribers())
                 .extracting(Answers.Subscriber::contacts)
                 .containsExactly(2L, 1L);
     }

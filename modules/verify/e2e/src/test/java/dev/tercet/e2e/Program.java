@@ -50,7 +50,8 @@ final class Program implements AutoCloseable {
         return new Program(folder, environment, jvm(Main.class.getName()), arguments);
     }
 
-    static Program run(Path folder, Map<String, String> environment, Object executable, Object... arguments) throws IOException {
+    static Program run(Path folder, Map<String, String> environment, Object executable, Object... arguments)
+            throws IOException {
         return new Program(folder, environment, List.of(executable.toString()), arguments);
     }
 

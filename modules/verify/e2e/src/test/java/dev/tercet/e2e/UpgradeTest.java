@@ -1,10 +1,12 @@
 package dev.tercet.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.client.ClusterFile;
+import dev.tercet.client.TercetClient;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Json;
 import java.io.IOException;
@@ -17,7 +19,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import dev.tercet.client.TercetClient;
 
 /**
  * Replaces one build by another, a node at a time, while records arrive. bin/upgrade-test gives it the launchers of two
@@ -39,13 +40,18 @@ class UpgradeTest {
         if (to == null) {
             to = copyOfTheSources().resolve("bin/tercet").toString();
         }
-        // This builds it.
-        String version = next("--version").exitsWith(0).out().strip().split("[ ,]")[1];
+        // This builds it, at a low priority so that the clusters of other tests do not starve.
+        String version = Program.run(folder, Map.of("TERCET_BUILD_ID", "next"), "nice", "-n", 19, to, "--version")
+                .exitsWith(0)
+                .out()
+                .strip()
+                .split("[ ,]")[1];
 
         Path cluster = folder.resolve("cluster");
         Path topology = Files.write(folder.resolve("three.json"), Json.write(Clique.threeSites()));
         try {
-            old("cluster", "up", cluster, "--topology", topology, "--nodes-per-site", 2).exitsWith(0);
+            old("cluster", "up", cluster, "--topology", topology, "--nodes-per-site", 2)
+                    .exitsWith(0);
             upgrade(cluster, version);
         } finally {
             old("cluster", "down", cluster).exitsWith(0);
@@ -66,15 +72,22 @@ class UpgradeTest {
                 }
                 start.exitsWith(0);
             }
-            next("status", "-c", cluster, "--wait", "--timeout", PATIENCE.toSeconds()).exitsWith(0);
-            TercetClient upgraded = new TercetClient(List.of(client.nodes().get(nodes.indexOf(node)))).withPatience(PATIENCE);
+            next("status", "-c", cluster, "--wait", "--timeout", PATIENCE.toSeconds())
+                    .exitsWith(0);
+            TercetClient upgraded =
+                    new TercetClient(List.of(client.nodes().get(nodes.indexOf(node)))).withPatience(PATIENCE);
             awaitVersions(upgraded, version, nodes.subList(0, nodes.indexOf(node) + 1));
 
             upgraded.advanceTo(client.watermark());
             Answers.Count count = upgraded.count(Moment.LATEST);
             assertThat(List.of(count.triangles(), count.edges()))
                     .containsExactly(new Clique(members).triangles(), new Clique(members).edges());
-            assertThat(upgraded.subscribers(IntStream.range(0, members).mapToObj(CLIQUE::member).toList(), Moment.LATEST).subscribers())
+            assertThat(upgraded.subscribers(
+                                    IntStream.range(0, members)
+                                            .mapToObj(CLIQUE::member)
+                                            .toList(),
+                                    Moment.LATEST)
+                            .subscribers())
                     .extracting(Answers.Subscriber::triangles)
                     .containsOnly(new Clique(members).trianglesOfMember());
         }
@@ -87,23 +100,30 @@ class UpgradeTest {
         client.advanceTo(client.save("upgrade", member, calls).stamp());
     }
 
-    private static void awaitVersions(TercetClient client, String version, List<ClusterFile.Node> upgraded) throws InterruptedException {
+    private static void awaitVersions(TercetClient client, String version, List<ClusterFile.Node> upgraded)
+            throws InterruptedException {
         List<String> names = upgraded.stream().map(ClusterFile.Node::name).toList();
         Instant deadline = Instant.now().plus(PATIENCE);
         for (Status status = client.status(); !nodesThatRun(version, status).equals(names); status = client.status()) {
-            assertThat(Instant.now()).as("%s on %s, in %s", version, names, status).isBefore(deadline);
+            assertThat(Instant.now())
+                    .as("%s on %s, in %s", version, names, status)
+                    .isBefore(deadline);
             Thread.sleep(100);
         }
     }
 
     private static List<String> nodesThatRun(String version, Status status) {
-        return status.nodes().stream().filter(node -> version.equals(node.version())).map(Status.Node::name).toList();
+        return status.nodes().stream()
+                .filter(node -> version.equals(node.version()))
+                .map(Status.Node::name)
+                .toList();
     }
 
     private Path copyOfTheSources() throws Exception {
         Path copy = Files.createDirectory(folder.resolve("next"));
         String script = "tar -C \"$0\" --exclude target -c bin pom.xml modules | tar -C \"$1\" -x";
-        Program.run(folder, Map.of(), "bash", "-o", "pipefail", "-c", script, ROOT, copy).exitsWith(0);
+        Program.run(folder, Map.of(), "bash", "-o", "pipefail", "-c", script, ROOT, copy)
+                .exitsWith(0);
         return copy;
     }
 
@@ -112,6 +132,6 @@ class UpgradeTest {
     }
 
     private Program next(Object... arguments) throws IOException {
-        return Program.run(folder, Map.of("TERCET_BUILD_ID", "next"), to, arguments);
+        return Program.run(folder, Map.of(), to, arguments);
     }
 }

@@ -1,0 +1,34 @@
+# Exporting a whole table at one T
+
+**Problem.** No table came out. Counts could be fetched only for numbers that one already knew, a thousand at a time, so nobody could feed a warehouse.
+
+## One stream, or pages
+
+A single streamed reply is simplest for curl, but it ties the export to one node and one connection, and a failure after the status line cannot be reported. We chose pages.
+The cursor holds T and a position, so any node serves the next page, a retry repeats nothing, and an abandoned export leaves nothing behind. The storage is reached through the two methods of `ExportSource`.
+
+## When it outlasts the history
+
+Subscribers' past counts are kept for `history_s`. A pin that each page renews would let an export run for ever. But it must reach every replica and survive their restarts,
+and one slow client could then fill the disks that ingest needs. So an export that takes too long fails, and says so. At the rates below, the default of 16 minutes
+is enough for about 190 million subscribers or 790 million edges. **The edges of a large graph need a much longer history**, and that limit is the price of this choice.
+
+## A check for free
+
+The contacts of all subscribers are twice the edges, and their triangles are three times the total. The command asks for the whole graph's counts first.
+That gives the progress bar its total, and a lost or repeated page makes the export fail. The file gets its name only after that check.
+
+## Measured
+
+One run each, on six nodes at three emulated sites that shared a busy machine with the command. The graph had 1,000,000 subscribers and 9,468,440 edges. The command had a heap of 200 MB.
+
+| Table | CSV | Parquet |
+|---|--:|--:|
+| subscribers | 5.2 s, 18 MB | 6.3 s, 3.5 MB |
+| edges | 11.5 s, 227 MB | 13.5 s, 21 MB |
+
+Every subscriber's row equalled that of `tercet count --per-vertex` on the input. Pages are fetched one after another, and neither other sizes nor the effect on ingest was measured.
+
+Hardwood, which reads Parquet, cannot write it. Apache's writer needs Hadoop, so we use it through parquet-floor, which stands in for those few classes. The test of the command reads one's output with the other.
+
+The first scan of edges never ended: it asked a log for the epoch before its first, and got an empty page and the same position each time. The simulated test showed it as an export that ran out of history.

@@ -1,0 +1,23 @@
+# Versions, formats and a node's class path
+
+**Problem.** Builds 60 commits apart both said 0.1.0, status showed no version, and no test had ever run two builds side by side.
+
+## Telling builds apart
+
+A version is the release and the commit, as in `0.1.0+4f1a91a`. Each node adds it to its gossip, as the last field, which older builds skip. A header on calls between nodes would cost
+less traffic, but most nodes never call most others, so status would have had gaps.
+
+Files, the registry's record and calls between nodes each had a format number of their own, and an older record passed the check. Now all three use `Build.FORMAT`, and any difference is refused.
+The record's format is read before the rest of it, since a record that did not parse would have looked like a passing fault.
+
+## Testing an upgrade
+
+A fixed old commit would go stale at each change of format, and needs the history, which a source archive lacks. So `UpgradeTest` builds a copy of the present sources under another version,
+and moves six nodes to it, one at a time, while records arrive. That proves the procedure, the launcher and the reporting, and took 100 s in one run. It cannot find an incompatibility, because both builds have the same code.
+For that, `bin/upgrade-test FROM TO` runs the same test between any two commits, and belongs before each release.
+
+## The class path
+
+The command and the node shared one class path, so every node carried Kafka's client, and would have carried Parquet and Avro. A list of libraries to leave out would miss the next one.
+Two folders of jars would need different rules for a checkout, an archive and the tests. Instead Maven writes down what the module `node` depends on, and `NodeClassPath` keeps only those
+entries of whatever class path it is given. That left 131 of 151 jars, and 126 of 157 MB.
