@@ -24,8 +24,10 @@
     <module>modules/protocol/ingest</module>
     <module>modules/protocol/shard-store</module>
     <module>modules/protocol/closing</module>
+    <module>modules/protocol/graph-reads</module>
     <module>modules/protocol/tally</module>
     <module>modules/protocol/query</module>
+    <module>modules/protocol/alerts</module>
     <module>modules/protocol/engine</module>
     <module>modules/server/console</module>
     <module>modules/server/http</module>
@@ -45,6 +47,8 @@
   <properties>
     <!-- bin/tercet builds elsewhere, so that it cannot pull classes from under running tests. -->
     <build.folder>target</build.folder>
+    <!-- Tells two builds of one version apart. bin/tercet sets it to the commit. -->
+    <build.id>dev</build.id>
     <!-- Matters of taste, and what we do on purpose: callbacks on futures, arrays in messages, ordinals as indexes, comparing by identity. -->
     <lint.disabled>-Xep:OperatorPrecedence:OFF -Xep:MissingSummary:OFF -Xep:LongDoubleConversion:OFF -Xep:StringSplitter:OFF -Xep:AssignmentExpression:OFF -Xep:AnnotateFormatMethod:OFF -Xep:FutureReturnValueIgnored:OFF -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:ReferenceEquality:OFF -Xep:UndefinedEquals:OFF -Xep:ImmutableEnumChecker:OFF -Xep:CanonicalDuration:OFF -Xep:ThreadPriorityCheck:OFF</lint.disabled>
     <coverage.agent/>
@@ -168,6 +172,11 @@
       </dependency>
       <dependency>
         <groupId>dev.tercet</groupId>
+        <artifactId>tercet-graph-reads</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tercet</groupId>
         <artifactId>tercet-shard-store</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -184,6 +193,11 @@
       <dependency>
         <groupId>dev.tercet</groupId>
         <artifactId>tercet-query</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tercet</groupId>
+        <artifactId>tercet-alerts</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

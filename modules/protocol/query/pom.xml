@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>dev.tercet</groupId>
+      <artifactId>tercet-graph-reads</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
       <artifactId>tercet-tally</artifactId>
     </dependency>
     <dependency>

@@ -1,5 +1,6 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.Build;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
@@ -29,7 +30,7 @@ public record ClusterRecord(
         Layout layout,
         List<Revocation> revocations) {
     public static final String KEY = "cluster";
-    public static final int FORMAT = 2;
+    public static final int FORMAT = Build.FORMAT;
 
     public ClusterRecord {
         revocations = Objects.requireNonNullElse(revocations, List.of());

@@ -324,6 +324,28 @@ final class Cluster implements AutoCloseable {
         }
     }
 
+    /** Number, triangles and contacts, for everybody who has a contact. */
+    List<List<Long>> subscriberRows() {
+        return IntStream.range(0, SUBSCRIBERS)
+                .filter(one -> !neighbours.get(one).isEmpty())
+                .mapToObj(one -> List.of(
+                        number(one),
+                        neighbours.get(one).stream()
+                                        .mapToLong(other -> common(one, other))
+                                        .sum()
+                                / 2,
+                        (long) neighbours.get(one).cardinality()))
+                .toList();
+    }
+
+    List<List<Long>> edgeRows() {
+        return IntStream.range(0, SUBSCRIBERS)
+                .boxed()
+                .flatMap(one -> neighbours.get(one).stream().mapToObj(other -> List.of(number(one), number(other))))
+                .filter(edge -> edge.getFirst() < edge.getLast())
+                .toList();
+    }
+
     long lastStamp() {
         return lastStamp;
     }

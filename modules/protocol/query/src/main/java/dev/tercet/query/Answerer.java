@@ -1,6 +1,7 @@
 package dev.tercet.query;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
@@ -34,6 +35,8 @@ public final class Answerer implements Answers {
     private final TallyClient tallies;
     private final TriangleLister lister;
     private final RingFinder ringFinder;
+    private final Contacts contacts;
+    private final Exporter exporter;
 
     public Answerer(Platform platform, Membership membership) {
         this.state = membership.state();
@@ -44,6 +47,9 @@ public final class Answerer implements Answers {
         this.gather = new Gather(platform, state, watermarks);
         this.tallies = new TallyClient(platform.tuning().query(), state, peers, hedge);
         this.lister = new TriangleLister(state, watermarks, gather, graphs);
+        this.exporter = new Exporter(
+                watermarks, new PartScan(watermarks, hedge, platform.tuning().query().graphTimeoutMillis));
+        this.contacts = new Contacts(state, gather, graphs);
         this.ringFinder = new RingFinder(platform, state, watermarks, gather, tallies, graphs);
     }
 
@@ -83,9 +89,25 @@ public final class Answerer implements Answers {
     }
 
     @Override
+    public ContactPage contacts(long number, int limit, @Nullable String cursor, Moment moment) {
+        requireWithin("a subscriber", number, 1, Numbers.MAX);
+        requireWithin("limit", limit, 1, MAX_LIMIT);
+        return new ContactLister(watermarks, contacts).page(number, limit, cursor, moment);
+    }
+
+    public Contacts contacts() {
+        return contacts;
+    }
+
+    @Override
     public Surges surges(int windowS, int limit, Moment moment) {
         requireWithin("window_s", windowS, 1, MAX_WINDOW_S);
         requireWithin("limit", limit, 1, MAX_LIMIT);
+        return topSurges(windowS, limit, moment);
+    }
+
+    /** Like {@link #surges}, without the limit that clients have. */
+    public Surges topSurges(int windowS, int limit, Moment moment) {
         long length = state.record().epochs(windowS * 1000L);
         // A subscriber has one tally, so the best of all are among the best of each.
         Gather.Result<List<Rank>> result = gather.at(
@@ -133,6 +155,12 @@ public final class Answerer implements Answers {
                                 counts.get(i).triangles(),
                                 counts.get(i).edges()))
                         .toList());
+    }
+
+    @Override
+    public ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment) {
+        requireWithin("limit", limit, 1, MAX_EXPORT_ROWS);
+        return exporter.page(table, limit, cursor, moment);
     }
 
     private Mark roundedForGlobalCounts(Mark mark) {

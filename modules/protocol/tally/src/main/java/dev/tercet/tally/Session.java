@@ -100,6 +100,13 @@ final class Session {
         });
     }
 
+    TallyCalls.Scanned scan(TallyCalls.AskScan ask) {
+        return query(() -> {
+            awaitApplied(TallyCalls.Epochs.all(List.of(ask.epoch())));
+            return new TableScan(scheduler, store).page(ask);
+        });
+    }
+
     Inventory inventory() {
         long last = store.lastEntryEpoch();
         return new Inventory(

@@ -3,6 +3,7 @@ package dev.tercet.http;
 import dev.tercet.platform.Counters;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,8 +76,11 @@ public final class ApiServer implements AutoCloseable {
                 requests,
                 metrics.quota("anonymous requests", limits.connections() / 4));
         IngestQuota quota = new IngestQuota(backend.operations(), requests);
-        routes.addAll(new IngestEndpoints(backend.ingest(), quota, status, auditCounts, metrics, limits).routes());
+        routes.addAll(
+                new IngestEndpoints(backend.ingest(), backend.alerts(), quota, status, auditCounts, metrics, limits)
+                        .routes());
         routes.addAll(new AnswerEndpoints(backend.answers(), audit, metrics, limits).routes());
+        routes.addAll(new AlertEndpoints(backend.alerts(), audit, metrics, limits).routes());
         routes.add(new WatchEndpoint(backend.answers(), ticker, status, gate, audit, metrics, limits).route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());
         routes.addAll(new TokenEndpoints(backend.operations(), audit, metrics).routes());
@@ -111,6 +115,11 @@ public final class ApiServer implements AutoCloseable {
     /** Adds the protocol's counters to {@code /metrics}. The server starts first, so it gets them later. */
     public void expose(Counters counters) {
         metrics.expose(counters);
+    }
+
+    /** Adds a certificate's expiry to {@code /metrics}. */
+    public void exposeExpiry(String certificate, Instant expiry) {
+        metrics.exposeExpiry(certificate, expiry);
     }
 
     public int port() {

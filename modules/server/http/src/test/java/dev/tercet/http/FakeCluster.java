@@ -1,6 +1,7 @@
 package dev.tercet.http;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
@@ -18,6 +19,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class FakeCluster implements Ingest, Answers, Operations {
     static final long START = 1_000_000;
 
+    final FakeAlerts alerts = new FakeAlerts();
     final List<Batch> saved = new CopyOnWriteArrayList<>();
     final List<Moment> moments = new CopyOnWriteArrayList<>();
     final Set<String> revoked = ConcurrentHashMap.newKeySet();
@@ -104,6 +106,11 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
+    public ContactPage contacts(long number, int limit, String cursor, Moment moment) {
+        return new ContactPage(resolve(moment), List.of(new Contact(number + 1)), cursor == null ? "more" : null);
+    }
+
+    @Override
     public Surges surges(int windowS, int limit, Moment moment) {
         long at = resolve(moment);
         return new Surges(at, at - 1000L * windowS, List.of(new Surge(71, limit)));
@@ -119,6 +126,12 @@ final class FakeCluster implements Ingest, Answers, Operations {
     public History history(long number, int windowS, int points, Moment moment) {
         long at = resolve(moment);
         return new History(at, List.of(new Point(at, number, points)));
+    }
+
+    @Override
+    public ExportPage export(ExportTable table, int limit, String cursor, Moment moment) {
+        return new ExportPage(
+                resolve(moment), table.columns(), new long[][] {{71, limit}}, cursor == null ? "more" : null);
     }
 
     @Override
@@ -146,7 +159,8 @@ final class FakeCluster implements Ingest, Answers, Operations {
                         30,
                         0,
                         7,
-                        List.of(new Status.Scrub("slices/0-0", 1_000L, 2, "damaged")))),
+                        List.of(new Status.Scrub("slices/0-0", 1_000L, 2, "damaged")),
+                        "1.2.3+abc")),
                 List.of(new Status.Buffer("oslo/0", "oslo-1", "lagos", watermark, 1, 2, 3)),
                 List.of(new Status.Link("oslo", "lagos", 99, true, 120, 300)));
     }

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,7 +37,7 @@ abstract class Served {
         TokenIssuer issuer = TokenIssuer.loadOrCreate(scratch);
         try (ApiServer server = ApiServer.start(
                         new ApiServer.Options("127.0.0.1", 0, null, Tokens.load(scratch), scratch, Limits.forHeap(0)),
-                        new Backend(cluster, cluster, cluster));
+                        new Backend(cluster, cluster, cluster, cluster.alerts));
                 Wiretap wire = new Wiretap(server.port())) {
             wire.post(
                     "/v1/edges?producer=p&sequence=1",
@@ -61,8 +62,9 @@ abstract class Served {
     private void serve(Limits limits) throws IOException {
         server = ApiServer.start(
                 new ApiServer.Options("127.0.0.1", 0, null, Tokens.load(folder), folder.resolve("audit"), limits),
-                new Backend(cluster, cluster, cluster));
+                new Backend(cluster, cluster, cluster, cluster.alerts));
         server.expose(counters);
+        server.exposeExpiry("node", Instant.ofEpochSecond(5));
     }
 
     @AfterEach

@@ -1,6 +1,7 @@
 package dev.tercet.node;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,11 @@ record BridgedAnswers(Bridge bridge) implements Answers {
     }
 
     @Override
+    public ContactPage contacts(long number, int limit, @Nullable String cursor, Moment moment) {
+        return bridge.call(backend -> backend.answers().contacts(number, limit, cursor, moment));
+    }
+
+    @Override
     public Surges surges(int windowS, int limit, Moment moment) {
         return bridge.call(backend -> backend.answers().surges(windowS, limit, moment));
     }
@@ -35,5 +41,10 @@ record BridgedAnswers(Bridge bridge) implements Answers {
     @Override
     public History history(long number, int windowS, int points, Moment moment) {
         return bridge.call(backend -> backend.answers().history(number, windowS, points, moment));
+    }
+
+    @Override
+    public ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment) {
+        return bridge.call(backend -> backend.answers().export(table, limit, cursor, moment));
     }
 }

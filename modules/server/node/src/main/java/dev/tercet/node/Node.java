@@ -11,6 +11,7 @@ import dev.tercet.jvm.GrpcNetwork;
 import dev.tercet.jvm.HostScheduler;
 import dev.tercet.jvm.PageCache;
 import dev.tercet.jvm.tunnel.Tunnels;
+import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -138,7 +139,9 @@ public final class Node {
                                         throttle -> throttle.accept(
                                                 scheduler.offload(() -> storage.scrub(PageCache::dropIfPossible))));
                         bridge.open(
-                                platform.scope(), new Backend(engine.ingest(), engine.answers(), engine.operations()));
+                                platform.scope(),
+                                new Backend(engine.ingest(), engine.answers(), engine.operations(), engine.alerts()));
+                        engine.watchForRings(new HttpPoster());
                         network.dialAll();
                         return scheduler.await(engine.retired());
                     })
@@ -157,6 +160,8 @@ public final class Node {
                 new ApiServer.Options(
                         httpHost(), self.httpPort(), secrets.tls(), secrets.tokens(), data.audit(), limits),
                 bridge.outside());
+        secrets.expiries().forEach(server::exposeExpiry);
+        LOG.info("This is Tercet {}, of format {}", Build.VERSION, Build.FORMAT);
         LOG.info(
                 "{} serves {}://{}:{} {}, with {} threads and {} MB for the graph; waiting for a majority of the sites",
                 self.name(),

@@ -9,7 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 
 /** A file that was named on the command line, gzipped or not. The name {@code -} means standard input. */
 record InputFile(String name) {
@@ -18,6 +20,16 @@ record InputFile(String name) {
     /** The bytes as they are stored. */
     InputStream openRaw() throws IOException {
         return isStandardInput() ? System.in : Files.newInputStream(Path.of(name));
+    }
+
+    /** The same, and tells how many more have been read. */
+    InputStream openRaw(LongConsumer bytesRead) throws IOException {
+        return new ProxyInputStream(openRaw()) {
+            @Override
+            protected void afterRead(int bytes) {
+                bytesRead.accept(Math.max(0, bytes));
+            }
+        };
     }
 
     /** @param isText a binary file may begin with any bytes, so only its name can say that it is gzipped */

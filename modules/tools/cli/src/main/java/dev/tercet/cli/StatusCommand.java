@@ -7,6 +7,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +81,7 @@ final class StatusCommand implements Callable<Integer> {
         if (!status.moves().isEmpty()) {
             lines.add(status.moves().size() + " replicas have yet to move.");
         }
+        lines.add(versions(status));
         // The links of an unreachable or retired site are all down, so they are not listed.
         List<String> gone = status.sites().stream()
                 .filter(site -> site.retired() || !site.reachable())
@@ -91,6 +95,20 @@ final class StatusCommand implements Callable<Integer> {
                         Collectors.mapping(Status.Link::to, Collectors.joining(", "))))
                 .forEach((from, to) -> lines.add("Link down from " + from + " to " + to));
         return String.join("\n", lines) + "\n";
+    }
+
+    private static String versions(Status status) {
+        Map<String, Long> nodes = status.nodes().stream()
+                .filter(Status.Node::up)
+                .collect(Collectors.groupingBy(
+                        node -> Objects.requireNonNullElse(node.version(), "unknown"),
+                        TreeMap::new,
+                        Collectors.counting()));
+        return nodes.size() == 1
+                ? "Version " + nodes.keySet().iterator().next() + "."
+                : nodes.entrySet().stream()
+                        .map(version -> version.getKey() + " on " + version.getValue())
+                        .collect(Collectors.joining(", ", "The nodes' versions differ: ", "."));
     }
 
     private static Table sites(Status status) {
@@ -115,11 +133,13 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static Table nodes(Status status) {
-        Table table = new Table("NODE", "STATE", ">LAG", ">MEMORY", ">BUDGET", ">DISK FREE", ">SKEW", "ROLES");
+        Table table =
+                new Table("NODE", "STATE", "VERSION", ">LAG", ">MEMORY", ">BUDGET", ">DISK FREE", ">SKEW", "ROLES");
         for (Status.Node node : status.nodes()) {
             table.row(
                     node.name(),
                     node.up() ? "up" : "DOWN",
+                    node.version(),
                     status.watermark() == 0 ? null : Words.span(node.lagMs()),
                     Words.bytes(node.memoryBytes()),
                     Words.bytes(node.memoryBudgetBytes()),
