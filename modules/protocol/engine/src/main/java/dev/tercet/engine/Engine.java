@@ -1,5 +1,7 @@
 package dev.tercet.engine;
 
+import dev.tercet.reads.GraphReads;
+
 import dev.tercet.alerts.Alerting;
 import dev.tercet.alerts.Poster;
 import dev.tercet.api.Alerts;

@@ -1,5 +1,9 @@
 package dev.tercet.query;
 
+import dev.tercet.cluster.FanOut;
+import dev.tercet.reads.GraphClient;
+import java.util.TreeMap;
+
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
@@ -33,6 +37,7 @@ public final class Answerer implements Answers {
     private final Watermarks watermarks;
     private final Gather gather;
     private final TallyClient tallies;
+    private final DutyTallies duties;
     private final TriangleLister lister;
     private final RingFinder ringFinder;
     private final Contacts contacts;
@@ -40,17 +45,16 @@ public final class Answerer implements Answers {
 
     public Answerer(Platform platform, Membership membership) {
         this.state = membership.state();
-        Peers peers = membership.peers();
-        Hedge hedge = new Hedge(platform, state, peers, membership.links(), membership.crossSite());
-        GraphClient graphs = new GraphClient(platform, state, peers, hedge);
+        GraphClient graphs = new GraphClient(platform, membership);
         this.watermarks = new Watermarks(platform, state);
         this.gather = new Gather(platform, state, watermarks);
-        this.tallies = new TallyClient(platform.tuning().query(), state, peers, hedge);
-        this.lister = new TriangleLister(state, watermarks, gather, graphs);
-        this.exporter = new Exporter(
-                watermarks, new PartScan(watermarks, hedge, platform.tuning().query().graphTimeoutMillis));
-        this.contacts = new Contacts(state, gather, graphs);
-        this.ringFinder = new RingFinder(platform, state, watermarks, gather, tallies, graphs);
+        this.tallies = new TallyClient(platform, membership);
+        this.duties = new DutyTallies(platform, membership, tallies);
+        this.lister = new TriangleLister(state, watermarks, new FanOut(platform), graphs);
+        this.exporter = new Exporter(watermarks, new PartScan(state, tallies, graphs));
+        this.contacts = new Contacts(platform, state, watermarks, graphs);
+        this.ringFinder =
+                new RingFinder(platform, state, watermarks, new Suspects(platform, membership, tallies), graphs);
     }
 
     @Override
@@ -64,16 +68,11 @@ public final class Answerer implements Answers {
     public Subscribers subscribers(List<Long> numbers, Moment moment) {
         requireWithin("the number of subscribers", numbers.size(), 0, MAX_SUBSCRIBERS);
         numbers.forEach(number -> requireWithin("a subscriber", number, 1, Numbers.MAX));
-        Gather.Result<List<Subscriber>> result = gather.at(
-                moment,
-                layout -> numbers.stream()
-                        .distinct()
-                        .collect(Collectors.groupingBy(
-                                number -> tallyOf(layout, number), LinkedHashMap::new, Collectors.toList()))
-                        .entrySet()
-                        .stream()
-                        .map(asked -> shareOf(layout, asked.getKey(), asked.getValue()))
-                        .toList());
+        Map<Integer, List<Long>> byRegion = numbers.stream()
+                .distinct()
+                .collect(Collectors.groupingBy(state.homes()::of, TreeMap::new, Collectors.toList()));
+        Gather.Result<List<Subscriber>> result =
+                gather.at(moment, byRegion.values().stream().map(this::shareOf).toList());
         Map<Long, Subscriber> found = result.shares().stream()
                 .flatMap(List::stream)
                 .collect(Collectors.toMap(Subscriber::subscriber, row -> row));
@@ -109,12 +108,10 @@ public final class Answerer implements Answers {
     /** Like {@link #surges}, without the limit that clients have. */
     public Surges topSurges(int windowS, int limit, Moment moment) {
         long length = state.record().epochs(windowS * 1000L);
-        // A subscriber has one tally, so the best of all are among the best of each.
         Gather.Result<List<Rank>> result = gather.at(
                 moment,
-                layout -> layout.allParts().stream()
-                        .<Gather.Share<List<Rank>>>map(
-                                part -> epochs -> tallies.surges(layout, part, epochs, length, limit))
+                IntStream.range(0, state.record().layout().duties())
+                        .<Gather.Share<List<Rank>>>mapToObj(duty -> epochs -> duties.surges(duty, epochs, length, limit))
                         .toList());
         List<Surge> top = result.shares().stream()
                 .flatMap(List::stream)
@@ -173,28 +170,21 @@ public final class Answerer implements Answers {
     }
 
     private List<Counts> global(List<Long> epochs) {
-        return gather.inCurrentLayout(layout -> tallies.global(layout, Epochs.all(epochs)));
+        return tallies.global(Epochs.all(epochs));
     }
 
     private List<Counts> ofSubscriber(long number, List<Long> epochs) {
-        return gather
-                .inCurrentLayout(layout ->
-                        tallies.subscribers(layout, tallyOf(layout, number), Epochs.all(epochs), List.of(number)))
-                .stream()
+        return duties.subscribers(Epochs.all(epochs), List.of(number)).stream()
                 .map(List::getFirst)
                 .toList();
     }
 
-    private Gather.Share<List<Subscriber>> shareOf(Layout layout, Part part, List<Long> numbers) {
-        return epochs -> tallies.subscribers(layout, part, epochs, numbers).stream()
+    private Gather.Share<List<Subscriber>> shareOf(List<Long> numbers) {
+        return epochs -> duties.subscribers(epochs, numbers).stream()
                 .map(counts -> IntStream.range(0, numbers.size())
                         .mapToObj(i -> row(numbers.get(i), counts.get(i)))
                         .toList())
                 .toList();
-    }
-
-    private Part tallyOf(Layout layout, long number) {
-        return layout.tallyOf(number, state.homes(), state.record().seed());
     }
 
     private Settings settings() {

@@ -1,53 +1,83 @@
 package dev.tercet.query;
 
-import dev.tercet.cluster.ClusterState;
-import dev.tercet.slice.SiteGraph;
 import java.util.ArrayList;
-import java.util.Arrays;
+import dev.tercet.cluster.ClusterState;
 import java.util.Comparator;
-import java.util.List;
+import dev.tercet.cluster.FanOut;
+import dev.tercet.reads.GraphCalls;
+import dev.tercet.reads.GraphClient;
 import java.util.stream.IntStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import dev.tercet.model.Plan;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import java.util.stream.Stream;
+import java.util.TreeMap;
 
 /** Reads the contacts of many subscribers at one epoch. */
 public final class Contacts {
-    /** @param epoch when the two were first in touch, or 0 if that was not after the epoch asked about */
+    /** @param epoch when the edge between the two arrived, or 0 if that was not after the epoch asked about */
     public record Contact(long number, long epoch) {}
 
+    private final Scheduler scheduler;
     private final ClusterState state;
-    private final Gather gather;
+    private final Watermarks watermarks;
     private final GraphClient graphs;
+    private final FanOut fanOut;
 
-    Contacts(ClusterState state, Gather gather, GraphClient graphs) {
+    Contacts(Platform platform, ClusterState state, Watermarks watermarks, GraphClient graphs) {
+        this.scheduler = platform.scheduler();
         this.state = state;
-        this.gather = gather;
+        this.watermarks = watermarks;
         this.graphs = graphs;
+        this.fanOut = new FanOut(platform);
     }
 
     /** For each number, its first {@code limit} contacts above {@code after}, in ascending order. */
     public List<Contact[]> of(long[] numbers, long epoch, long sinceEpoch, long after, int limit) {
-        List<SiteGraph.ContactLists> bySite = gather.inCurrentGeneration(generation -> graphs.ask(
-                generation,
-                Arrays.stream(numbers)
-                        .mapToInt(state.homes()::of)
-                        .distinct()
-                        .flatMap(home -> IntStream.range(0, generation.plan().regions())
-                                .map(other -> generation.plan().contactCounter(home, other))),
-                SiteGraph.CONTACTS,
-                new SiteGraph.ListContacts(generation.id(), Math.max(0, sinceEpoch), epoch, numbers, after, limit)));
-        List<Contact[]> all = new ArrayList<>();
+        watermarks.requireAgreement();
+        Map<Integer, List<Integer>> byDuty = indexesByDuty(numbers);
+        List<GraphCalls.ContactLists> replies = fanOut.each(byDuty.entrySet(), duty -> {
+            long[] asked = duty.getValue().stream().mapToLong(i -> numbers[i]).toArray();
+            return graphs.contacts(new GraphCalls.ListContacts(duty.getKey(), sinceEpoch, epoch, asked, after, limit));
+        });
+        return scheduler.offload(() -> {
+            List<List<Contact>> found = Stream.<List<Contact>>generate(ArrayList::new)
+                    .limit(numbers.length)
+                    .toList();
+            Iterator<long[]> lists =
+                    replies.stream().flatMap(reply -> reply.contacts().stream()).iterator();
+            byDuty.values().stream().flatMap(List::stream).forEachOrdered(i -> add(lists.next(), found.get(i)));
+            return found.stream()
+                    .map(contacts -> contacts.stream()
+                            .sorted(Comparator.comparingLong(Contact::number))
+                            .limit(limit)
+                            .toArray(Contact[]::new))
+                    .toList();
+        });
+    }
+
+    /** A subscriber's contacts in each region are counted by one duty. */
+    private Map<Integer, List<Integer>> indexesByDuty(long[] numbers) {
+        Plan plan = state.record().layout().plan();
+        Map<Integer, List<Integer>> byDuty = new TreeMap<>();
         for (int i = 0; i < numbers.length; i++) {
-            List<Contact> found = new ArrayList<>();
-            for (SiteGraph.ContactLists site : bySite) {
-                long[] pairs = site.contacts().get(i);
-                for (int at = 0; at < pairs.length; at += 2) {
-                    found.add(new Contact(pairs[at], pairs[at + 1]));
-                }
+            int home = state.homes().of(numbers[i]);
+            for (int duty : IntStream.range(0, plan.regions())
+                    .map(other -> plan.contactCounter(home, other))
+                    .distinct()
+                    .toArray()) {
+                byDuty.computeIfAbsent(duty, _ -> new ArrayList<>()).add(i);
             }
-            all.add(found.stream()
-                    .sorted(Comparator.comparingLong(Contact::number))
-                    .limit(limit)
-                    .toArray(Contact[]::new));
         }
-        return all;
+        return byDuty;
+    }
+
+    private static void add(long[] pairs, List<Contact> contacts) {
+        for (int at = 0; at < pairs.length; at += 2) {
+            contacts.add(new Contact(pairs[at], pairs[at + 1]));
+        }
     }
 }

@@ -1,5 +1,7 @@
 package dev.tercet.query;
 
+import dev.tercet.reads.GraphCalls;
+
 import dev.tercet.api.Answers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,12 +35,12 @@ final class DenseGroups {
     private final BitSet[] recent;
 
     /** @param numbers ascending, with each one's number of contacts beside it */
-    DenseGroups(long[] numbers, long[] contacts, List<SiteGraph.Edge> edges) {
+    DenseGroups(long[] numbers, long[] contacts, List<GraphCalls.Edge> edges) {
         this.numbers = numbers;
         this.contacts = contacts;
         this.linked = Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);
         this.recent = Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);
-        for (SiteGraph.Edge edge : edges) {
+        for (GraphCalls.Edge edge : edges) {
             int a = Arrays.binarySearch(numbers, edge.low());
             int b = Arrays.binarySearch(numbers, edge.high());
             linked[a].set(b);

@@ -1,5 +1,7 @@
 package dev.tercet.query;
 
+import dev.tercet.cluster.FanOut;
+
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.ErrorCode;
@@ -20,7 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * Collects the shares of an answer from several tallies, all at one watermark. If any share is missing, it fails.
+ * Collects the shares of an answer from several duties, all at one watermark. If any share is missing, it fails.
  *
  * <p>Confirming T and reaching a distant tally each take a round trip, so they run side by side. Tallies are ahead of
  * T, so each is asked speculatively for the last known T and the few epochs after it. The epoch that the quorum then
@@ -29,7 +31,7 @@ import java.util.stream.LongStream;
 final class Gather {
     private static final int GUESSED_EPOCHS = 10;
 
-    /** One tally's share, at each of the epochs that it has. */
+    /** One duty's share, at each of the epochs that it has. */
     interface Share<T> {
         List<T> at(Epochs epochs);
     }
@@ -38,82 +40,41 @@ final class Gather {
 
     private final Scheduler scheduler;
     private final Scope scope;
+    private final FanOut fanOut;
     private final ClusterState state;
     private final Watermarks watermarks;
 
     Gather(Platform platform, ClusterState state, Watermarks watermarks) {
         this.scheduler = platform.scheduler();
         this.scope = platform.scope();
+        this.fanOut = new FanOut(platform);
         this.state = state;
         this.watermarks = watermarks;
     }
 
-    /** @param split the shares that make up the answer in a layout */
-    <T> Result<T> at(Moment moment, Function<Layout, List<Share<T>>> split) {
-        Layout guessedIn = watermarks.layout();
+    <T> Result<T> at(Moment moment, List<Share<T>> shares) {
         long known = state.progress().watermark();
         boolean guess =
                 !moment.local() && moment.at() == null && watermarks.neededEpoch(moment) < known + GUESSED_EPOCHS / 2;
         Epochs guessed = new Epochs(
                 LongStream.range(known, known + GUESSED_EPOCHS).boxed().toList(), 1);
         List<CompletableFuture<List<T>>> early = guess
-                ? split.apply(guessedIn).stream()
+                ? shares.stream()
                         .map(share -> scope.async(() -> share.at(guessed)))
                         .toList()
                 : List.of();
-
         Mark mark = watermarks.resolve(moment);
         if (moment.at() != null) {
             watermarks.requireHistory(mark.stamp());
         }
         long index = mark.epoch() - known;
-        return new Result<>(mark, inCurrentLayout(layout -> {
-            boolean useEarly = guess && index >= 0 && index < GUESSED_EPOCHS;
-            List<Share<T>> shares = split.apply(layout);
-            return awaitAll(IntStream.range(0, shares.size())
-                    .mapToObj(i -> scope.async(() -> {
-                        List<T> have = useEarly ? scheduler.await(early.get(i)) : List.of();
-                        return useEarly && index < have.size()
-                                ? have.get((int) index)
-                                : shares.get(i)
-                                        .at(Epochs.all(List.of(mark.epoch())))
-                                        .getFirst();
-                    }))
-                    .toList());
-        }));
-    }
-
-    /** Tries again if the plan changed meanwhile, since the old layout's tallies then stop. */
-    <T> T inCurrentLayout(Function<Layout, T> question) {
-        Layout layout = watermarks.layout();
-        try {
-            return question.apply(layout);
-        } catch (TercetException e) {
-            Layout now = watermarks.layout();
-            if (now.equals(layout)) {
-                throw e;
-            }
-            return question.apply(now);
-        }
-    }
-
-    /** A failure names every site that is missing, not only the first. */
-    private <T> List<T> awaitAll(List<CompletableFuture<T>> futures) {
-        List<T> results = new ArrayList<>();
-        Set<String> missing = new LinkedHashSet<>();
-        for (CompletableFuture<T> future : futures) {
-            try {
-                results.add(scheduler.await(future));
-            } catch (TercetException e) {
-                if (e.code() != ErrorCode.SITE_UNREACHABLE) {
-                    throw e;
-                }
-                missing.add(e.getMessage());
-            }
-        }
-        if (!missing.isEmpty()) {
-            throw new TercetException(ErrorCode.SITE_UNREACHABLE, String.join("; ", missing));
-        }
-        return results;
+        boolean useEarly = guess && index >= 0 && index < GUESSED_EPOCHS;
+        List<T> found = fanOut.each(IntStream.range(0, shares.size()).boxed().toList(), i -> {
+            List<T> have = useEarly ? scheduler.await(early.get(i)) : List.of();
+            return useEarly && index < have.size()
+                    ? have.get((int) index)
+                    : shares.get(i).at(Epochs.all(List.of(mark.epoch()))).getFirst();
+        });
+        return new Result<>(mark, found);
     }
 }

@@ -1,99 +1,106 @@
 package dev.tercet.query;
 
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
-import dev.tercet.cluster.Peers;
-import dev.tercet.model.Layout;
-import dev.tercet.model.Part;
-import dev.tercet.model.Topology;
-import dev.tercet.platform.tuning.QueryTuning;
-import dev.tercet.tally.Counts;
-import dev.tercet.tally.Rank;
-import dev.tercet.tally.TallyCalls;
-import dev.tercet.tally.TallyCalls.Epochs;
 import java.util.Comparator;
-import java.util.List;
+import dev.tercet.tally.Counts;
+import dev.tercet.cluster.Hedge;
 import java.util.stream.IntStream;
+import java.util.List;
+import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Nearest;
+import java.util.Optional;
+import dev.tercet.model.Part;
+import dev.tercet.cluster.Peers;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.QueryTuning;
+import dev.tercet.tally.Rank;
+import dev.tercet.platform.Rpc;
 import java.util.stream.Stream;
+import dev.tercet.tally.TallyCalls;
+import dev.tercet.cluster.TallyReport;
+
+import dev.tercet.tally.TallyCalls.Epochs;
 
 /**
- * Sends one query to one tally, choosing between its replicas. Each reply has an item for each epoch, as {@link Epochs}
- * says.
+ * Sends one query to the nearest tally that has reached the epoch. Each reply has an item for each epoch, as
+ * {@link Epochs} says.
  */
 final class TallyClient {
-    private static final int GLOBAL_TRIES_PER_SITE = 3;
-
-    private final QueryTuning tuning;
     private final ClusterState state;
     private final Peers peers;
     private final Hedge hedge;
+    private final Nearest nearest;
+    private final long behindMillis;
+    private final Hedge.Patience withLookups;
+    private final Hedge.Patience withSurges;
+    private final Hedge.Patience withScans;
 
-    TallyClient(QueryTuning tuning, ClusterState state, Peers peers, Hedge hedge) {
-        this.tuning = tuning;
-        this.state = state;
-        this.peers = peers;
-        this.hedge = hedge;
+    TallyClient(Platform platform, Membership membership) {
+        QueryTuning tuning = platform.tuning().query();
+        this.state = membership.state();
+        this.peers = membership.peers();
+        this.hedge = new Hedge(platform, membership);
+        this.nearest = new Nearest(platform, membership);
+        this.behindMillis = tuning.replicaBehindMillis;
+        this.withLookups = new Hedge.Patience(tuning.hedgeDelayMillis, tuning.lookupTimeoutMillis);
+        this.withSurges = new Hedge.Patience(tuning.hedgeDelayMillis, tuning.surgesTimeoutMillis);
+        this.withScans = new Hedge.Patience(tuning.graphSlowMillis, tuning.graphTimeoutMillis);
     }
 
-    /** Every tally knows the whole graph's counts, so the nearest is asked. */
-    List<Counts> global(Layout layout, Epochs epochs) {
-        Topology topology = state.record().topology();
-        List<Hedge.Target> targets = IntStream.range(0, layout.hosts().size())
-                .boxed()
-                .sorted(Comparator.comparingDouble(site -> topology.roundTripMs(state.site(), site)))
-                .flatMap(site -> IntStream.range(0, layout.parts())
-                        .boxed()
-                        .flatMap(index -> replicas(layout, new Part(site, index)))
-                        .sorted(caughtUpFirst(epochs)
-                                .thenComparing(target -> !target.node().equals(state.self())))
-                        .limit(GLOBAL_TRIES_PER_SITE))
-                .sorted(caughtUpFirst(epochs))
+    /** Every tally knows the whole graph's recent counts, and the first of each duty knows all of them. */
+    List<Counts> global(Epochs epochs) {
+        List<Part> keepers = IntStream.range(0, state.record().layout().duties())
+                .mapToObj(duty -> new Part(duty, 0))
                 .toList();
-        return hedge.call(
-                        targets,
-                        TallyCalls.GLOBAL,
-                        part -> new TallyCalls.AskGlobal(part, epochs),
-                        tuning.lookupTimeoutMillis)
+        List<Hedge.Target> targets = Stream.concat(
+                        ownTally(epochs).stream(), nearest.tallies(keepers, epochs.lastRequired()).stream())
+                .distinct()
+                .toList();
+        return hedge.call(targets, TallyCalls.GLOBAL, part -> new TallyCalls.AskGlobal(part, epochs), withLookups)
                 .byEpoch();
     }
 
-    List<List<Counts>> subscribers(Layout layout, Part part, Epochs epochs, List<Long> numbers) {
+    List<List<Counts>> subscribers(Part part, Epochs epochs, List<Long> numbers) {
         var ask = new TallyCalls.AskSubscribers(part, epochs, numbers);
-        return hedge.call(targets(layout, part, epochs), TallyCalls.SUBSCRIBERS, _ -> ask, tuning.lookupTimeoutMillis)
-                .byEpoch();
+        return lookUp(part, epochs, TallyCalls.SUBSCRIBERS, ask).byEpoch();
     }
 
-    List<List<Rank>> surges(Layout layout, Part part, Epochs epochs, long length, int limit) {
-        return rank(layout, new TallyCalls.AskSurges(part, epochs, length, limit, false));
+    List<List<Rank>> surges(Part part, Epochs epochs, long length, int limit) {
+        var ask = new TallyCalls.AskSurges(part, epochs, length, limit, false);
+        return rank(part, epochs, TallyCalls.SURGES, ask).byEpoch();
     }
 
     /** The subscribers whose contacts became most densely linked in the window. Each rank holds a score, not a count. */
-    List<Rank> densest(Layout layout, Part part, Epochs epoch, long length, int limit) {
-        return rank(layout, new TallyCalls.AskSurges(part, epoch, length, limit, true))
-                .getFirst();
+    List<Rank> densest(Part part, Epochs epoch, long length, int limit) {
+        var ask = new TallyCalls.AskSurges(part, epoch, length, limit, true);
+        return rank(part, epoch, TallyCalls.SURGES, ask).byEpoch().getFirst();
     }
 
-    private List<List<Rank>> rank(Layout layout, TallyCalls.AskSurges ask) {
-        return hedge.call(
-                        targets(layout, ask.part(), ask.epochs()),
-                        TallyCalls.SURGES,
-                        _ -> ask,
-                        tuning.surgesTimeoutMillis)
-                .byEpoch();
+    TallyCalls.Scanned scan(TallyCalls.AskScan ask) {
+        return hedge.call(nearest.tallies(List.of(ask.part()), ask.epoch()), TallyCalls.SCAN, _ -> ask, withScans);
     }
 
-    /** All nodes prefer the same replica, so that only one of them keeps surge windows. */
-    private List<Hedge.Target> targets(Layout layout, Part part, Epochs epochs) {
-        return replicas(layout, part).sorted(caughtUpFirst(epochs)).toList();
+    /** A quick call to a node that has this tally. */
+    <Q, R> R lookUp(Part part, Epochs epochs, Rpc<Q, R> rpc, Q ask) {
+        return hedge.call(nearest.tallies(List.of(part), epochs.lastRequired()), rpc, _ -> ask, withLookups);
     }
 
-    private static Stream<Hedge.Target> replicas(Layout layout, Part part) {
-        return layout.replicas(part).stream().map(node -> new Hedge.Target(node, part));
+    /** The same for a call that may have to build a surge window. */
+    <Q, R> R rank(Part part, Epochs epochs, Rpc<Q, R> rpc, Q ask) {
+        return hedge.call(nearest.tallies(List.of(part), epochs.lastRequired()), rpc, _ -> ask, withSurges);
     }
 
-    private Comparator<Hedge.Target> caughtUpFirst(Epochs epochs) {
-        long enough = epochs.lastRequired() - state.record().epochs(tuning.replicaBehindMillis);
-        return Comparator.comparing(target -> peers.tallies(target.part()).stream()
-                .noneMatch(heard ->
-                        heard.node().equals(target.node()) && heard.report().applied() >= enough));
+    private Optional<Hedge.Target> ownTally(Epochs epochs) {
+        ClusterRecord record = state.record();
+        long oldest = state.progress().watermark() - record.epochs(record.settings().historyS() * 1000L);
+        if (epochs.ascending().getFirst() < oldest) {
+            return Optional.empty();
+        }
+        return peers.report(state.self()).stream()
+                .flatMap(report -> report.tallies().stream())
+                .max(Comparator.comparingLong(TallyReport::applied))
+                .filter(tally -> tally.applied() >= epochs.lastRequired() - record.epochs(behindMillis))
+                .map(tally -> new Hedge.Target(state.self(), tally.part()));
     }
 }

@@ -1,5 +1,9 @@
 package dev.tercet.query;
 
+import dev.tercet.cluster.FanOut;
+import dev.tercet.reads.GraphCalls;
+import dev.tercet.reads.GraphClient;
+
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
@@ -7,7 +11,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
-import dev.tercet.query.SiteGraph.Corners;
+import dev.tercet.reads.GraphCalls.Corners;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -49,13 +53,13 @@ final class TriangleLister {
 
     private final ClusterState state;
     private final Watermarks watermarks;
-    private final Gather gather;
+    private final FanOut fanOut;
     private final GraphClient graphs;
 
-    TriangleLister(ClusterState state, Watermarks watermarks, Gather gather, GraphClient graphs) {
+    TriangleLister(ClusterState state, Watermarks watermarks, FanOut fanOut, GraphClient graphs) {
         this.state = state;
         this.watermarks = watermarks;
-        this.gather = gather;
+        this.fanOut = fanOut;
         this.graphs = graphs;
     }
 
@@ -71,11 +75,11 @@ final class TriangleLister {
         // One extra triangle is fetched, to find out whether a full page is the last.
         List<Corners> found = new ArrayList<>();
         for (int round = 0; round < MAX_ROUNDS && found.size() <= limit && !place.equals(Corners.END); round++) {
-            List<SiteGraph.Triangles> bySite = ask(number, mark.epoch(), place, limit + 1 - found.size());
+            List<GraphCalls.Triangles> byDuty = ask(number, mark.epoch(), place, limit + 1 - found.size());
             Corners through = Collections.min(
-                    bySite.stream().map(SiteGraph.Triangles::through).toList());
-            bySite.stream()
-                    .flatMap(site -> site.triangles().stream())
+                    byDuty.stream().map(GraphCalls.Triangles::through).toList());
+            byDuty.stream()
+                    .flatMap(duty -> duty.triangles().stream())
                     .filter(corners -> corners.compareTo(through) <= 0)
                     .sorted()
                     .forEach(found::add);
@@ -95,17 +99,15 @@ final class TriangleLister {
                 place.equals(Corners.END) ? null : new Cursor(mark.stamp(), place).text());
     }
 
-    private List<SiteGraph.Triangles> ask(long number, long epoch, Corners after, int limit) {
+    private List<GraphCalls.Triangles> ask(long number, long epoch, Corners after, int limit) {
         int home = state.homes().of(number);
-        return gather.inCurrentLayout(layout -> {
-            Plan plan = layout.plan();
-            IntStream owners = IntStream.range(0, plan.regions())
-                    .flatMap(a -> IntStream.rangeClosed(0, a).map(b -> plan.owner(home, a, b)));
-            return graphs.ask(
-                    layout,
-                    owners,
-                    SiteGraph.TRIANGLES,
-                    duty -> new SiteGraph.ListTriangles(duty, epoch, number, after, limit));
-        });
+        Plan plan = state.record().layout().plan();
+        List<Integer> owners = IntStream.range(0, plan.regions())
+                .flatMap(a -> IntStream.rangeClosed(0, a).map(b -> plan.owner(home, a, b)))
+                .distinct()
+                .boxed()
+                .toList();
+        return fanOut.each(
+                owners, duty -> graphs.triangles(new GraphCalls.ListTriangles(duty, epoch, number, after, limit)));
     }
 }

@@ -24,7 +24,7 @@ final class Watermarks {
         this.local = new LocalProgress(platform, state);
     }
 
-    /** Fails with NO_QUORUM or WATERMARK_BEHIND. */
+    /** Fails with NO_QUORUM or WATERMARK_BEHIND, or as {@link #requireAgreement} does. */
     Mark resolve(Moment moment) {
         Settings settings = state.record().settings();
         long needed = neededEpoch(moment);
@@ -32,6 +32,7 @@ final class Watermarks {
         long watermark = moment.at() != null && state.progress().watermark() >= needed
                 ? needed
                 : await(moment, needed).watermark();
+        requireAgreement();
         if (watermark < needed) {
             throw new TercetException(
                     ErrorCode.WATERMARK_BEHIND,
@@ -57,12 +58,11 @@ final class Watermarks {
     }
 
     /** Fails with NOT_READY while the tallies disagree. */
-    Layout layout() {
+    void requireAgreement() {
         if (state.progress().disputed()) {
             throw new TercetException(
                     ErrorCode.NOT_READY, "the tallies disagree, so nothing is answered; see `tercet status`");
         }
-        return state.record().layout();
     }
 
     private Progress await(Moment moment, long epoch) {

@@ -1,5 +1,7 @@
 package dev.tercet.query;
 
+import dev.tercet.reads.GraphCalls;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -149,8 +151,8 @@ class AnswererTest {
 
     @Test
     void aSiteThatIsTooBusyIsNotReportedAsLost() {
-        rig.serveGraph(0, _ -> new SiteGraph.EdgeList(List.of()));
-        rig.serveGraph(1, _ -> new SiteGraph.EdgeList(List.of()));
+        rig.serveGraph(0, _ -> new GraphCalls.EdgeList(List.of()));
+        rig.serveGraph(1, _ -> new GraphCalls.EdgeList(List.of()));
         rig.serveGraph(2, _ -> {
             throw new TercetException(ErrorCode.BUFFERS_FULL, "too many listings are under way");
         });

@@ -1,5 +1,7 @@
 package dev.tercet.query;
 
+import dev.tercet.reads.GraphCalls;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Answers;
@@ -10,7 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class DenseGroupsTest {
-    private final List<SiteGraph.Edge> edges = new ArrayList<>();
+    private final List<GraphCalls.Edge> edges = new ArrayList<>();
     private final long[] contacts = LongStream.generate(() -> 20).limit(40).toArray();
 
     @Test
@@ -59,7 +61,7 @@ class DenseGroupsTest {
     }
 
     private void link(boolean recent, long number, long... smaller) {
-        Arrays.stream(smaller).forEach(other -> edges.add(new SiteGraph.Edge(other, number, recent)));
+        Arrays.stream(smaller).forEach(other -> edges.add(new GraphCalls.Edge(other, number, recent)));
     }
 
     private List<Answers.Ring> rings() {

@@ -1,5 +1,7 @@
 package dev.tercet.query;
 
+import dev.tercet.reads.GraphCalls;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Answers;
@@ -96,9 +98,9 @@ final class Rig implements AutoCloseable {
     }
 
     /** Makes a site's nodes answer searches of its graph in this way. */
-    void serveGraph(int site, Function<SiteGraph.ListEdges, SiteGraph.EdgeList> handler) {
+    void serveGraph(int site, Function<GraphCalls.ListEdges, GraphCalls.EdgeList> handler) {
         world.machines(site)
-                .forEach(machine -> memberships.get(machine.name()).network().serve(SiteGraph.EDGES, handler));
+                .forEach(machine -> memberships.get(machine.name()).network().serve(GraphCalls.EDGES, handler));
     }
 
     <T> T ask(String node, Function<Answers, T> question) {

@@ -11,8 +11,8 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
- * Verifies and thins the {@link GlobalHistory}, and fills its gaps from other tallies. Every tally of every site has
- * the same history, so any of them can help. This is also how a rebuilt tally gets its history.
+ * Verifies and thins the {@link GlobalHistory}, and fills its gaps from other tallies. All that keep it have
+ * the same, so any of them can help. This is also how a rebuilt tally gets its history.
  */
 final class HistoryScrub {
     /** What opening a small file costs the disk, in bytes that could have been read in that time. */

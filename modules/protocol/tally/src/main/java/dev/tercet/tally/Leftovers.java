@@ -1,5 +1,7 @@
 package dev.tercet.tally;
 
+import dev.tercet.platform.Mutex;
+
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;

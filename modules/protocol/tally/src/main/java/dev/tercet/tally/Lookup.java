@@ -47,6 +47,9 @@ final class Lookup {
     List<Counts> global(List<Long> epochs) {
         Span span = store.log().span();
         long historyEnd = span.historyEnd(origin);
+        if (epochs.getFirst() < historyEnd && !store.identity().keepsGlobalHistory()) {
+            throw new TercetException(ErrorCode.NOT_READY, "this tally keeps only the recent global counts");
+        }
         Supplier<List<Counts>> find = () -> epochs.stream()
                 .map(epoch -> epoch >= historyEnd
                         ? span.entryAt(epoch).global()

@@ -202,7 +202,9 @@ final class Session {
 
     private void scrub(LongConsumer throttle) {
         tableScrub.run(throttle, scrubbed::damaged);
-        historyScrub.run(throttle, scrubbed::damaged);
+        if (identity.keepsGlobalHistory()) {
+            historyScrub.run(throttle, scrubbed::damaged);
+        }
     }
 
     private void slideWindows() {

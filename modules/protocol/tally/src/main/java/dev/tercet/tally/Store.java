@@ -1,5 +1,7 @@
 package dev.tercet.tally;
 
+import dev.tercet.platform.Mutex;
+
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
@@ -268,7 +270,7 @@ final class Store implements AutoCloseable {
             long until = span.after(expired.getLast().epoch()).historyEnd(identity.origin());
             // Recovery learns the floor from the first entry that remains, so that one must be durable.
             log.sync();
-            changeHistory(history -> history.add(span.intervals(identity.origin(), until), retention));
+            addToHistory(span, until, retention);
             log.dropOldest(expired);
         }
         table.forgetThrough(log.span().floor());
@@ -278,7 +280,13 @@ final class Store implements AutoCloseable {
     void saveGlobalCounts(Retention retention) {
         Span span = log.span();
         if (!span.all().isEmpty()) {
-            changeHistory(history -> history.add(span.intervals(identity.origin(), span.lastEpoch() + 1), retention));
+            addToHistory(span, span.lastEpoch() + 1, retention);
+        }
+    }
+
+    private void addToHistory(Span span, long until, Retention retention) {
+        if (identity.keepsGlobalHistory()) {
+            changeHistory(history -> history.add(span.intervals(identity.origin(), until), retention));
         }
     }
 

@@ -39,7 +39,7 @@ public final class TallyCalls {
 
     public record Surges(List<List<Rank>> byEpoch) {}
 
-    /** For the subscribers from an id of a shard on. Both replicas give a subscriber the same id. */
+    /** For the subscribers from an id of a shard on. All replicas give a subscriber the same id. */
     public record AskScan(Part part, long epoch, long shard, long id, int limit) {}
 
     /**

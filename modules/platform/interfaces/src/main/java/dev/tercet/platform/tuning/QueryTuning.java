@@ -17,9 +17,6 @@ public final class QueryTuning extends DerivedSection {
     /** Once T has stood still for this long, such queries stop polling and wait for gossip. */
     public final long watermarkStillMillis = deadlines.lateMillis / 3;
 
-    /** How long a query waits for gossip to bring the plan of the generation that now answers. */
-    public final long planWaitMillis = deadlines.lateMillis * 2 / 3;
-
     /** A second replica is asked when the first has taken this much longer than the round trip. */
     public final long hedgeDelayMillis = vary(100, 50, 150);
 
@@ -31,6 +28,30 @@ public final class QueryTuning extends DerivedSection {
 
     /** Listing triangles or edges may scan a log. The answer must still arrive while its T is fresh. */
     public final long graphTimeoutMillis = deadlines.freshMillis * 2 / 3;
+
+    /** Reading the graph is costly, so a second replica is asked only when the first is dead, or has taken this long. */
+    public final long graphSlowMillis = deadlines.lateMillis;
+
+    /** A search for triangles takes no further step after this long. Its page is then short, rather than late. */
+    public final long searchMillis = deadlines.lateMillis / 6;
+
+    /** So many of a subscriber's neighbours are read at once. Nearly everybody has fewer. */
+    public final int rowWindow = shrink(4_096, 24);
+
+    /** One step of a search for triangles intersects at most this many rows, and fetches none that is longer. */
+    public final int neighboursPerStep = shrink(1_024, 16);
+
+    /** A reader takes this many rows in one turn at a part's lock: one batch of reads from the disk. */
+    public final int rowsPerTurn = shrink(64, 5);
+
+    /** The same for the entries of long rows, which take a millisecond or two to unpack or look up. */
+    public final int entriesPerTurn = shrink(32_768, 48);
+
+    /** The changes of this many epochs are read at once. Readers who go further back share a scan. */
+    public final long shortScanEpochs = shrink(100L, 10L);
+
+    /** Further readers of a part are refused, so that a slow disk cannot fill the heap with them. */
+    public final int maxGraphReaders = 256;
 
     /** The first query about a long surge window reads all of that window's history from disk. */
     public final long surgesTimeoutMillis = 20_000;

@@ -1,21 +1,19 @@
-package dev.tercet.tally;
+package dev.tercet.platform;
 
-import dev.tercet.platform.Scheduler;
-import dev.tercet.platform.Signal;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Supplier;
 
 /** Lets one task at a time do work that waits, such as a write to a file. Tasks are served in the order they came. */
-final class Mutex {
+public final class Mutex {
     private final Signal released;
     private final Deque<Object> queue = new ArrayDeque<>();
 
-    Mutex(Scheduler scheduler) {
+    public Mutex(Scheduler scheduler) {
         released = new Signal(scheduler);
     }
 
-    <T> T get(Supplier<T> work) {
+    public <T> T get(Supplier<T> work) {
         Object ticket = new Object();
         queue.add(ticket);
         try {
@@ -27,7 +25,7 @@ final class Mutex {
         }
     }
 
-    void run(Runnable work) {
+    public void run(Runnable work) {
         get(() -> {
             work.run();
             return true;

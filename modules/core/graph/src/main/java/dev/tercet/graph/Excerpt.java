@@ -1,0 +1,200 @@
+package dev.tercet.graph;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.NavigableSet;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
+
+/**
+ * A copy of a stretch of one shard's entries, which can be moved to another moment without the shard: {@link #flip}
+ * every change that lies in between, in any order. Taking it costs about what it holds, however long the rows are.
+ *
+ * <p>The stretch begins after a given place and goes {@link #through} one that is chosen to keep it near its limit.
+ */
+public final class Excerpt {
+    /** The row under this number lists the subscribers whose rows are sliced over all groups. */
+    public static final long HUBS = Hubs.LIST;
+
+    /** As a neighbour, the end of a row. */
+    public static final long END = Long.MAX_VALUE;
+
+    /** An excerpt of several rows reads the keys of this many pages. */
+    private static final int KEY_PAGES = 32;
+
+    /** An entry, or a place among the entries. */
+    public record Place(long key, long neighbour) implements Comparable<Place> {
+        @Override
+        public int compareTo(Place other) {
+            return key != other.key ? Long.compare(key, other.key) : Long.compare(neighbour, other.neighbour);
+        }
+    }
+
+    public interface Visitor {
+        void entry(long key, long neighbour);
+    }
+
+    private final Place after;
+    private final long @Nullable [] candidates;
+    private final int limit;
+    private final Entries taken = new Entries();
+    private final NavigableSet<Place> flipped = new TreeSet<>();
+    private Place through;
+
+    private Excerpt(Place after, long @Nullable [] candidates, int limit) {
+        this.after = after;
+        this.candidates = candidates;
+        this.limit = limit;
+        this.through = new Place(after.key, END);
+    }
+
+    /** Asks the cache for the start of a row, so that the reads of several rows form a batch. */
+    public static void want(Shard shard, long key, long after) {
+        LongList first = new LongList(1);
+        first.add(after + 1);
+        shard.stored().want(key, shard.stored().pageBefore(key), first, 0, 1);
+    }
+
+    /** The next neighbours in one row. */
+    public static Excerpt ofRow(Shard shard, Place after, int limit) {
+        Excerpt excerpt = new Excerpt(after, null, limit);
+        excerpt.takeRow(shard, after, limit);
+        return excerpt;
+    }
+
+    /** Those of the ascending candidates that are in the rest of one row. */
+    public static Excerpt among(Shard shard, Place after, long[] candidates) {
+        Excerpt excerpt = new Excerpt(after, candidates, Integer.MAX_VALUE);
+        int first = LongList.lowerBound(candidates, 0, candidates.length, after.neighbour + 1);
+        // Whichever of the two lists is shorter is looked up in the other.
+        excerpt.takeRow(shard, after, Math.max(1, candidates.length - first));
+        if (excerpt.through.neighbour != END) {
+            int rest = LongList.lowerBound(candidates, first, candidates.length, excerpt.through.neighbour + 1);
+            excerpt.probe(shard, candidates, rest);
+        }
+        return excerpt;
+    }
+
+    /** The next entries, across rows. */
+    public static Excerpt ofRows(Shard shard, Place after, int limit) {
+        Excerpt excerpt = new Excerpt(after, null, limit);
+        long firstKey = after.neighbour == END ? after.key + 1 : after.key;
+        LongList keys = new LongList();
+        long lastKey = shard.stored().appendKeys(firstKey, KEY_PAGES, keys);
+        lastKey = shard.frozen().appendKeys(firstKey, lastKey, limit, keys);
+        lastKey = shard.active().appendKeys(firstKey, lastKey, limit, keys);
+        for (long key : Arrays.stream(keys.toArray()).sorted().distinct().toArray()) {
+            if (key <= lastKey) {
+                excerpt.takeRow(shard, key == after.key ? after : new Place(key, 0), limit - excerpt.taken.size());
+                if (excerpt.through.neighbour != END || excerpt.taken.size() >= limit) {
+                    return excerpt;
+                }
+            }
+        }
+        excerpt.through = new Place(lastKey, END);
+        return excerpt;
+    }
+
+    /** Flips may move it closer. Its neighbour is {@link #END} after a whole row, and its key too after a whole shard. */
+    public Place through() {
+        return through;
+    }
+
+    /** @param changes of the same shard */
+    public void flip(Changes changes) {
+        forEachIn(changes, (key, neighbour) -> {
+            Place place = new Place(key, neighbour);
+            if (!flipped.remove(place) && flipped.add(place) && flipped.size() > limit) {
+                // A row may have lost millions of entries since, and they must not all be held at once.
+                flipped.removeLast();
+                through = flipped.last();
+            }
+        });
+    }
+
+    /** Visits those of the changed entries that lie in this excerpt's stretch. */
+    public void forEachIn(Changes changes, Visitor visitor) {
+        Entries entries = changes.entries();
+        int from = LongList.lowerBound(entries.keys.values, 0, entries.size(), after.key);
+        int rowEnd = entries.rowStart(from, after.key + 1);
+        int first = after.neighbour == END
+                ? rowEnd
+                : LongList.lowerBound(entries.neighbours.values, from, rowEnd, after.neighbour + 1);
+        for (int i = first; i < entries.size() && !isPast(entries.key(i), entries.neighbour(i), through); i++) {
+            if (isWanted(entries.neighbour(i))) {
+                visitor.entry(entries.key(i), entries.neighbour(i));
+            }
+        }
+    }
+
+    /** Visits the entries as they stand after the flips, in order. */
+    public void forEach(Visitor visitor) {
+        Deque<Place> flips = new ArrayDeque<>(flipped);
+        for (int i = 0; i < taken.size() && !isPast(taken.key(i), taken.neighbour(i), through); i++) {
+            while (!flips.isEmpty() && isPast(taken.key(i), taken.neighbour(i), flips.getFirst())) {
+                visitor.entry(flips.getFirst().key, flips.removeFirst().neighbour);
+            }
+            Place next = flips.peekFirst();
+            if (next != null && next.key == taken.key(i) && next.neighbour == taken.neighbour(i)) {
+                flips.removeFirst();
+            } else {
+                visitor.entry(taken.key(i), taken.neighbour(i));
+            }
+        }
+        flips.forEach(place -> visitor.entry(place.key, place.neighbour));
+    }
+
+    public long[] neighbours() {
+        LongList neighbours = new LongList();
+        forEach((_, neighbour) -> neighbours.add(neighbour));
+        return neighbours.toArray();
+    }
+
+    private void takeRow(Shard shard, Place from, int most) {
+        LongList row = new LongList();
+        LongList scratch = new LongList();
+        long last = shard.stored().appendRange(from.key, from.neighbour, most, row);
+        shard.frozen().overlay(shard.frozen().find(from.key), row, scratch);
+        shard.active().overlay(shard.active().find(from.key), row, scratch);
+        int start = LongList.lowerBound(row.values, 0, row.size, from.neighbour + 1);
+        int end = last == END ? row.size : LongList.lowerBound(row.values, start, row.size, last + 1);
+        if (end - start > most) {
+            end = start + most;
+            last = row.values[end - 1];
+        }
+        for (int i = start; i < end; i++) {
+            if (isWanted(row.values[i])) {
+                taken.add(from.key, row.values[i]);
+            }
+        }
+        through = new Place(from.key, last);
+    }
+
+    private void probe(Shard shard, long[] numbers, int from) {
+        long key = after.key;
+        int before = shard.stored().pageBefore(key);
+        Probe probe = new Probe();
+        probe.numbers.addAll(numbers, from, numbers.length);
+        int size = probe.numbers.size;
+        probe.clearMarks();
+        shard.stored().want(key, before, probe.numbers, 0, size);
+        shard.stored().flip(key, before, probe, 0, size);
+        shard.frozen().search(shard.frozen().find(key), probe, 0, size);
+        shard.active().search(shard.active().find(key), probe, 0, size);
+        probe.finishSearches();
+        probe.keepMarked();
+        for (int i = 0; i < probe.numbers.size; i++) {
+            taken.add(key, probe.numbers.values[i]);
+        }
+        through = new Place(key, END);
+    }
+
+    private boolean isWanted(long neighbour) {
+        return candidates == null || Arrays.binarySearch(candidates, neighbour) >= 0;
+    }
+
+    private static boolean isPast(long key, long neighbour, Place place) {
+        return key > place.key || (key == place.key && neighbour > place.neighbour);
+    }
+}

@@ -1,0 +1,85 @@
+package dev.tercet.reads;
+
+import java.util.Arrays;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.graph.Excerpt;
+import dev.tercet.model.Homes;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Map;
+import dev.tercet.model.Plan;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+
+/**
+ * Finds the next contacts of some subscribers, as far as one duty is the one to count them. The duty holds other
+ * contacts too, so it may take several stretches of a row to find enough.
+ */
+final class ContactSearch {
+    private static final int MAX_GROWTH = 64;
+
+    /** One subscriber's contacts so far. */
+    private static final class Listing {
+        private final long number;
+        private final LongStream.Builder pairs = LongStream.builder();
+        private long after;
+        private int missing;
+
+        Listing(long number, long after, int missing) {
+            this.number = number;
+            this.after = after;
+            this.missing = missing;
+        }
+
+        boolean isOpen() {
+            return missing > 0 && after != Excerpt.END;
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final int rowWindow;
+    private final Homes homes;
+    private final Plan plan;
+    private final DutyRows rows;
+    private final GraphCalls.ListContacts ask;
+
+    ContactSearch(Platform platform, ClusterState state, DutyRows rows, GraphCalls.ListContacts ask) {
+        this.scheduler = platform.scheduler();
+        this.rowWindow = platform.tuning().query().rowWindow;
+        this.homes = state.homes();
+        this.plan = state.record().layout().plan();
+        this.rows = rows;
+        this.ask = ask;
+    }
+
+    GraphCalls.ContactLists run() {
+        List<Listing> all = Arrays.stream(ask.numbers())
+                .mapToObj(number -> new Listing(number, ask.after(), ask.limit()))
+                .toList();
+        List<Listing> open = all;
+        for (int growth = 1; !open.isEmpty(); growth = Math.min(MAX_GROWTH, 2 * growth)) {
+            List<Listing> asked = open;
+            List<Row> found = rows.next(
+                    asked.stream().mapToLong(listing -> listing.number).toArray(),
+                    asked.stream().mapToLong(listing -> listing.after).toArray(),
+                    growth * rowWindow);
+            scheduler.offload(() -> IntStream.range(0, asked.size()).forEach(i -> extend(asked.get(i), found.get(i))));
+            open = asked.stream().filter(Listing::isOpen).toList();
+        }
+        return new GraphCalls.ContactLists(
+                all.stream().map(listing -> listing.pairs.build().toArray()).toList());
+    }
+
+    private void extend(Listing listing, Row row) {
+        int home = homes.of(listing.number);
+        Map<Long, Long> arrivals = row.arrivalByNeighbour();
+        for (long contact : row.neighbours()) {
+            if (listing.missing > 0 && plan.contactCounter(home, homes.of(contact)) == ask.duty()) {
+                listing.pairs.add(contact).add(arrivals.getOrDefault(contact, 0L));
+                listing.missing--;
+            }
+        }
+        listing.after = row.through();
+    }
+}

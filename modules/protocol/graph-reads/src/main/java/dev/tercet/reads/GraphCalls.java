@@ -1,0 +1,60 @@
+package dev.tercet.reads;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.tercet.model.Part;
+import dev.tercet.platform.Rpc;
+
+/** What a duty's graph can be asked, exactly at an epoch. A node near the duty's replicas puts each answer together. */
+public final class GraphCalls {
+    /** Stands for the triangle of these two and the subscriber asked about, or for a place in the list of them. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    public record Corners(long low, long high) implements Comparable<Corners> {
+        public static final Corners START = new Corners(0, Long.MAX_VALUE);
+        public static final Corners END = new Corners(Long.MAX_VALUE, Long.MAX_VALUE);
+
+        @Override
+        public int compareTo(Corners other) {
+            return low != other.low ? Long.compare(low, other.low) : Long.compare(high, other.high);
+        }
+    }
+
+    public record ListTriangles(int duty, long epoch, long number, Corners after, int limit) {}
+
+    /** All the triangles that the duty owns after the place asked for and up to {@code through}, in order. */
+    public record Triangles(List<Corners> triangles, Corners through) {}
+
+    /** @param numbers ascending */
+    public record ListEdges(int duty, long since, long epoch, long[] numbers) {}
+
+    /** @param recent it arrived after {@code since} */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    public record Edge(long low, long high, boolean recent) {}
+
+    /** The edges among the numbers that the duty is the one to count. */
+    public record EdgeList(List<Edge> edges) {}
+
+    public record ListContacts(int duty, long since, long epoch, long[] numbers, long after, int limit) {}
+
+    /**
+     * For each number, the first contacts that the duty is the one to count. Each is followed by the epoch in which it
+     * arrived, or by 0 if that is not after {@code since}.
+     */
+    public record ContactLists(List<long[]> contacts) {}
+
+    /** For the edges that the duty is the one to count, after a place in one of the part's shards. */
+    public record ScanEdges(Part part, long epoch, int shard, long key, long neighbour, int limit) {}
+
+    /** @param next the shard, counted within the part, the key and the neighbour to go on from; null at the end */
+    public record ScannedEdges(long[] ends, long @Nullable [] next) {}
+
+    public static final Rpc<ListTriangles, Triangles> TRIANGLES =
+            new Rpc<>("duty.triangles", ListTriangles.class, Triangles.class);
+    public static final Rpc<ListEdges, EdgeList> EDGES = new Rpc<>("duty.edges", ListEdges.class, EdgeList.class);
+    public static final Rpc<ListContacts, ContactLists> CONTACTS =
+            new Rpc<>("duty.contacts", ListContacts.class, ContactLists.class);
+    public static final Rpc<ScanEdges, ScannedEdges> SCAN = new Rpc<>("graph.scan", ScanEdges.class, ScannedEdges.class);
+
+    private GraphCalls() {}
+}

@@ -1,0 +1,66 @@
+package dev.tercet.reads;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.graph.Grouping;
+import dev.tercet.cluster.Hedge;
+import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Nearest;
+import dev.tercet.model.Part;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.QueryTuning;
+import dev.tercet.platform.Rpc;
+import dev.tercet.graph.Sharding;
+
+/** Sends {@link GraphCalls} to the nearest replicas that have reached the epoch. */
+public final class GraphClient {
+    private final ClusterState state;
+    private final Hedge hedge;
+    private final Nearest nearest;
+    private final Hedge.Patience withPart;
+    private final Hedge.Patience withDuty;
+
+    public GraphClient(Platform platform, Membership membership) {
+        QueryTuning tuning = platform.tuning().query();
+        this.state = membership.state();
+        this.hedge = new Hedge(platform, membership);
+        this.nearest = new Nearest(platform, membership);
+        this.withPart = new Hedge.Patience(tuning.graphSlowMillis, tuning.graphTimeoutMillis);
+        this.withDuty = new Hedge.Patience(2 * tuning.graphSlowMillis, tuning.graphTimeoutMillis);
+    }
+
+    public GraphCalls.Triangles triangles(GraphCalls.ListTriangles ask) {
+        return askDuty(ask.duty(), ask.number(), ask.epoch(), GraphCalls.TRIANGLES, ask);
+    }
+
+    /** There must be at least one number. */
+    public GraphCalls.EdgeList edges(GraphCalls.ListEdges ask) {
+        return askDuty(ask.duty(), ask.numbers()[0], ask.epoch(), GraphCalls.EDGES, ask);
+    }
+
+    /** There must be at least one number. */
+    public GraphCalls.ContactLists contacts(GraphCalls.ListContacts ask) {
+        return askDuty(ask.duty(), ask.numbers()[0], ask.epoch(), GraphCalls.CONTACTS, ask);
+    }
+
+    public GraphCalls.ScannedEdges scan(GraphCalls.ScanEdges ask) {
+        return hedge.call(nearest.graphs(ask.part(), ask.epoch()), GraphCalls.SCAN, _ -> ask, withPart);
+    }
+
+    RowQuestion.Reply rows(Part part, RowQuestion question) {
+        var ask = new RowQuestion.Ask(part, question);
+        return hedge.call(nearest.graphs(part, question.epoch()), RowQuestion.RPC, _ -> ask, withPart);
+    }
+
+    Grouping grouping() {
+        ClusterRecord record = state.record();
+        int parts = record.layout().parts();
+        return Grouping.ofParts(
+                new Sharding(record.seed(), parts * record.settings().shardsPerPart()), parts);
+    }
+
+    /** The node that has a subscriber's row leads the search, so that the rest stays within its site. */
+    private <Q, R> R askDuty(int duty, long number, long epoch, Rpc<Q, R> rpc, Q ask) {
+        return hedge.call(nearest.graphs(new Part(duty, grouping().groupOf(number)), epoch), rpc, _ -> ask, withDuty);
+    }
+}

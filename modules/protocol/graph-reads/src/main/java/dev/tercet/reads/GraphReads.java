@@ -1,0 +1,81 @@
+package dev.tercet.reads;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.tercet.cluster.ClusterState;
+import java.util.function.Function;
+import java.util.HashMap;
+import dev.tercet.model.Homes;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import dev.tercet.cluster.Membership;
+import dev.tercet.platform.Network;
+import dev.tercet.model.Part;
+import dev.tercet.store.PartStore;
+import dev.tercet.model.Plan;
+import dev.tercet.platform.Platform;
+
+/** Serves {@link GraphCalls} on one node: for a whole duty by asking its parts, and for a part from the replica here. */
+public final class GraphReads {
+    private final Platform platform;
+    private final ClusterState state;
+    private final Network network;
+    private final GraphClient client;
+    private final Function<Part, PartStore> stores;
+    private final Map<Part, PartReader> readers = new HashMap<>();
+
+    /** @param stores fails with NOT_READY for a part that is not running here */
+    public GraphReads(Platform platform, Membership membership, Function<Part, PartStore> stores) {
+        this.platform = platform;
+        this.state = membership.state();
+        this.network = membership.network();
+        this.client = new GraphClient(platform, membership);
+        this.stores = stores;
+    }
+
+    public void start() {
+        network.serve(RowQuestion.RPC, ask -> reader(ask.part()).rows(ask.question()));
+        network.serve(GraphCalls.SCAN, ask -> reader(ask.part()).edges(ask));
+        network.serve(GraphCalls.TRIANGLES, this::triangles);
+        network.serve(GraphCalls.EDGES, this::edges);
+        network.serve(GraphCalls.CONTACTS, this::contacts);
+    }
+
+    private GraphCalls.Triangles triangles(GraphCalls.ListTriangles ask) {
+        DutyRows rows = new DutyRows(platform, client, ask.duty(), ask.epoch(), ask.epoch());
+        return new TriangleSearch(platform, state, rows, ask).run();
+    }
+
+    private GraphCalls.EdgeList edges(GraphCalls.ListEdges ask) {
+        Plan plan = state.record().layout().plan();
+        Homes homes = state.homes();
+        long[] lows = Arrays.stream(ask.numbers())
+                .filter(low -> IntStream.range(0, plan.regions())
+                        .anyMatch(other -> plan.edgeCounter(homes.of(low), other) == ask.duty()))
+                .toArray();
+        List<Row> rows =
+                new DutyRows(platform, client, ask.duty(), ask.since(), ask.epoch()).among(lows, lows, ask.numbers());
+        return platform.scheduler().offload(() -> {
+            List<GraphCalls.Edge> edges = new ArrayList<>();
+            for (int i = 0; i < lows.length; i++) {
+                Map<Long, Long> arrivals = rows.get(i).arrivalByNeighbour();
+                for (long high : rows.get(i).neighbours()) {
+                    if (plan.edgeCounter(homes.of(lows[i]), homes.of(high)) == ask.duty()) {
+                        edges.add(new GraphCalls.Edge(lows[i], high, arrivals.containsKey(high)));
+                    }
+                }
+            }
+            return new GraphCalls.EdgeList(edges);
+        });
+    }
+
+    private GraphCalls.ContactLists contacts(GraphCalls.ListContacts ask) {
+        DutyRows rows = new DutyRows(platform, client, ask.duty(), ask.since(), ask.epoch());
+        return new ContactSearch(platform, state, rows, ask).run();
+    }
+
+    private PartReader reader(Part part) {
+        return readers.computeIfAbsent(part, _ -> new PartReader(platform, state, part, stores));
+    }
+}

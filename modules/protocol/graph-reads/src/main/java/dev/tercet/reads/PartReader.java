@@ -1,0 +1,116 @@
+package dev.tercet.reads;
+
+import java.util.ArrayList;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.graph.Excerpt;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.List;
+import dev.tercet.platform.Mutex;
+import dev.tercet.model.Part;
+import dev.tercet.store.PartStore;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.QueryTuning;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.tally.Shard;
+import dev.tercet.model.TercetException;
+
+/**
+ * Reads one replica of a part at an epoch. It takes {@link Excerpt}s while the shards are locked, and moves them to the
+ * epoch afterwards. Each turn at the lock is short, and only one reader at a time waits for it, so a leader is held up
+ * for no longer than one turn.
+ */
+final class PartReader {
+    private final Scheduler scheduler;
+    private final QueryTuning tuning;
+    private final long pollMillis;
+    private final Counters counters;
+    private final ClusterState state;
+    private final Part part;
+    private final Function<Part, PartStore> stores;
+    private final Mutex turns;
+    private final LogScans scans;
+    private int readers;
+
+    PartReader(Platform platform, ClusterState state, Part part, Function<Part, PartStore> stores) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().query();
+        this.pollMillis = platform.tuning().deadlines().pollMillis;
+        this.counters = platform.counters();
+        this.state = state;
+        this.part = part;
+        this.stores = stores;
+        this.turns = new Mutex(scheduler);
+        this.scans = new LogScans(platform);
+    }
+
+    RowQuestion.Reply rows(RowQuestion question) {
+        long epoch = Math.max(question.epoch(), state.record().firstEpoch());
+        long since = Math.clamp(question.since(), state.record().firstEpoch(), epoch);
+        return admit(epoch, store -> {
+            RowReads reads = new RowReads(store.grouping(), part.index(), question, since, epoch);
+            List<Visit> visits = new ArrayList<>();
+            for (int first = 0; first < question.numbers().length; first += tuning.rowsPerTurn) {
+                int from = first;
+                int to = Math.min(question.numbers().length, from + tuning.rowsPerTurn);
+                visits.addAll(take(store, shards -> reads.take(shards, from, to)));
+            }
+            scans.show(store, visits);
+            return scheduler.offload(reads::reply);
+        });
+    }
+
+    GraphCalls.ScannedEdges edges(GraphCalls.ScanEdges ask) {
+        long epoch = Math.max(ask.epoch(), state.record().firstEpoch());
+        return admit(epoch, store -> {
+            EdgeReads reads = new EdgeReads(
+                    store.grouping(), state.homes(), state.record().layout().plan(), ask, epoch);
+            List<Visit> visits = new ArrayList<>();
+            while (reads.wantsMore()) {
+                visits.addAll(take(store, shards -> List.of(reads.take(shards, tuning.entriesPerTurn))));
+            }
+            scans.show(store, visits);
+            return scheduler.offload(reads::reply);
+        });
+    }
+
+    private List<Visit> take(PartStore store, Function<IntFunction<Shard>, List<Visit>> work) {
+        PartStore.Reading<List<Visit>> reading = turns.get(() -> store.read(work));
+        if (reading.staged().isEmpty()) {
+            reading.value().forEach(visit -> visit.takenAt(reading));
+        } else {
+            scheduler.offload(() -> reading.value().forEach(visit -> visit.takenAt(reading)));
+        }
+        return reading.value();
+    }
+
+    private <T> T admit(long epoch, Function<PartStore, T> work) {
+        if (readers >= tuning.maxGraphReaders) {
+            counters.increment(Counter.GRAPH_READS_REFUSED);
+            throw new TercetException(ErrorCode.OVERLOADED, state.self() + " has too many listings under way");
+        }
+        readers++;
+        try {
+            return work.apply(storeAt(epoch));
+        } finally {
+            readers--;
+        }
+    }
+
+    /** A follower is often an epoch or two behind T, and is waited for. */
+    private PartStore storeAt(long epoch) {
+        PartStore store = stores.apply(part);
+        long startMillis = scheduler.monotonicMillis();
+        while (store.logged() < epoch) {
+            if (epoch - store.logged() > state.record().epochs(tuning.replicaBehindMillis)
+                    || scheduler.monotonicMillis() - startMillis >= tuning.replicaBehindMillis) {
+                throw new TercetException(ErrorCode.NOT_READY, "the graph on " + state.self() + " is catching up");
+            }
+            scheduler.sleep(pollMillis);
+        }
+        return store;
+    }
+}

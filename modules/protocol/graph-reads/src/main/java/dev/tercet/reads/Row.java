@@ -1,0 +1,45 @@
+package dev.tercet.reads;
+
+import java.util.Arrays;
+import dev.tercet.graph.Excerpt;
+import java.util.HashMap;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A stretch of a subscriber's row.
+ *
+ * @param neighbours ascending: all that were asked for, up to and including {@code through}
+ * @param arrivals pairs of a neighbour and an epoch in which it arrived. Some may have departed since, or be listed twice.
+ */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+record Row(long[] neighbours, long through, long[] arrivals) {
+    /** Joins the slices of a hub's row, as far as all of them reach. */
+    static Row join(List<Row> slices) {
+        long through = slices.stream().mapToLong(Row::through).min().orElseThrow();
+        return new Row(
+                slices.stream()
+                        .flatMapToLong(slice -> Arrays.stream(slice.neighbours))
+                        .filter(neighbour -> neighbour <= through)
+                        .sorted()
+                        .toArray(),
+                through,
+                slices.stream()
+                        .flatMapToLong(slice -> Arrays.stream(slice.arrivals))
+                        .toArray());
+    }
+
+    boolean reachesEnd() {
+        return through == Excerpt.END;
+    }
+
+    /** The epoch of each neighbour's latest arrival, if that was asked for. */
+    Map<Long, Long> arrivalByNeighbour() {
+        Map<Long, Long> latest = new HashMap<>();
+        for (int i = 0; i < arrivals.length; i += 2) {
+            latest.merge(arrivals[i], arrivals[i + 1], Math::max);
+        }
+        return latest;
+    }
+}

@@ -1,0 +1,84 @@
+package dev.tercet.reads;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.tercet.graph.Changes;
+import dev.tercet.graph.Excerpt;
+import dev.tercet.graph.Grouping;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.Set;
+import dev.tercet.tally.Shard;
+
+/** The excerpts that answer one {@link RowQuestion} at one part. */
+final class RowReads {
+    private static final Predicate<Changes> ARRIVAL =
+            changes -> !changes.isMove() && !changes.half().departures();
+
+    private final Grouping grouping;
+    private final int group;
+    private final RowQuestion question;
+    private final long since;
+    private final long epoch;
+    private final List<Visit> rows = new ArrayList<>();
+    private @Nullable Visit hubs;
+
+    RowReads(Grouping grouping, int group, RowQuestion question, long since, long epoch) {
+        this.grouping = grouping;
+        this.group = group;
+        this.question = question;
+        this.since = since;
+        this.epoch = epoch;
+    }
+
+    /** Takes the rows of the next range of subscribers, and with the first of them the list of hubs. */
+    List<Visit> take(IntFunction<Shard> shards, int from, int to) {
+        for (int i = from; i < to; i++) {
+            Excerpt.Place after = placeOf(i);
+            Excerpt.want(shards.apply(shardOf(i)), after.key(), after.neighbour());
+        }
+        long[] candidates = question.candidates();
+        for (int i = from; i < to; i++) {
+            Shard shard = shards.apply(shardOf(i));
+            Excerpt excerpt = candidates == null
+                    ? Excerpt.ofRow(shard, placeOf(i), question.limit())
+                    : Excerpt.among(shard, placeOf(i), candidates);
+            rows.add(new Visit(shardOf(i), excerpt, since, epoch, ARRIVAL));
+        }
+        List<Visit> taken = new ArrayList<>(rows.subList(from, to));
+        if (hubs == null) {
+            int shard = grouping.shardOf(Excerpt.HUBS, group);
+            Excerpt.Place start = new Excerpt.Place(grouping.sharding().key(Excerpt.HUBS), 0);
+            Excerpt list = Excerpt.ofRow(shards.apply(shard), start, Integer.MAX_VALUE);
+            hubs = new Visit(shard, list, since, epoch, _ -> true);
+            taken.add(hubs);
+        }
+        return taken;
+    }
+
+    /** An edge's arrival is logged where its entry lay then, so a former hub's dates are spread over all parts too. */
+    RowQuestion.Reply reply() {
+        Row list = Objects.requireNonNull(hubs).row();
+        Set<Long> turned = list.arrivalByNeighbour().keySet();
+        long[] numbers = question.numbers();
+        return new RowQuestion.Reply(
+                rows.stream().map(Visit::row).toList(),
+                IntStream.range(0, numbers.length)
+                        .filter(i ->
+                                Arrays.binarySearch(list.neighbours(), numbers[i]) >= 0 || turned.contains(numbers[i]))
+                        .toArray());
+    }
+
+    private int shardOf(int index) {
+        return grouping.shardOf(question.numbers()[index], group);
+    }
+
+    private Excerpt.Place placeOf(int index) {
+        return new Excerpt.Place(
+                grouping.sharding().key(question.numbers()[index]), question.afters()[index]);
+    }
+}

@@ -1,0 +1,104 @@
+package dev.tercet.query;
+
+import java.util.Arrays;
+import dev.tercet.cluster.ClusterState;
+import java.util.stream.Collectors;
+import dev.tercet.tally.Counts;
+import dev.tercet.cluster.FanOut;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import dev.tercet.cluster.Membership;
+import dev.tercet.model.Part;
+import dev.tercet.platform.Platform;
+import dev.tercet.tally.Rank;
+import dev.tercet.platform.Rpc;
+import java.util.stream.Stream;
+import dev.tercet.tally.TallyCalls;
+
+import dev.tercet.tally.TallyCalls.Epochs;
+
+/**
+ * Asks several tallies of one duty at once. The question goes to a node that has one of them, which asks the rest within
+ * its own site and merges their replies. So it crosses the WAN once, however many parts there are.
+ */
+final class DutyTallies {
+    record AskSubscribers(Epochs epochs, List<Long> numbers) {}
+
+    record AskSurges(int duty, Epochs epochs, long length, int limit) {}
+
+    static final Rpc<AskSubscribers, TallyCalls.Subscribers> SUBSCRIBERS =
+            new Rpc<>("duty.subscribers", AskSubscribers.class, TallyCalls.Subscribers.class);
+    static final Rpc<AskSurges, TallyCalls.Surges> SURGES =
+            new Rpc<>("duty.surges", AskSurges.class, TallyCalls.Surges.class);
+
+    private final ClusterState state;
+    private final TallyClient tallies;
+    private final FanOut fanOut;
+
+    DutyTallies(Platform platform, Membership membership, TallyClient tallies) {
+        this.state = membership.state();
+        this.tallies = tallies;
+        this.fanOut = new FanOut(platform);
+        membership.network().serve(SUBSCRIBERS, this::gatherSubscribers);
+        membership.network().serve(SURGES, this::gatherSurges);
+    }
+
+    /**
+     * By epoch, then by number.
+     *
+     * @param numbers distinct, and all of one region
+     */
+    List<List<Counts>> subscribers(Epochs epochs, List<Long> numbers) {
+        Part first = tallyOf(numbers.getFirst());
+        return numbers.stream().map(this::tallyOf).allMatch(first::equals)
+                ? tallies.subscribers(first, epochs, numbers)
+                : tallies.lookUp(first, epochs, SUBSCRIBERS, new AskSubscribers(epochs, numbers))
+                        .byEpoch();
+    }
+
+    /** By epoch. */
+    List<List<Rank>> surges(int duty, Epochs epochs, long length, int limit) {
+        Part any = new Part(duty, Math.floorMod(state.self().hashCode(), state.record().layout().parts()));
+        return tallies.rank(any, epochs, SURGES, new AskSurges(duty, epochs, length, limit))
+                .byEpoch();
+    }
+
+    private TallyCalls.Subscribers gatherSubscribers(AskSubscribers ask) {
+        Map<Part, List<Long>> byPart = ask.numbers.stream()
+                .collect(Collectors.groupingBy(this::tallyOf, LinkedHashMap::new, Collectors.toList()));
+        List<List<List<Counts>>> replies =
+                fanOut.each(byPart.entrySet(), part -> tallies.subscribers(part.getKey(), ask.epochs, part.getValue()));
+        List<Long> order = byPart.values().stream().flatMap(List::stream).toList();
+        Map<Long, Integer> places =
+                IntStream.range(0, order.size()).boxed().collect(Collectors.toMap(order::get, place -> place));
+        int[] wanted = ask.numbers.stream().mapToInt(places::get).toArray();
+        return new TallyCalls.Subscribers(joinByEpoch(replies)
+                .map(all -> Arrays.stream(wanted).mapToObj(all::get).toList())
+                .toList());
+    }
+
+    /** A subscriber has one tally, so the best of all are among the best of each. */
+    private TallyCalls.Surges gatherSurges(AskSurges ask) {
+        List<List<List<Rank>>> replies = fanOut.each(
+                state.record().layout().partsOf(ask.duty),
+                part -> tallies.surges(part, ask.epochs, ask.length, ask.limit));
+        return new TallyCalls.Surges(joinByEpoch(replies)
+                .map(all -> all.stream().sorted().limit(ask.limit).toList())
+                .toList());
+    }
+
+    /** For each epoch that all the replies have, their items one after another. */
+    private static <T> Stream<List<T>> joinByEpoch(List<List<List<T>>> replies) {
+        int epochs = replies.stream().mapToInt(List::size).min().orElseThrow();
+        return IntStream.range(0, epochs)
+                .mapToObj(epoch -> replies.stream()
+                        .flatMap(reply -> reply.get(epoch).stream())
+                        .toList());
+    }
+
+    private Part tallyOf(long number) {
+        return state.record().layout().tallyOf(number, state.homes(), state.record().seed());
+    }
+}
