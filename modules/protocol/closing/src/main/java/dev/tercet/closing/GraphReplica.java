@@ -76,7 +76,9 @@ final class GraphReplica implements HostedParts.Replica {
         scope.spawn("role of " + folder, this::keepChoosingRole);
         while (!creditFiles.isDamaged()) {
             try {
-                store.makeWhole();
+                if (!store.isWhole()) {
+                    store.makeWhole();
+                }
                 leadOrFollow();
             } catch (TercetException e) {
                 rest(e);
@@ -162,6 +164,12 @@ final class GraphReplica implements HostedParts.Replica {
             boolean leads = !elected.isEmpty() && elected.get(part.index()).equals(state.self());
             List<String> next = leads ? elected : List.of();
             if (!next.equals(team)) {
+                LOG.debug(
+                        "{} is {} at epoch {}, and {}",
+                        folder,
+                        reported,
+                        store.logged(),
+                        leads ? "leads with " + next : "follows");
                 team = next;
                 leader.stop();
             }
