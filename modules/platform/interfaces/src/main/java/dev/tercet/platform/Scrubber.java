@@ -110,6 +110,12 @@ public final class Scrubber {
          */
         public void damaged(String what) {
             noteDamage(what);
+            checkAgain(what);
+        }
+
+        /** Like {@link #damaged}, for data that is only incomplete. */
+        public void checkAgain(String why) {
+            problem = why;
             mustCheckAgain = true;
             reported.fire();
         }

@@ -178,6 +178,9 @@ final class GraphReplica implements HostedParts.Replica {
     }
 
     private State currentState() {
+        if (store.disagrees()) {
+            return State.DISAGREEING;
+        }
         if (!store.isWhole()) {
             return State.LOADING;
         }

@@ -69,7 +69,8 @@ public record Frontier(Peers peers, Layout layout) {
     }
 
     private boolean hasDisagreement() {
-        return hasDisagreement(all(peers::tallies).toList())
+        return all(peers::graphs).anyMatch(graph -> graph.state() == GraphReport.State.DISAGREEING)
+                || hasDisagreement(all(peers::tallies).toList())
                 || layout.allParts().stream()
                         .anyMatch(part -> hasDisagreement(
                                 peers.tallies(part).stream().map(From::report).toList()));

@@ -28,7 +28,9 @@ public record GraphReport(
         LOADING,
         /** It has every shard, but is too far behind to lead. */
         CATCHING_UP,
-        READY
+        READY,
+        /** Its entries differ from another replica's, which puts the whole cluster in dispute. */
+        DISAGREEING
     }
 
     public long applied() {

@@ -21,6 +21,13 @@ final class Calls {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record Pages(byte[] bytes) {}
 
+    /** Of all the part's entries at the end of the epoch. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    record Checksum(Part part, long epoch, long checksum) {}
+
+    /** The reply says whether the receiver's differs. */
+    static final Rpc<Checksum, Boolean> COMPARE = new Rpc<>("store.compare", Checksum.class, Boolean.class);
+
     static final Rpc<Part, Inventory> INVENTORY = new Rpc<>("store.inventory", Part.class, Inventory.class);
 
     static final Rpc<Epochs, Patch> PATCH = new Rpc<>("store.patch", Epochs.class, Patch.class);

@@ -8,8 +8,10 @@ import dev.tercet.feed.Gap;
 import dev.tercet.feed.LogRepair;
 import dev.tercet.feed.Patch;
 import dev.tercet.model.Sections;
+import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.StoreTuning;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,6 +20,8 @@ import java.util.function.Supplier;
 
 /** A replica's changes after {@link #start} and through {@link #through}: all on disk, and the newest in memory too. */
 final class ChangeLog implements FeedSource {
+    private static final String CUT = ".cut-";
+
     private final StoreTuning tuning;
     private final int chunkBytes;
     private final EpochLog log;
@@ -37,7 +41,33 @@ final class ChangeLog implements FeedSource {
                 .orElse(shape.origin());
         log = new EpochLog(platform, folder, start, (int) shape.hash());
         repair = new LogRepair(platform, log);
+        for (Patch rest = restSetAside(); rest.after() == log.through(); rest = restSetAside()) {
+            log.append(rest.chunk());
+        }
         recent = new EpochBuffer(platform, log.through());
+    }
+
+    /**
+     * Cuts a log that is not open. The files from the epoch on are only set aside, and the next opening takes back their
+     * records up to the first gap.
+     */
+    static void cut(Disk disk, String folder, long epoch) {
+        List<String> names = disk.list(folder);
+        List<Long> newestFirst = names.stream()
+                .filter(name -> name.matches("\\d{1,18}"))
+                .map(Long::valueOf)
+                .sorted(Comparator.reverseOrder())
+                .toList();
+        for (long start : newestFirst) {
+            int number = 1;
+            while (names.contains(start + CUT + number)) {
+                number++;
+            }
+            disk.rename(folder + "/" + start, folder + "/" + start + CUT + number);
+            if (start <= epoch) {
+                return;
+            }
+        }
     }
 
     long start() {
@@ -161,6 +191,10 @@ final class ChangeLog implements FeedSource {
     void trim(long epoch, long fileEpochs) {
         log.endFileBegunBefore(log.through() - fileEpochs);
         log.trim(epoch, () -> users == 0);
+    }
+
+    private Patch restSetAside() {
+        return repair.setAside().isEmpty() ? Patch.NONE : repair.patch(new Gap(log.through(), Long.MAX_VALUE));
     }
 
     private <T> T using(Supplier<T> work) {

@@ -34,7 +34,7 @@ final class FileCopy {
         this.target = target;
         this.identity = replica.shape.identity(target.shard(), target.epoch());
         this.own = Optional.of(replica.files.current(target.shard()))
-                .filter(file -> file.isOnDisk() && file.describe().matches(target));
+                .filter(file -> file.isSource() && file.describe().matches(target));
         this.sources = new ArrayList<>(sources);
     }
 

@@ -1,9 +1,9 @@
 package dev.tercet.store;
 
 import dev.tercet.feed.Patch;
-import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,36 +28,33 @@ final class Loader {
         this.replayer = new Replayer(replica, node);
     }
 
-    /** Returns when all shards stand at the end of the log. */
-    void run() {
+    /** Returns when all shards stand at the end of the log, or else with the epoch at which the log must first be cut. */
+    Optional<Long> run() {
         replica.markIncomplete();
         while (true) {
             try (LogFollower follower = new LogFollower(replica, node)) {
                 while (!load()) {
+                    Optional<Long> cut = replica.mender.placeToCut();
+                    if (cut.isPresent()) {
+                        return cut;
+                    }
                     copy(follower.next());
                 }
-                return;
+                return Optional.empty();
             } catch (Mismatch mismatch) {
+                replica.markWrong(replica.files.current(mismatch.shard), String.valueOf(mismatch.getMessage()));
                 replica.unload(mismatch.shard);
-                replica.markDamaged(replica.files.current(mismatch.shard), String.valueOf(mismatch.getMessage()));
             } catch (TercetException e) {
                 LOG.warn("{}: loading was interrupted: {}", replica.folder, e.getMessage());
-                if (e.code() == ErrorCode.CORRUPT) {
-                    replica.mender.wake();
-                }
+                replica.mender.wake();
             }
-            node.platform.scheduler().sleep(node.tuning.retryMillis);
+            node.platform.scheduler().sleep(node.tuning.interruptedMillis);
         }
     }
 
     private void copy(Patch patch) {
         if (patch.after() > log.through()) {
-            LOG.info(
-                    "{}: no replica has the epochs after {} any more, so it takes files",
-                    replica.folder,
-                    log.through());
-            log.skipTo(patch.after());
-            replica.mender.wake();
+            replica.skipTo(patch.after());
         } else if (patch.chunk().through() > log.through()) {
             log.append(patch.chunk());
         }
@@ -78,14 +75,19 @@ final class Loader {
             return List.copyOf(shards.all());
         });
         replayer.redo(moving, log.through());
-        boolean isWhole = shards.all().size() == replica.files.all().size()
-                && shards.all().stream().noneMatch(loaded -> loaded.file.isDamaged);
-        if (isWhole) {
+        if (isLoaded()) {
             node.memory.resizeCache(replica);
-        }
-        if (isWhole && shards.all().size() == replica.files.all().size()) {
-            replica.markWhole();
+            shards.locked(() -> {
+                if (isLoaded()) {
+                    replica.markWhole();
+                }
+            });
         }
         return replica.isWhole();
+    }
+
+    private boolean isLoaded() {
+        return shards.all().size() == replica.files.all().size()
+                && shards.all().stream().noneMatch(loaded -> loaded.file.isDamaged);
     }
 }

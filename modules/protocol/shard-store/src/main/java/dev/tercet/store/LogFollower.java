@@ -100,8 +100,8 @@ final class LogFollower implements AutoCloseable {
         long after = cursor;
         search = scope.async(() -> {
             Patch found = search(after);
-            if (found.equals(Patch.NONE)) {
-                scheduler.sleep(merge == null ? node.tuning.retryMillis : 0);
+            if (found.equals(Patch.NONE) && merge == null) {
+                scheduler.sleep(node.tuning.retryMillis);
             }
             // A feed that has moved on meanwhile has proved the search wrong.
             return after == cursor ? found : Patch.NONE;
@@ -110,10 +110,6 @@ final class LogFollower implements AutoCloseable {
 
     private Patch search(long after) {
         Gap rest = new Gap(after, Long.MAX_VALUE);
-        Patch own = replica.log.patch(rest);
-        if (own.fits(rest)) {
-            return own;
-        }
         boolean anyIsAhead = node.membership.peers().graphs(replica.shape.part()).stream()
                 .anyMatch(other -> other.report().logged() > after);
         if (!anyIsAhead) {

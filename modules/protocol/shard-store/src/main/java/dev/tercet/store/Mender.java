@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,7 @@ final class Mender {
     private final OtherReplicas others;
     private final Signal woken;
     private final Map<Integer, Long> missingBytes = new TreeMap<>();
+    private List<Gap> unfillable = List.of();
 
     Mender(Replica replica, Stores node) {
         this.replica = replica;
@@ -43,6 +45,19 @@ final class Mender {
 
     long missingBytes() {
         return missingBytes.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /**
+     * The epoch at which the log should be cut, if it has a gap that no replica can fill but the lanes still can. A power
+     * cut leaves such a gap when it keeps a later write and loses an earlier one.
+     */
+    Optional<Long> placeToCut() {
+        long archived = node.membership.state().progress().archived();
+        return log.gaps().stream()
+                .filter(gap -> unfillable.contains(gap) && gap.after() >= archived)
+                .map(Gap::after)
+                .filter(epoch -> files.all().stream().allMatch(file -> file.epoch <= epoch))
+                .findFirst();
     }
 
     /** Makes it look for work. Does not wait. */
@@ -73,23 +88,29 @@ final class Mender {
         return !replica.isCompleteOnDisk();
     }
 
-    /** A gap that no replica can fill is given up once neither a shard nor a rewind can need it. */
+    /** A gap that no replica can fill is given up once every shard has a later file. */
     private void mendLog() {
+        unfillable = List.of();
         if (log.gaps().isEmpty()) {
             return;
         }
-        replica.reportDamage("its change log has gaps: " + log.gaps());
+        List<Gap> known = log.gaps();
+        replica.reportDamage("its change log has gaps: " + known);
         log.fillGaps(gap -> {
             Patch own = log.patch(gap);
             return own.fits(gap) ? own : own.or(others.patch(gap));
         });
-        long unneeded =
-                Math.min(files.oldestEpoch(), node.membership.state().progress().archived());
+        if (log.gaps().isEmpty() || !node.membership.peers().isSettled()) {
+            return;
+        }
+        boolean allWereAsked = others.areAll(others.survey());
+        long archived = node.membership.state().progress().archived();
         for (Gap gap : log.gaps()) {
-            if (gap.through() <= unneeded) {
+            if (gap.through() <= files.oldestEpoch() && (allWereAsked || gap.through() <= archived)) {
                 log.forget(gap.through());
             }
         }
+        unfillable = log.gaps().stream().filter(known::contains).toList();
     }
 
     private void mendFiles() {
@@ -144,7 +165,8 @@ final class Mender {
                 return;
             }
         }
-        if (log.unbrokenAfter() == replica.shape.origin()
+        if (old.isOnDisk()
+                && log.unbrokenAfter() == replica.shape.origin()
                 && log.through()
                         >= Math.min(
                                 old.epoch, node.membership.state().progress().archived())) {
@@ -158,7 +180,7 @@ final class Mender {
     /** The files that would do, best first: the damaged one itself, since most of its pages are here, then the nearest. */
     private List<Inventory.File> targets(StoredFile old, List<Inventory> inventories) {
         List<Inventory.File> known = new ArrayList<>();
-        if (old.isOnDisk()) {
+        if (old.isSource()) {
             known.add(old.describe());
         }
         inventories.forEach(inventory -> inventory.file(old.shard).ifPresent(known::add));

@@ -56,6 +56,11 @@ final class OtherReplicas {
         return replies.stream().map(this::await).flatMap(Optional::stream).toList();
     }
 
+    /** Whether none is missing from the survey. */
+    boolean areAll(List<Inventory> surveyed) {
+        return surveyed.size() >= state.record().replicas(part).size() - 1;
+    }
+
     /** From the nearest replica that has the start of the gap. */
     Patch patch(Gap gap) {
         Patch best = Patch.NONE;

@@ -18,6 +18,7 @@ import dev.tercet.platform.Scope;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,6 +26,8 @@ import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One replica of a part's graph: a change log, a file for each shard, and in memory the difference between those files
@@ -37,6 +40,8 @@ public final class PartStore implements AutoCloseable {
     /** What was read while the shards stood at the end of {@code position}, with the staged changes on top. */
     public record Reading<T>(T value, long position, List<Changes> staged) {}
 
+    private static final Logger LOG = LoggerFactory.getLogger(PartStore.class);
+
     private final Stores node;
     private final Scheduler scheduler;
     private final PartShape shape;
@@ -45,6 +50,7 @@ public final class PartStore implements AutoCloseable {
     private final DiskPages pages;
     private @Nullable Replica opened;
     private @Nullable ShardGroup group;
+    private long mismatchedAt = -1;
 
     PartStore(Stores node, PartShape shape, Scope scope, String folder) {
         this.node = node;
@@ -67,6 +73,11 @@ public final class PartStore implements AutoCloseable {
         return opened != null && opened.isWhole();
     }
 
+    /** Whether its entries have lately been found to differ from another replica's. Nobody can tell which is right. */
+    public boolean disagrees() {
+        return opened != null && opened.comparer.disagrees();
+    }
+
     /** The log holds the epochs after this one. */
     public long start() {
         return opened == null ? shape.origin() : opened.log.start();
@@ -78,7 +89,9 @@ public final class PartStore implements AutoCloseable {
 
     /** The disk holds every shard through this epoch. It is 0 while any is missing or damaged. */
     public long durable() {
-        return opened != null && opened.isWhole() && opened.isCompleteOnDisk() ? opened.log.durable() : 0;
+        return opened != null && opened.isWhole() && opened.isCompleteOnDisk() && !disagrees()
+                ? opened.log.durable()
+                : 0;
     }
 
     /** The epoch at whose end the shards stand. It has a meaning only while the store is whole. */
@@ -108,11 +121,21 @@ public final class PartStore implements AutoCloseable {
 
     /** Returns when every shard is loaded and stands at the end of the log, however long the copies and repairs take. */
     public void makeWhole() {
-        if (opened == null) {
-            opened = new Replica(node, shape, scope, folder, pages);
-        }
         group = null;
-        new Loader(opened, node).run();
+        while (true) {
+            Replica replica = opened == null ? new Replica(node, shape, scope.child(), folder, pages) : opened;
+            opened = replica;
+            Optional<Long> cut = new Loader(replica, node).run();
+            if (cut.isEmpty()) {
+                return;
+            }
+            LOG.warn("{}: no replica has what follows epoch {}, so it will be computed again", folder, cut.get());
+            replica.scope.close();
+            scheduler.await(replica.scope.ended());
+            close();
+            opened = null;
+            scheduler.offload(() -> ChangeLog.cut(node.platform.disk(), folder + Replica.CHANGES, cut.get()));
+        }
     }
 
     /**
@@ -177,8 +200,7 @@ public final class PartStore implements AutoCloseable {
                 Patch patch = follower.next();
                 whole();
                 if (patch.after() > logged()) {
-                    replica.markIncomplete();
-                    replica.log.skipTo(patch.after());
+                    replica.skipTo(patch.after());
                     throw new TercetException(ErrorCode.CORRUPT, folder + " is too far behind, and needs new files");
                 }
                 apply(replica, patch.chunk());
@@ -230,7 +252,7 @@ public final class PartStore implements AutoCloseable {
     /** Null until the disk has been read, and once the scope is closed. */
     @Nullable
     Replica opened() {
-        return scope.isClosed() ? null : opened;
+        return opened == null || opened.scope.isClosed() ? null : opened;
     }
 
     boolean isClosed() {
@@ -267,6 +289,7 @@ public final class PartStore implements AutoCloseable {
         }
         exclusively(_ -> {
             replica.shards.reach(replica.shards.all(), epoch);
+            replica.comparer.note(epoch, replica.shards.checksum());
             return true;
         });
         new Replayer(replica, node).awaitRoom();
@@ -307,6 +330,11 @@ public final class PartStore implements AutoCloseable {
             throw incomplete(replica, damage);
         } catch (Mismatch mismatch) {
             replica.shards.all().forEach(loaded -> loaded.isSuspect = true);
+            // Once may be a fault of the memory. After a reload it is the disk or the other replica.
+            if (mismatchedAt == position()) {
+                replica.comparer.noteDifference(String.valueOf(mismatch.getMessage()));
+            }
+            mismatchedAt = position();
             throw incomplete(replica, mismatch);
         }
     }
@@ -319,7 +347,8 @@ public final class PartStore implements AutoCloseable {
     /** Runs in the store's scope, so that its memory is not freed meanwhile. To a visitor, damage is only a delay. */
     private <T> T forVisitor(Supplier<T> work) {
         try {
-            return scheduler.await(scope.async(work));
+            whole().requireUndisputed();
+            return scheduler.await(whole().scope.async(work));
         } catch (TercetException e) {
             throw switch (e.code()) {
                 case CORRUPT -> new TercetException(ErrorCode.NOT_READY, String.valueOf(e.getMessage()));

@@ -15,6 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /** The pieces of an open {@link PartStore}, what is known about their health, and the tasks that look after them. */
 final class Replica {
+    static final String CHANGES = "/changes";
+
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
     final PartShape shape;
@@ -27,6 +29,7 @@ final class Replica {
     final OtherReplicas others;
     final Rewriter rewriter;
     final Mender mender;
+    final Comparer comparer;
 
     private final Stores node;
     private final ClusterState state;
@@ -43,18 +46,23 @@ final class Replica {
         this.scope = scope;
         this.folder = folder;
         this.pages = pages;
-        log = new ChangeLog(platform, shape, folder + "/changes");
+        log = new ChangeLog(platform, shape, folder + CHANGES);
         files = new ShardFolder(platform, pages, shape, folder + "/shards", log.through());
         RewriteRule rule = new RewriteRule(node.tuning, state.record().epochs(node.tuning.rewriteMillis), shape.hash());
         shards = new LoadedShards(platform.scheduler(), pages, rule);
         others = new OtherReplicas(platform, node.membership, shape.part());
+        comparer = new Comparer(platform, others, shape.part());
         rewriter = new Rewriter(this, node);
         mender = new Mender(this, node);
         scrub = node.membership.scrubber().register(scope, folder, this::scrub);
         files.all().stream()
                 .filter(file -> file.isDamaged)
                 .forEach(file -> markDamaged(file, "its last pages cannot be read, or are of another file"));
-        node.feeds.offer(scope, FeedId.changes(shape.part()), log);
+        node.feeds.offer(scope, FeedId.changes(shape.part()), (after, tags, site) -> {
+            requireUndisputed();
+            return log.read(after, tags, site);
+        });
+        scope.spawn("compare " + folder, comparer::run);
         scope.spawn("rewrite " + folder, rewriter::run);
         scope.spawn("mend " + folder, mender::run);
         scope.spawn("upkeep " + folder, this::keepUp);
@@ -64,8 +72,17 @@ final class Replica {
         return isWhole;
     }
 
+    /** Needs the lock of the shards. */
     void markWhole() {
         isWhole = true;
+        comparer.restart(log.through(), shards.checksum());
+    }
+
+    /** A replica that may be wrong gives nothing to a query or to another replica. */
+    void requireUndisputed() {
+        if (comparer.disagrees() || state.progress().disputed()) {
+            throw new TercetException(ErrorCode.NOT_READY, folder + " is in dispute with other replicas");
+        }
     }
 
     void markIncomplete() {
@@ -83,11 +100,24 @@ final class Replica {
     }
 
     void markDamaged(StoredFile file, String why) {
-        if (file.isOnDisk()) {
-            file.isDamaged = true;
-        }
+        file.isDamaged = true;
         LOG.error("{}/shards/{} is damaged: {}", folder, file.name(), why);
         reportDamage("shards/" + file.name() + " is damaged: " + why);
+        mender.wake();
+    }
+
+    /** For a file whose pages are intact, but whose entries are not those that the log continues. */
+    void markWrong(StoredFile file, String why) {
+        file.isWrong = true;
+        markDamaged(file, why);
+    }
+
+    /** For a replica so far behind that no other has its next epochs. It needs a newer file of every shard. */
+    void skipTo(long epoch) {
+        LOG.info("{}: no replica has the epochs after {} any more, so it takes their files", folder, log.through());
+        isWhole = false;
+        scrub.checkAgain("it is being copied");
+        log.skipTo(epoch);
         mender.wake();
     }
 
@@ -105,7 +135,7 @@ final class Replica {
 
     Inventory inventory() {
         List<Inventory.File> described = files.all().stream()
-                .filter(StoredFile::isOnDisk)
+                .filter(StoredFile::isSource)
                 .map(StoredFile::describe)
                 .toList();
         return new Inventory(state.self(), log.start(), log.through(), isCompleteOnDisk(), described);
@@ -159,7 +189,8 @@ final class Replica {
     }
 
     private void requireComplete() {
-        if (!isWhole || !isCompleteOnDisk()) {
+        requireUndisputed();
+        if (!isWhole || !isCompleteOnDisk() || log.through() < state.progress().archived()) {
             throw new TercetException(ErrorCode.NOT_READY, "it is still being loaded, copied or repaired");
         }
     }

@@ -87,7 +87,7 @@ final class ShardFolder {
     /** The current file with this content, or one that was replaced and is still open. */
     Optional<StoredFile> find(int shard, long epoch) {
         return Stream.concat(current.values().stream(), replaced.reversed().stream())
-                .filter(file -> file.shard == shard && file.epoch == epoch && file.isOnDisk())
+                .filter(file -> file.shard == shard && file.epoch == epoch && file.isSource())
                 .findFirst();
     }
 

@@ -19,6 +19,9 @@ final class StoredFile {
     private final @Nullable ShardFile content;
 
     boolean isDamaged;
+    /** None of its pages may be used, although they pass their checksums. */
+    boolean isWrong;
+
     int users;
     /** Until then another replica may come back for more of its pages. */
     long wantedUntilMillis = Long.MIN_VALUE;
@@ -42,6 +45,11 @@ final class StoredFile {
 
     boolean isOnDisk() {
         return handle != NO_HANDLE;
+    }
+
+    /** Whether a copy or a repair may take pages from it. */
+    boolean isSource() {
+        return isOnDisk() && !isWrong;
     }
 
     long bytes() {

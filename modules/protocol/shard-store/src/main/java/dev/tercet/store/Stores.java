@@ -50,6 +50,7 @@ public final class Stores {
         network.serve(Calls.INVENTORY, part -> serve(part, Replica::inventory));
         network.serve(Calls.PATCH, epochs -> serve(epochs.part(), replica -> replica.log.patch(epochs.gap())));
         network.serve(Calls.REWRITE, file -> serve(file.part(), replica -> rewrite(replica, file)));
+        network.serve(Calls.COMPARE, other -> opened(other.part()).comparer.differsFrom(other));
         network.serveStream(Calls.PAGES, this::sendPages);
     }
 
@@ -108,11 +109,17 @@ public final class Stores {
 
     /** Runs in the replica's scope, so that its files are not closed meanwhile. */
     private <T> T serve(Part part, Function<Replica, T> work) {
+        Replica replica = opened(part);
+        replica.requireUndisputed();
+        return platform.scheduler().await(replica.scope.async(() -> work.apply(replica)));
+    }
+
+    private Replica opened(Part part) {
         Replica replica = get(part).opened();
         if (replica == null) {
             throw notHere(part);
         }
-        return platform.scheduler().await(replica.scope.async(() -> work.apply(replica)));
+        return replica;
     }
 
     private static boolean rewrite(Replica replica, Calls.File wanted) {

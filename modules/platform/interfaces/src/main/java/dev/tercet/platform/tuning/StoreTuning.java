@@ -68,6 +68,9 @@ public final class StoreTuning extends DerivedSection {
     /** The pause before a repair, a copy or a rewrite that failed is tried again. */
     public final long retryMillis = vary(1_000, 500, 1_500);
 
+    /** The pause before loading goes on after it has met damage or a full disk. */
+    public final long interruptedMillis = deadlines.retryMillis;
+
     /** A follower whose feed has been quiet for this long asks the replicas what they have. */
     public final long quietMillis = deadlines.lateMillis;
 

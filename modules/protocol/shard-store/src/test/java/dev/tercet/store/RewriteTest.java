@@ -1,0 +1,157 @@
+package dev.tercet.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.graph.Changes;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A replica's life without damage: rewrites, trims, rewinds and a shortage of memory or disk. */
+class RewriteTest {
+    @Test
+    void replicasRewriteAtTheSameEpochsAndTrimTheirLogs() {
+        try (Rig rig = new Rig(1, true).start()) {
+            rig.world.runFor(60_000);
+            rig.assertAllExact();
+            rig.setFlowing(false);
+            rig.world.runFor(5_000);
+            assertThat(rig.shardFiles("a-1"))
+                    .hasSize(4)
+                    .isEqualTo(rig.shardFiles("a-2"))
+                    .isEqualTo(rig.shardFiles("b-1"));
+            for (String name : Rig.REPLICAS) {
+                assertThat(rig.count(name, Counter.SHARD_REWRITES)).isGreaterThan(20);
+                assertThat(rig.count(name, Counter.SHARD_COPIES)).isZero();
+                assertThat(rig.store(name).start()).isBetween(rig.sealed() - 250, rig.archived());
+            }
+        }
+    }
+
+    @Test
+    void aRestartNeedsNoOtherReplica() {
+        try (Rig rig = new Rig(2, true).start()) {
+            rig.world.runFor(30_000);
+            long durable = rig.store("a-2").durable();
+            rig.world.machines().forEach(machine -> machine.losePower());
+            rig.boot("a-2");
+            rig.await("a-2 is whole", rig.store("a-2")::isWhole);
+            assertThat(rig.store("a-2").position()).isGreaterThanOrEqualTo(durable);
+            rig.assertExact("a-2");
+        }
+    }
+
+    @Test
+    void aGraphThatOutgrowsItsMemorySpillsAndKeepsUp() {
+        try (Rig rig = new Rig(3, false)) {
+            rig.machine("a-1").setMemoryBytes(64_000);
+            rig.start();
+            for (int second = 0; second < 150; second++) {
+                rig.world.runFor(1_000);
+                assertThat(rig.store("a-1").position()).isGreaterThan(rig.sealed() - 10);
+            }
+            assertThat(rig.count("a-1", Counter.SHARD_REWRITES)).isPositive();
+            assertThat(rig.count("a-2", Counter.SHARD_REWRITES)).isZero();
+            assertThat(rig.store("a-2").memoryBytes()).isGreaterThan(5 * 64_000);
+            rig.assertAllExact();
+        }
+    }
+
+    @Test
+    void aLongLogIsReplayedWithinASmallerMemory() {
+        try (Rig rig = new Rig(4, false).start()) {
+            rig.world.runFor(100_000);
+            rig.machine("a-2").setMemoryBytes(64_000);
+            rig.boot("a-2");
+            rig.await("a-2 is whole", () -> {
+                assertThat(rig.store("a-2").memoryBytes()).isLessThan(80_000);
+                return rig.store("a-2").isWhole();
+            });
+            rig.assertAllExact();
+        }
+    }
+
+    @Test
+    void aRewindGoesBackPastTheFilesAndComputesTheSameAgain() {
+        try (Rig rig = new Rig(5, true).start()) {
+            rig.world.runFor(10_000);
+            rig.setArchiving(false);
+            rig.world.runFor(30_000);
+            rig.setFlowing(false);
+            rig.world.runFor(3_000);
+            PartStore store = rig.store("a-1");
+            long logged = store.logged();
+            PartStore.Reading<Map<Long, Set<Long>>> then = rig.machine("a-1").call(() -> {
+                rig.pause("a-1");
+                store.seek(rig.archived());
+                return Rig.readRows(store);
+            });
+            assertThat(then.position()).isEqualTo(rig.archived()).isLessThan(logged - 250);
+            assertThat(then.value()).isEqualTo(Rig.rowsAt(rig.archived()));
+            rig.resume("a-1");
+            rig.assertAllExact();
+            assertThat(rig.machine("a-1").haltReason()).isEmpty();
+        }
+    }
+
+    @Test
+    void aReplicaThatComputesSomethingElseThanItLoggedHalts() {
+        try (Rig rig = new Rig(6, true).start()) {
+            rig.world.runFor(10_000);
+            rig.setFlowing(false);
+            rig.world.runFor(3_000);
+            rig.miscounting = "a-1";
+            rig.machine("a-1").run(() -> {
+                rig.pause("a-1");
+                rig.store("a-1").seek(rig.sealed() - 3);
+            });
+            rig.resume("a-1");
+            rig.world.runFor(1_000);
+            assertThat(rig.machine("a-1").haltReason().orElseThrow()).contains("other changes than it had logged");
+        }
+    }
+
+    @Test
+    void aScanGivesTheChangesOfSomeShardsUntilTheyAreTrimmed() {
+        try (Rig rig = new Rig(7, true).start()) {
+            rig.world.runFor(40_000);
+            PartStore store = rig.store("a-2");
+            long through = store.logged();
+            List<Changes> seen = new ArrayList<>();
+            rig.machine("a-2").run(() -> store.scan(through - 20, through, shard -> shard < 4, seen::add));
+            assertThat(seen.stream().mapToInt(Changes::size).sum()).isEqualTo(entries(through) - entries(through - 20));
+            seen.clear();
+            rig.machine("a-2").run(() -> store.scan(through - 20, through, shard -> shard == 2, seen::add));
+            assertThat(seen).isNotEmpty().allMatch(changes -> changes.shard() == 2);
+            assertThatThrownBy(
+                            () -> rig.machine("a-2").run(() -> store.scan(Rig.ORIGIN, through, _ -> true, seen::add)))
+                    .isInstanceOfSatisfying(
+                            TercetException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.HISTORY_GONE));
+        }
+    }
+
+    @Test
+    void aFullDiskOnlyDelaysAReplica() {
+        for (int freeBytes = 0; freeBytes < 60_000; freeBytes += 9_000) {
+            try (Rig rig = new Rig(freeBytes, true).start()) {
+                rig.world.runFor(15_000);
+                rig.machine("a-1").fillDisk(freeBytes);
+                rig.machine("a-2").fillDisk(freeBytes / 2);
+                rig.world.runFor(20_000);
+                rig.machine("a-1").freeDisk();
+                rig.machine("a-2").freeDisk();
+                rig.assertAllExact();
+            }
+        }
+    }
+
+    private static int entries(long epoch) {
+        return Rig.rowsAt(epoch).values().stream().mapToInt(Set::size).sum();
+    }
+}
