@@ -1,5 +1,6 @@
 package dev.tercet.checker;
 
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import dev.tercet.checker.Event.Answer;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 final class LivenessChecks {
     private static final long FRESH_MS = 15_000;
     private static final long CATCH_UP_MS = 300_000;
+    private static final long RETIREMENT_MS = 30_000;
     private static final long CLOCK_STALL_MS = 60_000;
     /** Answers that were under way when T became fresh again may still be stale. */
     private static final long SETTLE_MS = 5_000;
@@ -52,6 +54,9 @@ final class LivenessChecks {
                 .flatMap(run -> run.sites().stream())
                 .distinct()
                 .count();
+        faults.stream()
+                .filter(fault -> fault.removesSites() && fault.targets().size() == 1 && sites > 2)
+                .forEach(this::checkEveryKindOfAnswer);
         for (Run run : history.runs()) {
             for (String site : run.sites()) {
                 Predicate<Fault> absent = fault -> fault.stallsBriefly()
@@ -71,7 +76,7 @@ final class LivenessChecks {
                 .findFirst()
                 .orElse(Long.MAX_VALUE / 2);
         recovered.put(fault, at);
-        long limitMs = fault.stallsBriefly() ? CLOCK_STALL_MS : CATCH_UP_MS;
+        long limitMs = fault.kind() == Fault.Kind.LOST ? RETIREMENT_MS : fault.stallsBriefly() ? CLOCK_STALL_MS : CATCH_UP_MS;
         verdict.check(
                 Promise.WATERMARK_CATCHES_UP,
                 at - fault.until() <= limitMs,
@@ -115,6 +120,28 @@ final class LivenessChecks {
             verdict.add("median staleness, ms", staleness[staleness.length / 2]);
             verdict.add("longest staleness with all sites present, ms", staleness[staleness.length - 1]);
         }
+    }
+
+    /**
+     * Once the others have noticed that a site is away, they answer about its subscribers too. A busy node may still time
+     * out now and then, but far less often than a question is about any one of the sites.
+     */
+    private void checkEveryKindOfAnswer(Fault fault) {
+        Map<Event.Kind, List<Answer>> byKind = history.answers().stream()
+                .filter(answer -> fault.spans(answer.reply())
+                        && answer.reply().sent() > fault.from() + FRESH_MS
+                        && faults.stream().noneMatch(any -> any.silences(answer.reply().site()) && any.spans(answer.reply()))
+                        && answer.question().kind() != Event.Kind.WATCH
+                        && answer.question().minWatermark() == 0)
+                .collect(Collectors.groupingBy(answer -> answer.question().kind()));
+        byKind.forEach((kind, answers) -> {
+            List<Reply> failed = answers.stream().map(Answer::reply).filter(reply -> !reply.succeeded()).toList();
+            verdict.check(
+                    Promise.EVERYTHING_IS_ANSWERED_WITHOUT_A_SITE,
+                    failed.size() <= 1 + answers.size() / 20,
+                    () -> "%d of %d questions for %s failed during %s, such as %s"
+                            .formatted(failed.size(), answers.size(), kind, fault, failed.getFirst()));
+        });
     }
 
     private void checkAcknowledgements(Run run, String site, Predicate<Fault> absent) {

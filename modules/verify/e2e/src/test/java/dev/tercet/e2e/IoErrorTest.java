@@ -78,12 +78,12 @@ class IoErrorTest {
         });
     }
 
-    /** The files that hold the node's edges for good, each with a hard link by which to recognise it later. */
+    /** The change logs, which hold all edges of so small a graph, each with a hard link by which to recognise it later. */
     private static Map<Path, Path> linkPermanentRecord(ClusterFile.Node node) throws IOException {
         Path data = Path.of(node.data());
         Map<Path, Path> links = new HashMap<>();
-        try (Stream<Path> files = Files.walk(data.resolve("files/slices"), 2)) {
-            for (Path file : files.filter(Files::isRegularFile).toList()) {
+        try (Stream<Path> files = Files.walk(data.resolve("files/graphs"))) {
+            for (Path file : files.filter(any -> any.getParent().endsWith("changes")).toList()) {
                 links.put(file, Files.createLink(data.resolve("link-" + links.size()), file));
             }
         }

@@ -1,5 +1,6 @@
 package dev.tercet.e2e;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -40,21 +41,29 @@ class LimitsTest {
         });
     }
 
-    /** A graph never shrinks, so only a larger budget ends this. */
+    /** A slow machine may refuse part of this load because it falls behind, but never for lack of memory. */
     @Test
-    void aFullMemoryBudgetRefusesAndStillAnswers() throws Exception {
-        ClusterOptions small = Scenario.TWO_NODES_A_SITE.withMemoryMb(Scenario.FULL_LENGTH ? 320 : 64);
-        Scenario.run(
-                "full-memory",
-                Clique.threeSites(),
-                small,
-                scenario -> scenario.during(Kind.FULL, "memory", () -> {
-                    scenario.recorder.offer(HEAVY);
-                    scenario.awaitRefusal("memory_full");
-                    scenario.outlast();
-                    assertThat(scenario.status("oslo").orElseThrow().nodes()).allMatch(Status.Node::up);
-                    scenario.expectNoRecovery();
-                }));
+    void aGraphThatOutgrowsMemorySpillsAndStillAnswers() throws Exception {
+        int memoryMb = Scenario.FULL_LENGTH ? 320 : 64;
+        Scenario.run("full-memory", Clique.threeSites(), Scenario.TWO_NODES_A_SITE.withMemoryMb(memoryMb), scenario -> {
+            scenario.during(Kind.FULL, "memory", () -> {
+                scenario.recorder.offer(HEAVY);
+                for (String node : scenario.nodesOf("oslo")) {
+                    scenario.await(node + " has spilled", () -> shardBytes(scenario, node) > (long) memoryMb << 20 >> 2);
+                }
+                scenario.outlast();
+                scenario.recorder.offer(Scenario.USUAL_LOAD);
+            });
+            assertThat(scenario.recorder.refusalCodes()).doesNotContain("memory_full");
+            assertThat(scenario.status("oslo").orElseThrow().nodes())
+                    .allMatch(node -> node.up() && node.memoryBytes() <= node.memoryBudgetBytes());
+        });
+    }
+
+    private static long shardBytes(Scenario scenario, String node) throws IOException {
+        try (Stream<Path> graphs = Files.list(scenario.data(node).resolve("files/graphs"))) {
+            return graphs.mapToLong(graph -> Disks.bytesIn(graph.resolve("shards").toFile())).sum();
+        }
     }
 
     @Test

@@ -39,7 +39,7 @@ class SiteFaultTest {
 
     @Test
     void aSiteMayBeDownForLongAndCrashAgainWhileReplaying() throws Exception {
-        Scenario.onThreeSites("long-outage", scenario -> {
+        Verdict verdict = Scenario.onThreeSites("long-outage", scenario -> {
             String[] nodes = scenario.nodesOf("virginia");
             scenario.cluster.kill(nodes);
             scenario.during(Kind.DOWN, "virginia", () -> scenario.hold(45, 600));
@@ -51,6 +51,7 @@ class SiteFaultTest {
             scenario.cluster.start(nodes);
             scenario.awaitWhole();
         });
+        assertThat(verdict.checksOf(Promise.EVERYTHING_IS_ANSWERED_WITHOUT_A_SITE)).isPositive();
     }
 
     @Test
