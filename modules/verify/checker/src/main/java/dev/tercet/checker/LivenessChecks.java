@@ -1,6 +1,5 @@
 package dev.tercet.checker;
 
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import dev.tercet.checker.Event.Answer;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The promises about time: T stays fresh, and every site is served, except as far as a fault excuses it. */
@@ -76,7 +76,8 @@ final class LivenessChecks {
                 .findFirst()
                 .orElse(Long.MAX_VALUE / 2);
         recovered.put(fault, at);
-        long limitMs = fault.kind() == Fault.Kind.LOST ? RETIREMENT_MS : fault.stallsBriefly() ? CLOCK_STALL_MS : CATCH_UP_MS;
+        long limitMs =
+                fault.kind() == Fault.Kind.LOST ? RETIREMENT_MS : fault.stallsBriefly() ? CLOCK_STALL_MS : CATCH_UP_MS;
         verdict.check(
                 Promise.WATERMARK_CATCHES_UP,
                 at - fault.until() <= limitMs,
@@ -130,12 +131,16 @@ final class LivenessChecks {
         Map<Event.Kind, List<Answer>> byKind = history.answers().stream()
                 .filter(answer -> fault.spans(answer.reply())
                         && answer.reply().sent() > fault.from() + FRESH_MS
-                        && faults.stream().noneMatch(any -> any.silences(answer.reply().site()) && any.spans(answer.reply()))
+                        && faults.stream()
+                                .noneMatch(any -> any.silences(answer.reply().site()) && any.spans(answer.reply()))
                         && answer.question().kind() != Event.Kind.WATCH
                         && answer.question().minWatermark() == 0)
                 .collect(Collectors.groupingBy(answer -> answer.question().kind()));
         byKind.forEach((kind, answers) -> {
-            List<Reply> failed = answers.stream().map(Answer::reply).filter(reply -> !reply.succeeded()).toList();
+            List<Reply> failed = answers.stream()
+                    .map(Answer::reply)
+                    .filter(reply -> !reply.succeeded())
+                    .toList();
             verdict.check(
                     Promise.EVERYTHING_IS_ANSWERED_WITHOUT_A_SITE,
                     failed.size() <= 1 + answers.size() / 20,

@@ -1,6 +1,7 @@
 package dev.tercet.checker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tercet.checker.Event.Answer;
 import dev.tercet.checker.Event.Kind;
 import dev.tercet.checker.Event.Question;
@@ -24,9 +25,11 @@ class MissingSiteTest {
 
     @Test
     void theWatermarkMustBeFreshHalfAMinuteAfterTheRetirement() {
-        assertThat(judge(at -> answer(at, 200, at > RETIRED_MS + 25_000 ? at : LOST_MS)).broken())
+        assertThat(judge(at -> answer(at, 200, at > RETIRED_MS + 25_000 ? at : LOST_MS))
+                        .broken())
                 .doesNotContain(Promise.WATERMARK_CATCHES_UP);
-        assertThat(judge(at -> answer(at, 200, at > RETIRED_MS + 35_000 ? at : LOST_MS)).broken())
+        assertThat(judge(at -> answer(at, 200, at > RETIRED_MS + 35_000 ? at : LOST_MS))
+                        .broken())
                 .contains(Promise.WATERMARK_CATCHES_UP);
     }
 
@@ -35,9 +38,13 @@ class MissingSiteTest {
                 List.of(new Event.Run(Event.VERSION, 1, List.of("a", "b", "c"), LOST_MS, RETIRED_MS + 60_000)),
                 List.of(),
                 List.of(),
-                LongStream.range(0, 120).map(second -> LOST_MS + 1_000 * second).mapToObj(answerAt).toList());
+                LongStream.range(0, 120)
+                        .map(second -> LOST_MS + 1_000 * second)
+                        .mapToObj(answerAt)
+                        .toList());
         Verdict verdict = new Verdict();
-        new LivenessChecks(history, List.of(new Fault(Fault.Kind.LOST, List.of("c"), LOST_MS, RETIRED_MS)), verdict).run();
+        new LivenessChecks(history, List.of(new Fault(Fault.Kind.LOST, List.of("c"), LOST_MS, RETIRED_MS)), verdict)
+                .run();
         return verdict;
     }
 

@@ -83,7 +83,8 @@ class IoErrorTest {
         Path data = Path.of(node.data());
         Map<Path, Path> links = new HashMap<>();
         try (Stream<Path> files = Files.walk(data.resolve("files/graphs"))) {
-            for (Path file : files.filter(any -> any.getParent().endsWith("changes")).toList()) {
+            for (Path file :
+                    files.filter(any -> any.getParent().endsWith("changes")).toList()) {
                 links.put(file, Files.createLink(data.resolve("link-" + links.size()), file));
             }
         }

@@ -1,18 +1,17 @@
 package dev.tercet.e2e;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tercet.api.Status;
 import dev.tercet.checker.Fault.Kind;
 import dev.tercet.checker.Recorder;
-import dev.tercet.local.ClusterOptions;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -49,7 +48,8 @@ class LimitsTest {
             scenario.during(Kind.FULL, "memory", () -> {
                 scenario.recorder.offer(HEAVY);
                 for (String node : scenario.nodesOf("oslo")) {
-                    scenario.await(node + " has spilled", () -> shardBytes(scenario, node) > (long) memoryMb << 20 >> 2);
+                    scenario.await(
+                            node + " has spilled", () -> shardBytes(scenario, node) > (long) memoryMb << 20 >> 2);
                 }
                 scenario.outlast();
                 scenario.recorder.offer(Scenario.USUAL_LOAD);
@@ -62,7 +62,9 @@ class LimitsTest {
 
     private static long shardBytes(Scenario scenario, String node) throws IOException {
         try (Stream<Path> graphs = Files.list(scenario.data(node).resolve("files/graphs"))) {
-            return graphs.mapToLong(graph -> Disks.bytesIn(graph.resolve("shards").toFile())).sum();
+            return graphs.mapToLong(
+                            graph -> Disks.bytesIn(graph.resolve("shards").toFile()))
+                    .sum();
         }
     }
 

@@ -51,7 +51,8 @@ class SiteFaultTest {
             scenario.cluster.start(nodes);
             scenario.awaitWhole();
         });
-        assertThat(verdict.checksOf(Promise.EVERYTHING_IS_ANSWERED_WITHOUT_A_SITE)).isPositive();
+        assertThat(verdict.checksOf(Promise.EVERYTHING_IS_ANSWERED_WITHOUT_A_SITE))
+                .isPositive();
     }
 
     @Test

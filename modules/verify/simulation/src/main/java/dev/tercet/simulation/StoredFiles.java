@@ -19,10 +19,6 @@ final class StoredFiles {
         return name.matches() ? Optional.of(name.group(name.group(1) == null ? 3 : 1)) : Optional.empty();
     }
 
-    static boolean isGraph(String record) {
-        return record.startsWith(HostedParts.GRAPHS);
-    }
-
     /** Drafts count too. */
     static Optional<Integer> shardOf(String path) {
         Matcher name = SHARD_FILE.matcher(path);

@@ -12,11 +12,11 @@ import java.util.TreeMap;
 
 /**
  * Damages groups of machines as widely as it can while one good copy of everything remains. That copy is of one of two
- * kinds, drawn for each graph:
+ * kinds, drawn for each graph and each tally:
  *
  * <ul>
- *   <li>One replica is spared, and every file of the others is damaged. It is always so for a tally.
- *   <li>No replica is spared. Each group's change log is damaged in a period of its own, and each shard's file is damaged
+ *   <li>One replica is spared, and every file of the others is damaged.
+ *   <li>No replica is spared. Each group's logs are damaged in a period of its own, and each shard's file is damaged
  *       at all replicas but one.
  * </ul>
  */
@@ -85,8 +85,7 @@ final class WideDamage {
     private boolean isScattered(String record) {
         return isScattered.computeIfAbsent(
                 record,
-                _ -> StoredFiles.isGraph(record)
-                        && !Shapes.hasShortHistory(cluster.topology())
+                _ -> !Shapes.hasShortHistory(cluster.topology())
                         && holders(record).stream().allMatch(periods::containsKey)
                         && holders(record).stream()
                                         .map(periods::get)
