@@ -11,22 +11,28 @@ public interface Operations {
     /** From what this node has heard; it never waits. */
     Status status();
 
-    /** Whether this node has joined the cluster and its slices and tallies have caught up. */
+    /** Whether this node has joined the cluster and its graphs and tallies have caught up. */
     boolean isReady();
 
-    /** Declares a site lost for good. Returns once that is agreed; the others then recount in the background. */
+    /** Declares a site lost for good. Returns once that is agreed. T goes on, and new replicas follow. */
     void retire(String site);
 
     /** Lets empty nodes take a retired site's place. */
     void restore(String site);
 
     /**
-     * Starts a new generation, planned from measured traffic, and returns its number. A topology that only changes
-     * addresses is adopted without one.
+     * Sets a new goal for the replicas, and returns how many moves it takes. They happen in the background.
      *
-     * @param topology with new nodes, links or addresses, or null to keep the present one
+     * @param topology with other nodes, addresses or links; a node that it leaves out hands everything over and then
+     *     stops. With null, the shadow sites are chosen anew for the measured traffic.
      */
     int replan(@Nullable Topology topology);
+
+    /**
+     * Lets answers resume after tallies have disagreed, on the operator's word that the wrong replicas are gone. Fails
+     * with CONFLICT while any still disagree, or some part has no tally at T.
+     */
+    void endDispute();
 
     /** The tokens that were registered or used. One that expired a month ago is dropped. */
     List<ListedToken> tokens();

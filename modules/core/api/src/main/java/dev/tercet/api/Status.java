@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param now the time that the sites agree on
  * @param heldBackBy what keeps T from being fresh; empty when nothing does
  * @param repairs what has fewer verified copies than it should; empty when redundancy is whole
- * @param shortages the memory, disks, buffers and machines for lack of which batches are refused
+ * @param shortages the disks, buffers and machines for lack of which batches are refused
  * @param moves the replicas that are being copied, or are waiting for their turn
  */
 public record Status(
@@ -39,7 +39,7 @@ public record Status(
     }
 
     /**
-     * @param kind site, link, node, lane, quorum, recount, clock, config or alarm
+     * @param kind site, link, node, lane, quorum, clock, config or alarm
      * @param remedy what an operator can do to end the wait, or null if it ends by itself
      */
     public record Cause(
@@ -53,8 +53,9 @@ public record Status(
     }
 
     /**
+     * @param part such as oslo/1; or "lanes", for all else that a node that is leaving has to hand over
      * @param from the node whose replica the new one replaces, or null if it replaces none
-     * @param to the node that gets a new replica, or null if one is only dropped
+     * @param to the node that gets a new replica, or null if nothing is left to copy
      * @param started false while it waits for its turn
      * @param secondsLeft at the pace so far, or null if that is not known yet
      */

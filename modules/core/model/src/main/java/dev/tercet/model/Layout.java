@@ -2,6 +2,7 @@ package dev.tercet.model;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -22,6 +23,19 @@ public record Layout(Plan plan, List<List<List<String>>> hosts) {
 
     public List<String> replicas(Part part) {
         return hosts.get(part.duty()).get(part.index());
+    }
+
+    /** The same plan, with the replicas that the function gives each part. */
+    public Layout withReplicas(Function<Part, List<String>> replicas) {
+        return new Layout(
+                plan,
+                IntStream.range(0, duties())
+                        .mapToObj(duty -> partsOf(duty).stream().map(replicas).toList())
+                        .toList());
+    }
+
+    public Layout with(Plan other) {
+        return new Layout(other, hosts);
     }
 
     public List<Part> partsOf(int duty) {

@@ -105,6 +105,22 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
         return new Topology(moved, links, settings);
     }
 
+    public Topology withoutNode(String name) {
+        List<Site> others = sites.stream()
+                .map(site -> site.withNodes(site.nodes().stream()
+                        .filter(node -> !node.name().equals(name))
+                        .toList()))
+                .toList();
+        return new Topology(others, links, settings);
+    }
+
+    public List<String> nodeNames() {
+        return sites.stream()
+                .flatMap(site -> site.nodes().stream())
+                .map(Node::name)
+                .toList();
+    }
+
     /** The nodes to which the other topology gives a different host or port. */
     public List<Node> nodesMovedIn(Topology other) {
         return sites.stream()

@@ -2,6 +2,7 @@ package dev.tercet.planner;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Regions;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.util.ArrayList;
@@ -17,8 +18,8 @@ final class CostModel {
     private static final double EDGE_BYTES = 6;
     private static final double CREDIT_ROW_BYTES = 4;
     private static final double NEW_EDGE_SHARE = 0.5;
-    /** The memory and work of a class that is only kept, beside one that is counted. */
-    private static final double KEPT_WEIGHT = 1.0 / 3;
+    /** The disk of a shadow, which has one replica, beside those of a home, which has two. */
+    private static final double SHADOW_WEIGHT = 0.5;
     /** A plan may use half of a link. The rest is for catching up after an outage, and for relaying. */
     private static final double USABLE_BANDWIDTH = 0.5;
     /** The price of the machines for one more copy of the graph, in WAN copies of every record. */
@@ -31,6 +32,7 @@ final class CostModel {
     final Demand demand;
 
     private final Topology topology;
+    private final boolean isBroadcast;
     private final double[][] bytePrice;
     private final double[][] mbitS;
     private final double[] machineShare;
@@ -38,13 +40,15 @@ final class CostModel {
     private final double meanBytePrice;
     private final double mbitSPerByte;
 
-    private final long[] counted;
+    private final long[] held;
     private final double[][] linkBytes;
     private final double[] siteLoad;
+    private final double[] siteWork;
     private double copies;
 
     CostModel(Topology topology, Set<Integer> retired, Traffic traffic) {
         this.topology = topology;
+        isBroadcast = topology.settings().routing() == Settings.Routing.BROADCAST;
         sites = topology.sites().size();
         live = IntStream.range(0, sites).filter(site -> !retired.contains(site)).toArray();
         if (live.length == 0) {
@@ -77,9 +81,14 @@ final class CostModel {
         maxShare = topology.sites().stream()
                 .mapToDouble(site -> Objects.requireNonNullElse(site.maxShare(), 2.0))
                 .toArray();
-        counted = new long[sites];
+        held = new long[sites];
         linkBytes = new double[sites][sites];
         siteLoad = new double[sites];
+        siteWork = new double[sites];
+    }
+
+    boolean isLive(int site) {
+        return Arrays.binarySearch(live, site) >= 0;
     }
 
     /** The live sites other than this one, cheapest first. */
@@ -91,44 +100,30 @@ final class CostModel {
                 .toList();
     }
 
-    /** Derives who holds each class and who tallies each region from the owners and partners. */
-    void complete(Placement placement) {
-        long[] held = placement.held();
-        findCounted(placement);
-        long once = 0;
-        long twice = 0;
-        for (int site = 0; site < sites; site++) {
-            held[site] = counted[site];
-            twice |= once & held[site];
-            once |= held[site];
-            placement.tallySites()[site] = placement.owners()[Regions.triple(site, site, site)];
-        }
-        for (int site : live) {
-            placement.tallySites()[site] = site;
-        }
-        for (long lonely = live.length > 1 ? once & ~twice : 0; lonely != 0; lonely &= lonely - 1) {
-            held[cheapestKeeper(placement, Long.numberOfTrailingZeros(lonely))] |= Long.lowestOneBit(lonely);
-        }
-    }
-
     /** What the search minimises: priced WAN copies, plus machines, plus a steep charge for exceeding a capacity. */
     double objective(Placement placement) {
         measure(placement);
         double wan = 0;
         double excess = 0;
-        double crowding = 0;
         for (int from : live) {
             for (int to : live) {
                 wan += from == to ? 0 : priceOf(from, to, linkBytes[from][to]);
             }
             excess += Math.max(0, siteLoad[from] - maxShare[from]);
-            double perMachine = siteLoad[from] / machineShare[from];
-            double fourth = perMachine * perMachine * perMachine * perMachine;
-            crowding += machineShare[from] * fourth * fourth;
         }
-        // The eighth-power mean is close to the fullest machine's load, but also rewards relieving the second fullest.
-        double machines = Math.sqrt(Math.sqrt(Math.sqrt(crowding)));
+        double machines = (crowding(siteLoad) + crowding(siteWork)) / 2;
         return wan / (meanBytePrice * EDGE_BYTES) + MACHINE_WEIGHT * machines + EXCESS_PENALTY * excess;
+    }
+
+    /** The eighth-power mean is close to the fullest machine's load, but also rewards relieving the second fullest. */
+    private double crowding(double[] bySite) {
+        double sum = 0;
+        for (int site : live) {
+            double perMachine = bySite[site] / machineShare[site];
+            double fourth = perMachine * perMachine * perMachine * perMachine;
+            sum += machineShare[site] * fourth * fourth;
+        }
+        return Math.sqrt(Math.sqrt(Math.sqrt(sum)));
     }
 
     /** How many times a record crosses between sites. */
@@ -160,7 +155,13 @@ final class CostModel {
                         Arrays.stream(row).mapToObj(sent -> sent * mbitSPerByte).toList())
                 .toList();
         return new Forecast(
-                copies, bytes, cost, loads, Arrays.stream(siteLoad).boxed().toList(), excesses);
+                copies,
+                bytes,
+                cost,
+                loads,
+                Arrays.stream(siteLoad).boxed().toList(),
+                Arrays.stream(siteWork).boxed().toList(),
+                excesses);
     }
 
     /** A fuller link costs more, as its queue adds delay; one past its usable bandwidth costs far more. */
@@ -170,57 +171,59 @@ final class CostModel {
                 + EXCESS_PENALTY * meanBytePrice * Math.max(0, bytesPerRecord - usableBytes);
     }
 
-    private int cheapestKeeper(Placement placement, int edgeClass) {
-        int best = -1;
-        double lowest = Double.POSITIVE_INFINITY;
-        for (int to : live) {
-            if ((counted[to] >>> edgeClass & 1) == 0) {
-                double price = 0;
-                for (int from : live) {
-                    if (from != to && placement.partners()[from] != to) {
-                        price += priceOf(from, to, demand.arriving[from][edgeClass] * EDGE_BYTES);
-                    }
-                }
-                if (best < 0 || price < lowest) {
-                    best = to;
-                    lowest = price;
-                }
-            }
-        }
-        return best;
-    }
-
-    private void findCounted(Placement placement) {
-        Arrays.fill(counted, 0);
+    /** By duty: a bit for each class that it counts. */
+    long[] counted(Placement placement) {
+        long[] counted = new long[sites];
         for (int triple = 0; triple < demand.classesOf.length; triple++) {
             counted[placement.owners()[triple]] |= demand.classesOf[triple];
         }
+        return counted;
     }
 
     private void measure(Placement placement) {
-        findCounted(placement);
+        long[] counted = counted(placement);
+        Arrays.fill(held, isBroadcast ? (1L << Regions.classes(sites)) - 1 : 0);
+        Arrays.fill(siteLoad, 0);
+        Arrays.fill(siteWork, 0);
+        for (int duty = 0; duty < sites; duty++) {
+            double share = sum(demand.classShare, counted[duty]);
+            held[placement.homes()[duty]] |= counted[duty];
+            held[placement.shadows()[duty]] |= counted[duty];
+            siteLoad[placement.homes()[duty]] += share;
+            siteLoad[placement.shadows()[duty]] += SHADOW_WEIGHT * share;
+            siteWork[placement.homes()[duty]] += share;
+            siteWork[placement.shadows()[duty]] += share;
+        }
         copies = 0;
         for (int to : live) {
-            siteLoad[to] = sum(demand.classShare, counted[to])
-                    + KEPT_WEIGHT * sum(demand.classShare, placement.held()[to] & ~counted[to]);
             for (int from : live) {
                 // A partner has the lane's whole durable copy, and reads what it holds from that.
                 double sent = from == to
                         ? 0
                         : placement.partners()[from] == to
                                 ? demand.siteShare[from]
-                                : sum(demand.arriving[from], placement.held()[to]);
+                                : sum(demand.arriving[from], held[to]);
                 copies += sent;
                 linkBytes[from][to] = sent * EDGE_BYTES;
             }
         }
         for (int triple = 0; triple < demand.classesOf.length; triple++) {
-            int owner = placement.owners()[triple];
             for (int region = 0; region < sites; region++) {
-                int tally = placement.tallySites()[region];
-                linkBytes[owner][tally] +=
-                        owner == tally ? 0 : demand.creditRows[triple][region] * (NEW_EDGE_SHARE * CREDIT_ROW_BYTES);
+                double bytes = demand.creditRows[triple][region] * (NEW_EDGE_SHARE * CREDIT_ROW_BYTES);
+                if (bytes > 0) {
+                    sendCredits(placement, placement.owners()[triple], placement.homes()[region], bytes);
+                    sendCredits(placement, placement.owners()[triple], placement.shadows()[region], bytes);
+                }
             }
+        }
+    }
+
+    /** Both of a duty's sites compute its credits, and a tally reads them from the nearer. */
+    private void sendCredits(Placement placement, int duty, int to, double bytes) {
+        int home = placement.homes()[duty];
+        int shadow = placement.shadows()[duty];
+        if (to != home && to != shadow) {
+            linkBytes[bytePrice[home][to] <= bytePrice[shadow][to] ? home : shadow][to] += bytes;
         }
     }
 

@@ -12,7 +12,8 @@ import java.util.Set;
  * @param bytesPerRecord between sites, for edges and credits
  * @param cost those bytes, each times its link's price and weighted delay
  * @param mbitS by sender, then receiver
- * @param shares by site: its memory and counting work, where 1 is counting the whole graph
+ * @param shares by site: the disk that its duties and shadows take, where 1 is two replicas of the whole graph
+ * @param work by site: what it counts, where 1 is the whole graph once. A shadow counts as much as a home.
  * @param excesses the capacities that the plan exceeds
  */
 public record Forecast(
@@ -21,6 +22,7 @@ public record Forecast(
         double cost,
         List<List<Double>> mbitS,
         List<Double> shares,
+        List<Double> work,
         List<String> excesses) {
     public static Forecast of(Topology topology, Set<Integer> retired, Traffic traffic, Plan plan) {
         return new CostModel(topology, retired, traffic).forecast(Placement.of(plan));

@@ -2,19 +2,26 @@ package dev.tercet.planner;
 
 import dev.tercet.model.Plan;
 import dev.tercet.model.Regions;
+import java.util.List;
 import java.util.stream.IntStream;
 
-/** A plan in the mutable form that the search works on. Its arrays mean what {@link Plan}'s lists do. */
-record Placement(int[] owners, long[] held, int[] tallySites, int[] partners) {
-    static Placement empty(int sites) {
-        return new Placement(new int[Regions.triples(sites)], new long[sites], new int[sites], new int[sites]);
+/**
+ * A plan in the mutable form that the search works on. Its arrays mean what {@link Plan}'s lists do.
+ *
+ * @param partners by site: only the best one
+ */
+record Placement(int[] owners, int[] homes, int[] shadows, int[] partners) {
+    /** Every duty is at its own site. The rest is still to be filled in. */
+    static Placement atOwnSites(int sites) {
+        return new Placement(
+                new int[Regions.triples(sites)], IntStream.range(0, sites).toArray(), new int[sites], new int[sites]);
     }
 
     static Placement of(Plan plan) {
         return new Placement(
-                plan.owners().stream().mapToInt(owner -> owner).toArray(),
-                IntStream.range(0, plan.regions()).mapToLong(plan::counted).toArray(),
-                plan.homes().stream().mapToInt(site -> site).toArray(),
+                array(plan.owners()),
+                array(plan.homes()),
+                array(plan.shadows()),
                 IntStream.range(0, plan.regions())
                         .map(site ->
                                 plan.partners().get(site).stream().findFirst().orElse(site))
@@ -22,6 +29,10 @@ record Placement(int[] owners, long[] held, int[] tallySites, int[] partners) {
     }
 
     Placement copy() {
-        return new Placement(owners.clone(), held.clone(), tallySites.clone(), partners.clone());
+        return new Placement(owners.clone(), homes.clone(), shadows.clone(), partners.clone());
+    }
+
+    private static int[] array(List<Integer> values) {
+        return values.stream().mapToInt(value -> value).toArray();
     }
 }

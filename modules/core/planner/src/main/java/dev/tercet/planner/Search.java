@@ -1,9 +1,14 @@
 package dev.tercet.planner;
 
 import dev.tercet.model.Regions;
+import dev.tercet.model.Topology;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Looks for the cheapest placement by simulated annealing. Plain descent gets stuck, because a site stops holding a
@@ -17,26 +22,80 @@ final class Search {
     /** The weight of a WAN copy of traffic without locality, relative to a copy of the expected traffic. */
     private static final double HEDGE = 0.5;
 
-    private final CostModel model;
+    /** What a replan charges for each shadow that it moves, in WAN copies. The whole duty has to be copied for it. */
+    private static final double SHADOW_MOVE = 0.02;
+
+    final CostModel model;
     private final CostModel scattered;
     private final SplittableRandom random = new SplittableRandom(1);
 
-    /** @param scattered the same sites under traffic without locality, against which every plan is hedged */
-    Search(CostModel model, CostModel scattered) {
-        this.scattered = scattered;
-        this.model = model;
+    Search(Topology topology, Set<Integer> retired, Traffic traffic) {
+        model = new CostModel(topology, retired, traffic);
+        scattered = new CostModel(topology, retired, Traffic.expected(topology, 0));
     }
 
     Placement cheapest() {
-        Placement current = atHome();
-        double cost = score(current);
+        return anneal(atHome(), this::neighbour, this::score);
+    }
+
+    /** Changes only shadows and partners. */
+    Placement improved(Placement present) {
+        return anneal(
+                present,
+                this::withOtherSite,
+                placement -> score(placement)
+                        + SHADOW_MOVE
+                                * IntStream.range(0, model.sites)
+                                        .filter(duty -> placement.shadows()[duty] != present.shadows()[duty])
+                                        .count());
+    }
+
+    /** Replaces the homes, shadows and partners that are retired, and nothing else. */
+    Placement mended(Placement present) {
+        Placement placement = present.copy();
+        int[] homes = placement.homes();
+        int[] shadows = placement.shadows();
+        for (int duty = 0; duty < model.sites; duty++) {
+            if (!model.isLive(homes[duty])) {
+                homes[duty] = model.isLive(shadows[duty]) ? shadows[duty] : nearest(duty);
+            }
+            if (!model.isLive(shadows[duty])) {
+                shadows[duty] = homes[duty];
+            }
+        }
+        for (int site = 0; site < model.sites; site++) {
+            if (shadows[site] == homes[site]) {
+                chooseBest(placement, shadows, site, homes[site]);
+            }
+        }
+        for (int site = 0; site < model.sites; site++) {
+            if (!model.isLive(placement.partners()[site])) {
+                chooseBest(placement, placement.partners(), site, site);
+            }
+        }
+        return placement;
+    }
+
+    /** Sets one cell of the placement to the cheapest live site other than the given one, if there is any. */
+    private void chooseBest(Placement placement, int[] choices, int index, int otherThan) {
+        choices[index] = model.nearest(otherThan).stream()
+                .min(Comparator.comparingDouble(site -> {
+                    choices[index] = site;
+                    return score(placement);
+                }))
+                .orElse(otherThan);
+    }
+
+    private Placement anneal(Placement start, UnaryOperator<Placement> change, ToDoubleFunction<Placement> price) {
+        Placement current = start;
+        double cost = price.applyAsDouble(current);
         Placement best = current;
         double lowest = cost;
         int steps = STEPS_PER_SQUARED_TRIPLE * current.owners().length * current.owners().length;
         double cooling = StrictMath.pow(LAST_TEMPERATURE / FIRST_TEMPERATURE, 1.0 / steps);
         for (double temperature = FIRST_TEMPERATURE; temperature > LAST_TEMPERATURE; temperature *= cooling) {
-            Placement candidate = neighbour(current);
-            double candidateCost = score(candidate);
+            Placement candidate = change.apply(current);
+            double candidateCost = price.applyAsDouble(candidate);
             if (candidateCost <= cost - temperature * StrictMath.log(random.nextDouble())) {
                 current = candidate;
                 cost = candidateCost;
@@ -58,63 +117,95 @@ final class Search {
     }
 
     private Placement centredOn(int centre) {
-        Placement placement = Placement.empty(model.sites);
+        Placement placement = Placement.atOwnSites(model.sites);
         Arrays.fill(placement.owners(), centre);
         Arrays.fill(placement.partners(), centre);
         placement.partners()[centre] = nearest(centre);
-        model.complete(placement);
+        System.arraycopy(placement.partners(), 0, placement.shadows(), 0, model.sites);
         return placement;
     }
 
     /** Each triple at the home of its middle region, which is the home of two members if any two share one. */
     private Placement atHome() {
-        Placement placement = Placement.empty(model.sites);
+        Placement placement = Placement.atOwnSites(model.sites);
         Arrays.setAll(placement.partners(), this::nearest);
-        Arrays.setAll(placement.owners(), triple -> {
-            int home = Arrays.stream(model.demand.regionsOf[triple]).sorted().toArray()[1];
-            return Arrays.binarySearch(model.live, home) >= 0 ? home : nearest(home);
-        });
+        Arrays.setAll(placement.shadows(), this::nearest);
+        Arrays.setAll(
+                placement.owners(),
+                triple -> Arrays.stream(model.demand.regionsOf[triple]).sorted().toArray()[1]);
         return placement;
     }
 
     private Placement neighbour(Placement placement) {
+        int kind = random.nextInt(10);
+        if (kind < 2) {
+            return withOtherSite(placement);
+        }
         Placement next = placement.copy();
         int[] owners = next.owners();
         int triple = random.nextInt(owners.length);
         int site = anySite();
-        switch (random.nextInt(10)) {
-            case 0 -> {
-                int partner = anySite();
-                if (partner != site) {
-                    next.partners()[site] = partner;
-                }
-            }
-            case 1 -> {
+        switch (kind) {
+            case 2 -> {
                 int other = random.nextInt(owners.length);
                 owners[triple] = placement.owners()[other];
                 owners[other] = placement.owners()[triple];
             }
-            case 2, 3, 4 -> dropClass(next, triple, site);
+            case 3, 4, 5 -> dropClass(next, triple, site);
             default -> owners[triple] = site;
         }
         return next;
     }
 
+    /** A shadow is cheapest at the lanes' partner, so the two mostly change together. Trading keeps the sites even. */
+    private Placement withOtherSite(Placement placement) {
+        Placement next = placement.copy();
+        int duty = random.nextInt(model.sites);
+        int other = random.nextInt(model.sites);
+        switch (random.nextInt(4)) {
+            case 0 -> setShadow(next, duty, anySite());
+            case 1 -> setPartner(next, duty, anySite());
+            case 2 -> setBoth(next, duty, anySite());
+            default -> {
+                setBoth(next, duty, placement.shadows()[other]);
+                setBoth(next, other, placement.shadows()[duty]);
+            }
+        }
+        return next;
+    }
+
+    private static void setBoth(Placement placement, int duty, int site) {
+        setShadow(placement, duty, site);
+        setPartner(placement, duty, site);
+    }
+
+    private static void setShadow(Placement placement, int duty, int site) {
+        if (site != placement.homes()[duty]) {
+            placement.shadows()[duty] = site;
+        }
+    }
+
+    private static void setPartner(Placement placement, int site, int partner) {
+        if (partner != site) {
+            placement.partners()[site] = partner;
+        }
+    }
+
     /**
-     * Frees a triple's owner of one of its classes. The triples go to sites that hold their classes anyway, if any do.
+     * Frees a triple's owner of one of its classes. The triples go to duties that hold their classes anyway, if any do.
      */
     private void dropClass(Placement placement, int triple, int fallback) {
         int[] owners = placement.owners();
         int from = owners[triple];
         int[] regions = model.demand.regionsOf[triple];
         int corner = random.nextInt(3);
+        long[] counted = model.counted(placement);
         for (int third = 0; third < model.sites; third++) {
             int moving = Regions.triple(regions[corner], regions[(corner + 1) % 3], third);
             if (owners[moving] == from) {
                 owners[moving] = fallback;
                 for (int site : model.live) {
-                    if (site != from
-                            && (model.demand.classesOf[moving] & ~placement.held()[site]) == 0) {
+                    if (site != from && (model.demand.classesOf[moving] & ~counted[site]) == 0) {
                         owners[moving] = site;
                     }
                 }
@@ -131,7 +222,6 @@ final class Search {
     }
 
     private double score(Placement placement) {
-        model.complete(placement);
         return model.objective(placement) + HEDGE * scattered.copies(placement);
     }
 }

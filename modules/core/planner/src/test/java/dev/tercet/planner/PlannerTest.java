@@ -24,12 +24,11 @@ import org.junit.jupiter.api.Test;
 class PlannerTest {
     private static final Topology HALVARD = Topology.halvard();
     private static final int OSLO = 0;
-    private static final int MADRID = 1;
     private static final int OREGON = 3;
     private static final int SINGAPORE = 4;
 
     @Property(tries = 60)
-    void everyTripleIsCountedWhereItsClassesAreAndEveryClassHasTwoHolders(
+    void everyDutyIsAtTwoLiveSitesAndARetirementKeepsWhatItCan(
             @ForAll @IntRange(min = 2, max = 8) int sites, @ForAll Settings.Routing routing, @ForAll long seed) {
         Random random = new Random(seed);
         Topology topology = randomTopology(sites, routing, random);
@@ -39,26 +38,48 @@ class PlannerTest {
         Arrays.stream(records).forEach(row -> Arrays.setAll(row, _ -> random.nextInt(3) * random.nextLong(1000)));
         Traffic traffic = random.nextBoolean() ? Traffic.expected(topology) : Traffic.measured(records);
 
-        Layout layout = Planner.layout(topology, retired, traffic);
+        Layout first = Planner.layout(topology, traffic);
+        Plan plan = Planner.withoutSites(first.plan(), topology, retired, traffic);
 
-        Plan plan = layout.plan();
-        assertThat(plan.owners()).hasSize(Regions.triples(sites)).noneMatch(retired::contains);
-        for (int edgeClass = 0; edgeClass < Regions.classes(sites); edgeClass++) {
-            long bit = 1L << edgeClass;
-        }
+        assertThat(plan.owners())
+                .hasSize(Regions.triples(sites))
+                .isEqualTo(first.plan().owners());
         for (int site = 0; site < sites; site++) {
             assertThat(plan.partners().get(site))
                     .doesNotContain(site)
                     .doesNotHaveDuplicates()
                     .noneMatch(retired::contains);
-            if (retired.contains(site)) {
-                assertThat(plan.homes().get(site)).isNotIn(retired);
-            } else {
-                assertThat(plan.homes().get(site)).isEqualTo(site);
+            assertThat(List.of(plan.home(site), plan.shadow(site)))
+                    .doesNotHaveDuplicates()
+                    .noneMatch(retired::contains);
+            int shadow = first.plan().shadow(site);
+            if (!retired.contains(site)) {
+                assertThat(plan.home(site)).isEqualTo(site);
                 assertThat(plan.partners().get(site)).hasSize(sites - retired.size() - 1);
-                assertEvenlyHosted(topology.nodeNames(site), layout.hosts().get(site));
+            }
+            if (!retired.contains(shadow)) {
+                assertThat(retired.contains(site) ? plan.home(site) : plan.shadow(site))
+                        .isEqualTo(shadow);
+            }
+            int atHome = Math.min(2, topology.nodeNames(site).size());
+            for (List<String> replicas : first.hosts().get(site)) {
+                assertThat(replicas).doesNotHaveDuplicates().hasSize(atHome + 1);
+                assertThat(topology.nodeNames(site)).containsAll(replicas.subList(0, atHome));
+                assertThat(topology.nodeNames(shadow)).contains(replicas.getLast());
             }
         }
+    }
+
+    @Test
+    void aReplanKeepsAGoodPlanAndARestoredSiteGetsItsDutyBack() {
+        Traffic traffic = Traffic.expected(HALVARD);
+        Plan plan = plan(HALVARD);
+        assertThat(Planner.withBetterSites(plan, HALVARD, Set.of(), traffic).shadows())
+                .isEqualTo(plan.shadows());
+        Plan without = Planner.withoutSites(plan, HALVARD, Set.of(OSLO), traffic);
+        Plan restored = Planner.withBetterSites(without, HALVARD, Set.of(), traffic);
+        assertThat(restored.homes()).isEqualTo(plan.homes());
+        assertThat(restored.owners()).isEqualTo(plan.owners());
     }
 
     @Test
@@ -70,19 +91,21 @@ class PlannerTest {
     void carrierTrafficCrossesLittleMoreThanOnceAndSitesShareTheWork() {
         Forecast forecast = forecast(HALVARD, 1);
         assertThat(forecast.copies()).isBetween(1.0, 1.5);
-        assertThat(Collections.max(forecast.shares())).isLessThan(0.38);
+        assertThat(Collections.max(forecast.shares())).isLessThan(0.5);
+        assertThat(Collections.max(forecast.work())).isLessThan(0.6);
+        assertThat(plan(HALVARD).shadows()).doesNotHaveDuplicates();
         assertThat(forecast.excesses()).isEmpty();
     }
 
     @Test
     void trafficWithoutLocalityStaysWellBelowBroadcast() {
-        assertThat(forecast(HALVARD, 0).copies()).isLessThan(2.5);
+        assertThat(forecast(HALVARD, 0).copies()).isLessThan(2.7);
     }
 
     @Test
     void thePlanForCarrierTrafficCopesWithoutLocalityToo() {
         Forecast surprised = Forecast.of(HALVARD, Set.of(), Traffic.expected(HALVARD, 0), plan(HALVARD));
-        assertThat(surprised.copies()).isLessThan(2.5);
+        assertThat(surprised.copies()).isLessThan(3.2);
     }
 
     @Test
@@ -94,14 +117,14 @@ class PlannerTest {
 
     @Test
     void aLongerOrNarrowerLinkIsAvoided() {
-        assertThat(plan(HALVARD).partners().get(OSLO).getFirst()).isEqualTo(MADRID);
-        assertThat(plan(withLink(OSLO, MADRID, 400, 10_000))
+        int partner = plan(HALVARD).partners().get(OSLO).getFirst();
+        assertThat(plan(withLink(OSLO, partner, 1_000, 10_000))
                         .partners()
                         .get(OSLO)
                         .getFirst())
-                .isNotEqualTo(MADRID);
-        Forecast narrow = forecast(withLink(OSLO, MADRID, 40, 10), 1);
-        assertThat(narrow.mbitS().get(OSLO).get(MADRID)).isLessThanOrEqualTo(5);
+                .isNotEqualTo(partner);
+        Forecast narrow = forecast(withLink(OSLO, partner, 40, 10), 1);
+        assertThat(narrow.mbitS().get(OSLO).get(partner)).isLessThanOrEqualTo(5);
         assertThat(narrow.excesses()).isEmpty();
     }
 
@@ -114,33 +137,13 @@ class PlannerTest {
                 .containsExactly("site singapore holds more than its max_share");
     }
 
-    @Test
-    void theLastSiteTakesEverything() {
-        Plan plan = Planner.plan(HALVARD, Set.of(0, 1, 2, 3), Traffic.expected(HALVARD));
-        assertThat(plan.owners()).containsOnly(SINGAPORE);
-        assertThat(plan.homes()).containsOnly(SINGAPORE);
-    }
-
-    private static void assertEvenlyHosted(List<String> nodes, List<List<String>> parts) {
-        assertThat(parts)
-                .isNotEmpty()
-                .allSatisfy(
-                        replicas -> assertThat(replicas).doesNotHaveDuplicates().hasSize(Math.min(2, nodes.size())));
-        assertThat(nodes.stream()
-                        .map(node -> parts.stream()
-                                .filter(replicas -> replicas.contains(node))
-                                .count())
-                        .distinct())
-                .hasSize(1);
-    }
-
     private static Plan plan(Topology topology) {
-        return Planner.plan(topology, Set.of(), Traffic.expected(topology));
+        return Planner.plan(topology, Traffic.expected(topology));
     }
 
     private static Forecast forecast(Topology topology, double locality) {
         Traffic traffic = Traffic.expected(topology, locality);
-        return Forecast.of(topology, Set.of(), traffic, Planner.plan(topology, Set.of(), traffic));
+        return Forecast.of(topology, Set.of(), traffic, Planner.plan(topology, traffic));
     }
 
     private static Topology routed(Settings.Routing routing) {

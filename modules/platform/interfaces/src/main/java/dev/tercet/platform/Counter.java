@@ -3,11 +3,11 @@ package dev.tercet.platform;
 /** The catalogue of corrective acts: whatever a node does to get round a fault or an overload is counted. */
 public enum Counter {
     // Membership and clocks.
-    PART_RESTARTS("Slices and tallies that failed and were started again"),
+    PART_RESTARTS("Graphs and tallies that failed and were started again"),
     SITE_LEADER_FAILOVERS("Times that this node took over the gossip with other sites from one that fell silent"),
     PUBLISHER_FAILOVERS("Times that this node took over publishing T from a more central site"),
-    AUTOMATIC_RECOUNTS("Recounts that this node asked for because a tally was lost on every replica"),
-    GRAPH_EVICTIONS("Graphs of an old generation that were dropped to make room for a recount"),
+    REPLICA_MOVES("Replicas that this node dropped from the layout, because their successors were complete"),
+    DEAD_NODE_REPLACEMENTS("Neighbours that this node gave up, so that their replicas are made again elsewhere"),
     CLOCK_STEPS("Steps of the agreed time, after most clocks had jumped"),
     CLOCK_REFUSALS("Attempts to stamp a batch that were refused because the time was in doubt"),
 
@@ -65,7 +65,7 @@ public enum Counter {
     TALLY_HISTORY_FETCHES("Pieces of the global history that were fetched from another tally"),
     TALLY_REBUILDS("Tallies whose files were too damaged to load, and were set aside"),
     TALLY_COPIES("Tallies that were too far behind to catch up, and were copied from their other replicas"),
-    TALLY_DISPUTES("Generations that this node found to have tallies that disagree"),
+    TALLY_DISPUTES("Times that this node found that tallies disagree"),
     ;
 
     private final String description;

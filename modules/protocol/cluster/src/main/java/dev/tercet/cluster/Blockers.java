@@ -5,7 +5,7 @@ import dev.tercet.model.Part;
 import dev.tercet.model.Topology;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +18,8 @@ final class Blockers {
     private final int ownSite;
     private final Peers peers;
     private final ClusterRecord record;
-    private final Progress progress;
+    private final boolean isDisputed;
+    private final Agreement agreement;
     private final Topology topology;
     private final long fullDiskBytes;
 
@@ -27,14 +28,23 @@ final class Blockers {
         this.ownSite = state.site();
         this.peers = peers;
         this.record = state.record();
-        this.progress = state.progress();
+        this.isDisputed = state.progress().disputed();
+        this.agreement = new Agreement(state, peers);
         this.topology = record.topology();
         this.fullDiskBytes = fullDiskBytes;
     }
 
     /** All of them, since ending one would only uncover the next. */
     List<Cause> all(Topology configured) {
-        return Stream.of(addresses(configured), alarms(), sites(), clocks(), disks(), deadParts(), stuckLanes())
+        return Stream.of(
+                        addresses(configured),
+                        dispute(),
+                        stuckTallies(),
+                        sites(),
+                        clocks(),
+                        disks(),
+                        deadParts(),
+                        stuckLanes())
                 .flatMap(List::stream)
                 .distinct()
                 .toList();
@@ -56,16 +66,34 @@ final class Blockers {
         return node.host() + ":" + node.port() + " (HTTP " + node.httpPort() + ")";
     }
 
-    private List<Cause> alarms() {
-        Frontier frontier = new Frontier(peers, record.layout());
-        if (!frontier.isDisputed(progress)) {
+    private List<Cause> dispute() {
+        if (!isDisputed) {
             return List.of();
         }
-        List<String> suspects = frontier.oddOnesOut();
+        List<String> suspects = agreement.oddOnesOut();
         String detail = "tallies have disagreed, so nothing is answered"
                 + (suspects.isEmpty() ? "" : "; the odd ones out are on " + String.join(", ", suspects));
-        String remedy = "keep a copy of the data folders, and stop any node whose memory or disk is suspect";
+        String remedy =
+                "stop each node that is wrong, move its folders files/graphs and files/tallies elsewhere, and start it again;"
+                        + " when the others agree, run `tercet end-dispute`";
         return List.of(new Cause("alarm", "totals", detail, remedy));
+    }
+
+    private List<Cause> stuckTallies() {
+        return record.layout().allParts().stream()
+                .filter(part -> {
+                    List<From<TallyReport>> replicas = peers.tallies(part);
+                    return !replicas.isEmpty()
+                            && replicas.stream()
+                                    .allMatch(replica -> replica.report().stuck());
+                })
+                .map(part -> new Cause(
+                        "alarm",
+                        "part " + record.nameOf(part),
+                        "no running replica has its tally",
+                        "start any of " + String.join(", ", record.replicas(part))
+                                + " on the disk that it had before, or else restore a backup"))
+                .toList();
     }
 
     private List<Cause> sites() {
@@ -78,8 +106,9 @@ final class Blockers {
                     "this site is cut off from all others",
                     "mend the network, and ask another site for its status"));
         }
-        // With two sites missing, retiring one would start a recount that waits for the other.
-        boolean mayRetire = missing.size() == 1 && record.obstacleToRetiring().isEmpty();
+        // With two sites missing, T would still wait for the other.
+        boolean mayRetire = missing.size() == 1
+                && record.obstacleToRetiring(missing.getFirst()).isEmpty();
         return missing.stream()
                 .map(site -> new Cause(
                         "site",
@@ -117,36 +146,33 @@ final class Blockers {
     }
 
     private List<Cause> disks() {
-        return whereAllReplicas(report -> report.diskFreeBytes() < fullDiskBytes)
-                .map(node -> new Cause("node", node, "has filled its disk", "free some space on it, or enlarge it"))
+        return peers.liveReports().stream()
+                .filter(report -> report.diskFreeBytes() < fullDiskBytes)
+                .map(report ->
+                        new Cause("node", report.node(), "has filled its disk", "free some space on it, or enlarge it"))
                 .toList();
     }
 
-    /** The live replicas of those parts in which every live replica has the trouble. */
-    private Stream<String> whereAllReplicas(Predicate<Report> trouble) {
-        return record.layout().allParts().stream()
-                .map(part -> record.replicas(part).stream()
-                        .filter(peers::isAlive)
-                        .flatMap(node -> peers.report(node).stream())
-                        .toList())
-                .filter(replicas -> replicas.stream().allMatch(trouble))
-                .flatMap(replicas -> replicas.stream().map(Report::node));
-    }
-
-    /** The newest generation counts too, since T waits for it once the older one has stopped. */
+    /** A duty is counted only at a site that has a live replica of each of its parts. */
     private List<Cause> deadParts() {
         List<Cause> causes = new ArrayList<>();
-
-        for (Part part : record.layout().allParts()) {
-            List<String> replicas = record.replicas(part);
-            if (peers.isReachable(record.layout().plan().home(part.duty()))
-                    && replicas.stream().noneMatch(peers::isAlive)) {
-                String detail = "down, and part " + topology.nameOf(part.duty(), part.index())
-                        + " has no other replica running";
-                replicas.forEach(node -> causes.add(new Cause("node", node, detail, start(node))));
+        for (int duty = 0; duty < record.layout().duties(); duty++) {
+            List<Part> parts = record.layout().partsOf(duty);
+            if (IntStream.range(0, record.sites()).noneMatch(site -> runsAll(site, parts))) {
+                String detail = "down, and no site is running all the parts of " + topology.siteName(duty);
+                parts.stream()
+                        .flatMap(part -> record.replicas(part).stream())
+                        .distinct()
+                        .filter(node -> !peers.isAlive(node) && peers.isReachable(topology.siteOf(node)))
+                        .forEach(node -> causes.add(new Cause("node", node, detail, start(node))));
             }
         }
         return causes;
+    }
+
+    private boolean runsAll(int site, List<Part> parts) {
+        List<String> live = peers.liveNodes(site);
+        return parts.stream().allMatch(part -> record.replicas(part).stream().anyMatch(live::contains));
     }
 
     /** The nodes of a site that is out of reach are left out, since that site is named as a whole. */
@@ -156,7 +182,8 @@ final class Blockers {
             for (int index = 0; index < record.settings().lanesPerSite(); index++) {
                 peers.laneWait(site, index)
                         .ifPresent(wait -> wait.nodes().stream()
-                                .filter(node -> peers.isReachable(topology.siteOf(node)))
+                                .filter(node ->
+                                        topology.node(node).isPresent() && peers.isReachable(topology.siteOf(node)))
                                 .forEach(node -> causes.add(cause(wait, node))));
             }
         }

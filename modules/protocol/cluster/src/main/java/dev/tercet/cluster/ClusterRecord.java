@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param version the registry's version of this document
  * @param firstEpoch every feed starts after this epoch
  * @param lives by site: how often it has been retired. A node must stop if this has changed since it joined.
+ * @param layout where the replicas are now
  */
 public record ClusterRecord(
         int format,
@@ -27,9 +28,32 @@ public record ClusterRecord(
         List<Integer> lives,
         List<Integer> retired,
         Layout layout,
+        Pending pending,
         List<Revocation> revocations) {
     public static final String KEY = "cluster";
     public static final int FORMAT = 2;
+
+    /**
+     * The changes to the layout that are under way.
+     *
+     * @param leaving nodes that an operator has removed. Each stays in the topology until it has handed everything over.
+     * @param givenUp nodes that have been down for so long that their replicas are made again elsewhere
+     */
+    public record Pending(List<Move> moves, List<String> leaving, List<String> givenUp) {
+        public static final Pending NONE = new Pending(List.of(), List.of(), List.of());
+
+        public Pending withMoves(List<Move> others) {
+            return new Pending(others, leaving, givenUp);
+        }
+
+        public Pending withLeaving(List<String> others) {
+            return new Pending(moves, others, givenUp);
+        }
+
+        public Pending withGivenUp(List<String> others) {
+            return new Pending(moves, leaving, others);
+        }
+    }
 
     public ClusterRecord {
         revocations = Objects.requireNonNullElse(revocations, List.of());
@@ -41,32 +65,39 @@ public record ClusterRecord(
         Settings fixed = topology.settings()
                 .withParts(layout.parts(), topology.settings().shardsPerPart());
         return new ClusterRecord(
-                FORMAT, 0, seed, firstEpoch, topology.with(fixed), lives, List.of(), layout, List.of());
+                FORMAT, 0, seed, firstEpoch, topology.with(fixed), lives, List.of(), layout, Pending.NONE, List.of());
     }
 
-    /** The next version. */
-    public ClusterRecord with(Topology newTopology, List<Integer> nowRetired, Layout newLayout) {
+    /** The next version, like the other changes below. So one write takes one of these calls. */
+    public ClusterRecord with(Topology newTopology, List<Integer> nowRetired, Layout newLayout, Pending nowPending) {
         List<Integer> newLives = IntStream.range(0, sites())
                 .mapToObj(site -> lives.get(site) + (nowRetired.contains(site) && !isRetired(site) ? 1 : 0))
                 .toList();
         return new ClusterRecord(
-                format, version + 1, seed, firstEpoch, newTopology, newLives, nowRetired, newLayout, revocations);
+                format,
+                version + 1,
+                seed,
+                firstEpoch,
+                newTopology,
+                newLives,
+                nowRetired,
+                newLayout,
+                nowPending,
+                revocations);
     }
 
     public ClusterRecord with(Layout newLayout) {
-        return with(topology, retired, newLayout);
+        return with(topology, retired, newLayout, pending);
     }
 
-    /** The next version, with the same layout. */
     public ClusterRecord with(Topology newTopology) {
-        return new ClusterRecord(
-                format, version + 1, seed, firstEpoch, newTopology, lives, retired, layout, revocations);
+        return with(newTopology, retired, layout, pending);
     }
 
     public ClusterRecord revoking(List<Revocation> more) {
         List<Revocation> all =
                 Stream.concat(revocations.stream(), more.stream()).distinct().toList();
-        return new ClusterRecord(format, version + 1, seed, firstEpoch, topology, lives, retired, layout, all);
+        return new ClusterRecord(format, version + 1, seed, firstEpoch, topology, lives, retired, layout, pending, all);
     }
 
     public Settings settings() {
@@ -81,13 +112,33 @@ public record ClusterRecord(
         return retired.contains(site);
     }
 
-    /** Why no further site may be retired now, if that is so. */
-    public Optional<String> obstacleToRetiring() {
+    /** Whether the node has been removed, or its site retired. Nothing waits for such a node. */
+    public boolean isGone(String node) {
+        return topology.node(node).isEmpty() || isRetired(topology.siteOf(node));
+    }
+
+    public boolean isLeaving(String node) {
+        return pending.leaving.contains(node);
+    }
+
+    /** Whether the node's replica of the part is new, and has not yet been seen complete. */
+    public boolean isFilling(Part part, String node) {
+        return pending.moves.stream()
+                .anyMatch(move -> move.part().equals(part) && move.filling().contains(node));
+    }
+
+    /** Why the site may not be retired now, if that is so. */
+    public Optional<String> obstacleToRetiring(int site) {
         int left = sites() - retired.size() - 1;
         if (left < 2 || 2 * left <= sites()) {
             return Optional.of("too few sites would be left for two copies and a quorum");
         }
-        return Optional.empty();
+        List<String> lost = topology.nodeNames(site);
+        return pending.moves.stream()
+                .filter(move -> replicas(move.part()).stream()
+                        .allMatch(node -> lost.contains(node) || move.filling().contains(node)))
+                .findFirst()
+                .map(move -> "it has the only complete copy of part " + nameOf(move.part()));
     }
 
     /** The nodes that hold the part. At each site, the first that is ready leads. */

@@ -20,6 +20,8 @@ public final class ClusterState {
     private ClusterRecord record;
     private Progress progress;
     private long watermarkMovedMillis;
+    private boolean isRemoved;
+    private Runnable topologyListener = () -> {};
 
     ClusterState(Platform platform, String self, ClusterRecord record, Progress progress) {
         this.scheduler = platform.scheduler();
@@ -70,12 +72,30 @@ public final class ClusterState {
         return changed;
     }
 
+    /** Whether the cluster has let this node go. Its record then stays the last one that lists it. */
+    public boolean isRemoved() {
+        return isRemoved;
+    }
+
     public void learn(ClusterRecord committed) {
-        if (committed.version() > record.version()) {
-            record = committed;
-            network.learn(committed.topology());
-            changed.fire();
+        if (committed.version() <= record.version() || isRemoved) {
+            return;
         }
+        isRemoved = committed.topology().node(self).isEmpty();
+        if (!isRemoved) {
+            boolean isNewTopology = !committed.topology().equals(record.topology());
+            record = committed;
+            if (isNewTopology) {
+                network.learn(committed.topology());
+                topologyListener.run();
+            }
+        }
+        changed.fire();
+    }
+
+    /** It runs before any other task can see the new topology. */
+    void onNewTopology(Runnable listener) {
+        topologyListener = listener;
     }
 
     public void learn(Progress committed) {

@@ -8,14 +8,14 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * What holds T back, as far as gossip tells. Admission, recounts and status all ask here. No method waits or keeps
+ * What holds T back, as far as gossip tells. Admission and status both ask here. No method waits or keeps
  * state, so a caller that must not react to a passing moment has to debounce the answer.
  */
 public final class Diagnosis {
     public enum Kind {
-        /** A site that holds parts is out of reach. */
+        /** A site that is not retired is out of reach. */
         SITE,
-        /** A lane has no leader, a part has no replica that is ready at T, or nobody can publish T. */
+        /** A lane has no leader, a part or a duty has no replicas that are ready at T, or nobody can publish T. */
         ROLE,
         /** Nothing is missing. If T is late, there is too much work or a link is too narrow. */
         SLOW
@@ -46,7 +46,8 @@ public final class Diagnosis {
         if (peers.isSettled() && !peers.missingSites().isEmpty()) {
             return Kind.SITE;
         }
-        long gapEpochs = Math.abs(answering().counted() - state.progress().watermark());
+        long gapEpochs = Math.abs(new Frontier(state, peers).counted(tuning.deadlines().lateMillis)
+                - state.progress().watermark());
         return gapEpochs > state.record().epochs(clusterTuning.publishingGapMillis) || hasLeaderlessLane()
                 ? Kind.ROLE
                 : Kind.SLOW;
@@ -79,10 +80,6 @@ public final class Diagnosis {
         return IntStream.range(0, state.record().sites())
                 .anyMatch(site -> IntStream.range(0, lanesPerSite)
                         .anyMatch(index -> peers.laneLeader(site, index).isEmpty()));
-    }
-
-    private Frontier answering() {
-        return new Frontier(peers, state.record().layout());
     }
 
     private Blockers blockers() {

@@ -2,122 +2,71 @@ package dev.tercet.cluster;
 
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
-/** How far a generation has got, going by the reports of its live replicas. A part without any holds it at zero. */
-public record Frontier(Peers peers, Layout layout) {
-    /** Every part has a tally that can answer at this epoch. */
-    public long finished() {
-        return slowestPart(peers::tallies, TallyReport::applied);
-    }
-
-    /** Every part has a tally, and a slice with its graph loaded, that have reached this epoch. */
-    public long counted() {
-        return Math.min(
-                finished(),
-                slowestPart(peers::graphs, slice -> slice.state() == GraphReport.State.LOADING ? 0 : slice.applied()));
-    }
-
-    /** Every part at the site has a slice that has closed its triangles through this epoch. */
-    public long closedAt(int site) {
-        return layout.allParts().stream()
-                .filter(part -> part.duty() == site)
-                .mapToLong(part -> furthest(peers.graphs(part), GraphReport::applied))
-                .min()
-                .orElse(0);
-    }
-
-    /** Every part has a tally that is on disk through this epoch. */
-    public long tallied() {
-        return slowestPart(peers::tallies, TallyReport::durable);
-    }
-
-    /** Every part has a first-seen log that is on disk through this epoch. */
-    public long archived() {
-        return slowestPart(peers::graphs, GraphReport::durable);
-    }
-
-    /** Like {@link #finished}, for the slower of the live replicas. */
-    public long finishedByAll() {
-        return LongStream.concat(
-                        all(peers::tallies).mapToLong(TallyReport::applied),
-                        all(peers::graphs).mapToLong(GraphReport::applied))
-                .min()
-                .orElse(0);
-    }
-
-    /** Some part has lost its totals on every live replica. By then, they have already waited for any that is down. */
-    public boolean isStuck() {
-        return layout.allParts().stream()
-                .map(peers::tallies)
-                .anyMatch(replicas -> !replicas.isEmpty()
-                        && replicas.stream()
-                                .allMatch(replica -> replica.report().stuck()));
-    }
-
-    /** Whether two of the generation's tallies disagree now, or ever have. */
-    public boolean isDisputed(Progress progress) {
-        return progress.disputed() || hasDisagreement();
-    }
-
-    private boolean hasDisagreement() {
-        return all(peers::graphs).anyMatch(graph -> graph.state() == GraphReport.State.DISAGREEING)
-                || hasDisagreement(all(peers::tallies).toList())
-                || layout.allParts().stream()
-                        .anyMatch(part -> hasDisagreement(
-                                peers.tallies(part).stream().map(From::report).toList()));
-    }
-
-    /** The publisher asks many times a second, so each tally is compared with just one of those at each epoch. */
-    private static boolean hasDisagreement(List<TallyReport> tallies) {
-        Map<Long, TallyReport> byEpoch = new TreeMap<>();
-        tallies.stream()
-                .filter(tally -> tally.fingerprints().length > 0)
-                .forEach(tally -> byEpoch.putIfAbsent(tally.applied(), tally));
-        return tallies.stream().anyMatch(tally -> byEpoch.values().stream().anyMatch(tally::disagreesWith));
-    }
-
-    /** The nodes whose tallies disagree with the most others. That is a hint for an operator, not proof. */
-    public List<String> oddOnesOut() {
-        List<From<TallyReport>> tallies = layout.allParts().stream()
-                .flatMap(part -> peers.tallies(part).stream())
-                .toList();
-        TreeMap<Long, Set<String>> byDisagreements = new TreeMap<>();
-        for (From<TallyReport> tally : tallies) {
-            long count = tallies.stream()
-                    .filter(other -> other.report().disagreesWith(tally.report()))
-                    .count();
-            if (count > 0) {
-                byDisagreements.computeIfAbsent(count, _ -> new TreeSet<>()).add(tally.node());
-            }
+/** How far the parts have got, going by the reports of their live replicas. A part without any holds it at zero. */
+public record Frontier(ClusterState state, Peers peers) {
+    /**
+     * Every part has a tally that can answer at this epoch. Its home site is waited for, so that a slow link there shows
+     * in T and slows ingest down. But a home that has no replica within {@code lateMillis} of T is not.
+     */
+    public long finished(long lateMillis) {
+        Layout layout = state.record().layout();
+        long recent = state.progress().watermark() - state.record().epochs(lateMillis);
+        long finished = Long.MAX_VALUE;
+        for (Part part : layout.allParts()) {
+            long[] bySite = bySite(peers.tallies(part), TallyReport::applied);
+            long atHome = bySite[layout.plan().home(part.duty())];
+            finished = Math.min(finished, atHome > 0 && atHome >= recent ? atHome : ranked(bySite, 1));
         }
-        return byDisagreements.isEmpty()
-                ? List.of()
-                : List.copyOf(byDisagreements.lastEntry().getValue());
+        return finished;
     }
 
-    private <T> Stream<T> all(Function<Part, List<From<T>>> replicas) {
-        return layout.allParts().stream()
-                .flatMap(part -> replicas.apply(part).stream())
-                .map(From::report);
+    /** Every part's graph and tally are on disk through this epoch, each at two sites. */
+    public long durable() {
+        long durable = Long.MAX_VALUE;
+        for (Part part : state.record().layout().allParts()) {
+            durable = Math.min(durable, ranked(bySite(peers.graphs(part), GraphReport::durable), 2));
+            durable = Math.min(durable, ranked(bySite(peers.tallies(part), TallyReport::durable), 2));
+        }
+        return durable;
     }
 
-    private <T> long slowestPart(Function<Part, List<From<T>>> replicas, ToLongFunction<T> epoch) {
-        return layout.allParts().stream()
-                .mapToLong(part -> furthest(replicas.apply(part), epoch))
-                .min()
-                .orElse(0);
+    /** Some site has all of the duty's graphs loaded, as it must to count, and has closed their triangles through this epoch. */
+    public long closed(int duty) {
+        long[] closed = new long[state.record().sites()];
+        Arrays.fill(closed, Long.MAX_VALUE);
+        for (Part part : state.record().layout().partsOf(duty)) {
+            long[] bySite = bySite(
+                    peers.graphs(part), graph -> graph.state() == GraphReport.State.LOADING ? 0 : graph.applied());
+            Arrays.setAll(closed, site -> Math.min(closed[site], bySite[site]));
+        }
+        return ranked(closed, 1);
     }
 
-    private static <T> long furthest(List<From<T>> replicas, ToLongFunction<T> epoch) {
-        return replicas.stream().map(From::report).mapToLong(epoch).max().orElse(0);
+    /** Both {@link #finished} and every duty's {@link #closed} have reached this epoch. */
+    public long counted(long lateMillis) {
+        return IntStream.range(0, state.record().layout().duties())
+                .mapToLong(this::closed)
+                .reduce(finished(lateMillis), Math::min);
+    }
+
+    /** The furthest replica at each site. */
+    private <T> long[] bySite(List<From<T>> replicas, ToLongFunction<T> epoch) {
+        long[] bySite = new long[state.record().sites()];
+        for (From<T> replica : replicas) {
+            int site = peers.siteOf(replica.node());
+            bySite[site] = Math.max(bySite[site], epoch.applyAsLong(replica.report()));
+        }
+        return bySite;
+    }
+
+    /** The highest for rank 1, and so on. It sorts its argument. */
+    private static long ranked(long[] epochs, int rank) {
+        Arrays.sort(epochs);
+        return epochs[epochs.length - rank];
     }
 }

@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  */
 final class Gossip {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record News(String from, int site, int recordVersion, Progress progress, List<Report> reports) {}
+    record News(String from, int site, int recordVersion, Progress progress, List<PackedReport> reports) {}
 
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     record Reply(String siteLeader, int recordVersion, ClockSync.Time time) {}
@@ -72,7 +72,7 @@ final class Gossip {
         long roundMillis = Math.clamp(
                 state.record().settings().epochMs() / 2, tuning.shortestRoundMillis, tuning.longestRoundMillis);
         platform.scope().spawn("gossip", () -> {
-            for (long round = 0; ; round++) {
+            for (long round = 0; !state.isRemoved(); round++) {
                 gossip(round);
                 scheduler.sleep(roundMillis);
             }
@@ -84,11 +84,12 @@ final class Gossip {
         peers.tick();
         String leader = peers.siteLeader();
         updateLeadership(leader);
-        Report own = reporter.next(isLeading ? summary() : null);
+        PackedReport own = PackedReport.of(
+                reporter.next(isLeading ? summary() : null), state.record().version());
         hear(List.of(own));
 
         boolean toEveryone = round % tuning.roundsBetweenBroadcasts == 0;
-        List<Report> reports = isLeading && toEveryone ? peers.recentReports(_ -> true) : List.of(own);
+        List<PackedReport> reports = isLeading && toEveryone ? peers.recentReports(_ -> true) : List.of(own);
         for (String node : nodesAt(state.site())) {
             if (!node.equals(state.self()) && (toEveryone || isLeading || node.equals(leader))) {
                 tell(node, state.site(), reports);
@@ -120,13 +121,13 @@ final class Gossip {
         for (int site = 0; site < contacts.size(); site++) {
             int to = site;
             if (to != state.site() && !state.record().isRetired(to)) {
-                List<Report> reports = peers.recentReports(of -> of == state.site() || forward && of != to);
+                List<PackedReport> reports = peers.recentReports(of -> of == state.site() || forward && of != to);
                 tell(contacts.get(to).target(nodesAt(to)), to, reports);
             }
         }
     }
 
-    private void tell(String node, int site, List<Report> reports) {
+    private void tell(String node, int site, List<PackedReport> reports) {
         // A node that can send but not receive is of no use, so it stops reporting, and is taken for dead.
         boolean hearsNobody =
                 peers.isSettled() && scheduler.monotonicMillis() - lastReplyMillis > deadlines.nodeSilenceMillis;
@@ -170,11 +171,9 @@ final class Gossip {
         return new Reply(peers.siteLeader(), state.record().version(), clocks.timeFor(news.site, isLeading));
     }
 
-    private void hear(List<Report> reports) {
-        for (Report report : reports) {
-            if (peers.hear(report)) {
-                links.hear(report);
-            }
+    private void hear(List<PackedReport> reports) {
+        for (PackedReport report : reports) {
+            peers.hear(report).ifPresent(links::hear);
         }
         state.changed().fire();
     }
@@ -193,7 +192,7 @@ final class Gossip {
 
     /** Reads the record when another node has a newer one, and now and then anyway. */
     private void followRecord() {
-        while (true) {
+        while (!state.isRemoved()) {
             state.changed().await(() -> newestRecordVersion > state.record().version(), tuning.recordRefreshMillis);
             try {
                 Registry.Document document = scheduler.await(platform.registry().read(ClusterRecord.KEY));

@@ -15,7 +15,6 @@ public final class Membership {
     private final CrossSiteCalls crossSite;
     private final Scrubber scrubber;
     private final Reporter reporter;
-    private final MemoryBudget memory;
     private final Diagnosis diagnosis;
 
     /** @param boot higher than at any earlier start of this node */
@@ -29,7 +28,6 @@ public final class Membership {
         crossSite = new CrossSiteCalls(platform, state, peers, links, mesh);
         scrubber = new Scrubber(platform);
         reporter = new Reporter(platform, state, clock, links, scrubber, boot);
-        memory = new MemoryBudget(platform, state, clock, reporter::memoryBytes);
         diagnosis = new Diagnosis(platform.tuning(), state, peers, links, clock);
     }
 
@@ -73,10 +71,6 @@ public final class Membership {
 
     public Reporter reporter() {
         return reporter;
-    }
-
-    public MemoryBudget memory() {
-        return memory;
     }
 
     public Diagnosis diagnosis() {

@@ -1,12 +1,14 @@
 package dev.tercet.cluster;
 
 import dev.tercet.model.Part;
+import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.Deadlines;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -20,7 +22,7 @@ import java.util.stream.IntStream;
  * computed, so they stay true however old the report is.
  */
 public final class Peers {
-    private record Heard(Report report, int site, long atMillis) {}
+    private record Heard(PackedReport packed, Report report, int site, long atMillis) {}
 
     private record HeardSummary(Report.SiteSummary summary, long atMillis) {}
 
@@ -40,6 +42,8 @@ public final class Peers {
         this.state = state;
         this.listeningSinceMillis = scheduler.monotonicMillis();
         this.lastTickMillis = listeningSinceMillis;
+        state.onNewTopology(
+                () -> heard.keySet().retainAll(state.record().topology().nodeNames()));
     }
 
     /** False for a moment after this node started or was paused, because the others' silence then proves nothing. */
@@ -53,14 +57,13 @@ public final class Peers {
         if (node.equals(state.self())) {
             return true;
         }
-        if (last == null || state.record().isRetired(last.site)) {
-            return false;
-        }
-        return last.site == state.site()
-                ? isRecent(last)
-                : summary(last.site)
-                        .filter(summary -> !summary.downNodes().contains(node))
-                        .isPresent();
+        return last != null && isAlive(last);
+    }
+
+    /** Whether the node's last report went by at least this version of the cluster record. */
+    public boolean hasSeenRecord(String node, int version) {
+        Heard last = heard.get(node);
+        return last != null && last.packed.recordVersion() >= version;
     }
 
     /** In the order of the configuration. */
@@ -72,8 +75,13 @@ public final class Peers {
 
     /** The first live node of this site, which gossips with the other sites. Nothing breaks if two claim the role. */
     public String siteLeader() {
-        List<String> live = liveNodes(state.site());
-        return live.isEmpty() ? state.self() : live.getFirst();
+        for (Topology.Node node :
+                state.record().topology().sites().get(state.site()).nodes()) {
+            if (isAlive(node.name())) {
+                return node.name();
+            }
+        }
+        return state.self();
     }
 
     public boolean isSiteLeader() {
@@ -99,10 +107,7 @@ public final class Peers {
     }
 
     public List<Report> liveReports() {
-        return heard.values().stream()
-                .map(Heard::report)
-                .filter(report -> isAlive(report.node()))
-                .toList();
+        return heard.values().stream().filter(this::isAlive).map(Heard::report).toList();
     }
 
     /** The report of the lane's leader with the highest term, even if that node has since fallen silent. */
@@ -152,13 +157,9 @@ public final class Peers {
         return fromReplicas(part, Report::tallies, TallyReport::part);
     }
 
-    /** Whether a live replica has the part's graph on disk through the epoch, and has read it back. */
-    public boolean hasVerifiedCopy(Part part, long epoch) {
-        String folder = HostedParts.folder(HostedParts.GRAPHS, part);
-        return graphs(part).stream()
-                .filter(graph -> graph.report().durable() >= epoch)
-                .flatMap(graph -> report(graph.node()).stream())
-                .anyMatch(report -> report.isVerified(folder));
+    /** The site of a node that has just been returned by {@link #graphs} or {@link #tallies}, without a search. */
+    int siteOf(String node) {
+        return Objects.requireNonNull(heard.get(node)).site;
     }
 
     /** What the site's leader last said of it. Empty if the site is out of reach. */
@@ -179,36 +180,38 @@ public final class Peers {
         lastTickMillis = scheduler.monotonicMillis();
     }
 
-    /** Returns whether the report is newer than the node's last one. */
-    boolean hear(Report report) {
-        Heard last = heard.get(report.node());
+    /** Returns the report if it is newer than the node's last one. */
+    Optional<Report> hear(PackedReport packed) {
+        Heard last = heard.get(packed.node());
         boolean isNews = last == null
-                ? state.record().topology().node(report.node()).isPresent()
-                : report.isNewerThan(last.report);
-        if (isNews) {
-            int site = last == null ? state.record().topology().siteOf(report.node()) : last.site;
-            heard.put(report.node(), new Heard(report, site, scheduler.monotonicMillis()));
-            Report.SiteSummary summary = report.siteSummary();
-            if (summary != null) {
-                summaries.put(site, new HeardSummary(summary, scheduler.monotonicMillis()));
-            }
+                ? state.record().topology().node(packed.node()).isPresent()
+                : packed.isNewerThan(last.packed);
+        if (!isNews) {
+            return Optional.empty();
         }
-        return isNews;
+        Report report = packed.unpack();
+        int site = last == null ? state.record().topology().siteOf(report.node()) : last.site;
+        heard.put(report.node(), new Heard(packed, report, site, scheduler.monotonicMillis()));
+        Report.SiteSummary summary = report.siteSummary();
+        if (summary != null) {
+            summaries.put(site, new HeardSummary(summary, scheduler.monotonicMillis()));
+        }
+        return Optional.of(report);
     }
 
     /** Only recent reports are forwarded, or a dead node would seem alive to whoever hears of it for the first time. */
-    List<Report> recentReports(IntPredicate ofSite) {
+    List<PackedReport> recentReports(IntPredicate ofSite) {
         return heard.values().stream()
                 .filter(last -> ofSite.test(last.site) && isRecent(last))
-                .map(Heard::report)
+                .map(Heard::packed)
                 .toList();
     }
 
     private <T> List<From<T>> fromReplicas(Part part, Function<Report, List<T>> roles, Function<T, Part> partOf) {
-        List<From<T>> found = new ArrayList<>(2);
+        List<From<T>> found = new ArrayList<>(3);
         for (String node : state.record().replicas(part)) {
             Heard last = heard.get(node);
-            if (last != null && isAlive(node)) {
+            if (last != null && isAlive(last)) {
                 for (T role : roles.apply(last.report)) {
                     if (partOf.apply(role).equals(part)) {
                         found.add(new From<>(node, role));
@@ -217,6 +220,17 @@ public final class Peers {
             }
         }
         return found;
+    }
+
+    private boolean isAlive(Heard last) {
+        String node = last.report.node();
+        if (last.site == state.site()) {
+            return node.equals(state.self())
+                    || (isRecent(last) && !state.record().isRetired(last.site));
+        }
+        return summary(last.site)
+                .filter(summary -> !summary.downNodes().contains(node))
+                .isPresent();
     }
 
     private boolean wasPaused() {

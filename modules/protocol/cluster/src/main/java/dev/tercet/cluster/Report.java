@@ -38,25 +38,32 @@ public record Report(
     public record SiteSummary(List<String> downNodes, List<Integer> roundTripsMillis) {}
 
     public long memoryBytes() {
-        return memoryBytes(graphs, tallies);
-    }
-
-    /** If so, whatever is catching up on the node has stopped, for lack of memory. */
-    public boolean hasFilledItsBudget() {
-        return memoryBytes() >= memoryBudgetBytes;
-    }
-
-    /** Whether the scrubber reports no problem with the item of that name. */
-    public boolean isVerified(String name) {
-        return scrubbed.stream().noneMatch(result -> result.name().equals(name) && result.problem() != null);
-    }
-
-    static long memoryBytes(List<GraphReport> graphs, List<TallyReport> tallies) {
         return graphs.stream().mapToLong(GraphReport::memoryBytes).sum()
                 + tallies.stream().mapToLong(TallyReport::memoryBytes).sum();
     }
 
-    boolean isNewerThan(Report other) {
-        return boot != other.boot ? boot > other.boot : sequence > other.sequence;
+    /** Whether the scrubber has the item of that name, and reports no problem with it. */
+    public boolean isVerified(String name) {
+        return scrubbed.stream().anyMatch(result -> result.name().equals(name) && result.problem() == null);
+    }
+
+    Report with(List<GraphReport> otherGraphs, List<TallyReport> otherTallies, List<Scrubber.Result> otherScrubbed) {
+        return new Report(
+                node,
+                boot,
+                sequence,
+                lanes,
+                laneWaits,
+                otherGraphs,
+                otherTallies,
+                otherScrubbed,
+                memoryBudgetBytes,
+                diskFreeBytes,
+                clockSkewMillis,
+                clock,
+                bytesSentBySite,
+                brokenSites,
+                slowSites,
+                siteSummary);
     }
 }

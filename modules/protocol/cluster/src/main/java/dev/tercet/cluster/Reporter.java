@@ -49,10 +49,6 @@ public final class Reporter {
         tallies = supplier;
     }
 
-    long memoryBytes() {
-        return Report.memoryBytes(graphs.get(), tallies.get());
-    }
-
     void watchDisk() {
         while (true) {
             diskFreeBytes = platform.scheduler().offload(() -> platform.disk().freeBytes());
@@ -68,6 +64,7 @@ public final class Reporter {
                 .toList();
         List<LaneReport> ownLanes = lanes.get();
         long sealed = ownLanes.stream().mapToLong(LaneReport::sealed).max().orElse(0);
+        long comparedFrom = state.progress().watermark() - platform.tuning().cluster().comparedEpochsBeforeT;
         return new Report(
                 state.self(),
                 boot,
@@ -75,7 +72,7 @@ public final class Reporter {
                 ownLanes,
                 laneWaits.get(),
                 graphs.get(),
-                tallies.get(),
+                tallies.get().stream().map(tally -> tally.since(comparedFrom)).toList(),
                 scrubber.results(),
                 platform.memoryBytes(),
                 diskFreeBytes,

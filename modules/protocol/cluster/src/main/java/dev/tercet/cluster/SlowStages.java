@@ -59,17 +59,25 @@ final class SlowStages {
     private List<Cause> linksAndParts() {
         List<Cause> parts = behind(peers::graphs, GraphReport::applied, "graph");
         if (parts.isEmpty()) {
-            parts = behind(peers::tallies, TallyReport::applied, "tally");
+            parts = behind(this::talliesThatTWaitsFor, TallyReport::applied, "tally");
         }
         return parts.isEmpty()
                 ? parts
                 : Stream.concat(badLinks().stream(), parts.stream()).toList();
     }
 
+    private List<From<TallyReport>> talliesThatTWaitsFor(Part part) {
+        List<From<TallyReport>> all = peers.tallies(part);
+        int home = record.layout().plan().home(part.duty());
+        List<From<TallyReport>> atHome =
+                all.stream().filter(tally -> peers.siteOf(tally.node()) == home).toList();
+        return atHome.isEmpty() ? all : atHome;
+    }
+
     private <T> List<Cause> behind(Function<Part, List<From<T>>> replicas, ToLongFunction<T> applied, String role) {
         List<Cause> causes = new ArrayList<>();
         for (Part part : record.layout().allParts()) {
-            String what = "the " + role + " of part " + topology.nameOf(part.duty(), part.index());
+            String what = "the " + role + " of part " + record.nameOf(part);
             Optional<From<T>> best = replicas.apply(part).stream()
                     .max(Comparator.comparingLong(replica -> applied.applyAsLong(replica.report())));
             if (best.isEmpty()) {

@@ -3,13 +3,14 @@ package dev.tercet.cluster;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.model.Part;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * One replica of a tally.
  *
  * @param applied it can answer through this epoch
  * @param durable it would restart from this epoch
- * @param stuck neither the slices nor its peer replica have what it needs next, so only a recount can help
+ * @param stuck neither the graphs nor another replica have what it needs next
  * @param fingerprints four bytes for each of the last few epochs through {@code applied}. The first two are made from
  *     the whole graph's counts, which all tallies share, and the others from all the changes to this part so far.
  */
@@ -31,6 +32,18 @@ public record TallyReport(Part part, long applied, long durable, boolean stuck, 
         }
         int difference = fingerprintAt(epoch) ^ other.fingerprintAt(epoch);
         return (part.equals(other.part) ? difference : difference >>> Short.SIZE) != 0;
+    }
+
+    /** The same, with only the fingerprints from that epoch on, and at least the newest. */
+    TallyReport since(long epoch) {
+        int kept = (int) Math.min(fingerprints.length, Integer.BYTES * Math.max(1, applied - epoch + 1));
+        return new TallyReport(
+                part,
+                applied,
+                durable,
+                stuck,
+                memoryBytes,
+                Arrays.copyOfRange(fingerprints, fingerprints.length - kept, fingerprints.length));
     }
 
     private boolean covers(long epoch) {

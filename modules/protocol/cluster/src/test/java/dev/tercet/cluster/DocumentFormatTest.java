@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Json;
 import dev.tercet.model.Layout;
+import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -15,18 +16,23 @@ class DocumentFormatTest {
     @Test
     void progress() {
         assertFormat(new Progress(9, 18_000_000_000L, 17_999_999_900L, true), """
-                {"version":9,"watermark":18000000000,"generation":2,"archived":17999999900,
-                 "tallied":{"2":17999999990},"disputed":[1]}""");
+                {"version":9,"watermark":18000000000,"archived":17999999900,"disputed":true}""");
     }
 
     @Test
     void clusterRecord() {
         Plan plan = new Plan(List.of(0, 0, 1, 1), List.of(0, 1), List.of(1, 0), List.of(List.of(1), List.of(0)));
         Layout layout = new Layout(plan, List.of(List.of(List.of("a-1")), List.of(List.of("b-1"))));
-        ClusterRecord record = ClusterRecord.first(42, 0, Topologies.of(2, 1), layout)
+        ClusterRecord first = ClusterRecord.first(42, 0, Topologies.of(2, 1), layout);
+        Move move = new Move(new Part(1, 0), List.of("b-1", "a-1"), List.of("b-1"));
+        ClusterRecord record = first.with(
+                        first.topology(),
+                        List.of(),
+                        layout,
+                        new ClusterRecord.Pending(List.of(move), List.of("a-2"), List.of("b-2")))
                 .revoking(List.of(new Revocation("id", null), new Revocation("nils", 5L)));
         assertFormat(record, """
-                {"format":1,"version":1,"seed":42,"first_epoch":0,
+                {"format":2,"version":2,"seed":42,"first_epoch":0,
                  "topology":{
                    "sites":[
                      {"name":"a","prefix":"1","subscribers":1000000,"records_per_s":10000,"slices":0,
@@ -35,11 +41,12 @@ class DocumentFormatTest {
                       "nodes":[{"name":"b-1","host":"b-1","port":7000,"http_port":7100}]}],
                    "links":[{"between":["a","b"],"round_trip_ms":40.0,"mbit_s":1000.0}],
                    "settings":{"epoch_ms":100,"lanes_per_site":2,"backlog_mb":4096,"history_s":960,
-                               "routing":"plan","delay_weight":1.0,"locality":1.0}},
+                               "routing":"plan","delay_weight":1.0,"locality":1.0,"parts":1,"shards_per_part":16}},
                  "lives":[0,0],"retired":[],
-                 "generations":[
-                   {"id":0,"plan":{"owners":[0,0,1,1],"held":[7,7],"tally_sites":[0,1],"partners":[[1],[0]]},
-                    "hosts":[[["a-1"]],[["b-1"]]]}],
+                 "layout":{"plan":{"owners":[0,0,1,1],"homes":[0,1],"shadows":[1,0],"partners":[[1],[0]]},
+                           "hosts":[[["a-1"]],[["b-1"]]]},
+                 "pending":{"moves":[{"part":[1,0],"goal":["b-1","a-1"],"filling":["b-1"]}],
+                            "leaving":["a-2"],"given_up":["b-2"]},
                  "revocations":[{"id_or_name":"id"},{"id_or_name":"nils","issued_up_to":5}]}""");
     }
 

@@ -22,7 +22,9 @@ class GossipBytesTest {
                 List.of(new LaneWait(1, 0, List.of("b-2"), false)),
                 List.of(new GraphReport(part, GraphReport.State.READY, 4, 5, 6, 7, 8, 9, 10)),
                 List.of(new TallyReport(part, 4, 5, true, 6, new byte[] {7, 8, 9, 10})),
-                List.of(new Scrubber.Result("slices/1-3", 1, 2, "damaged")),
+                List.of(
+                        new Scrubber.Result("graphs/2-3", 1, 2, "damaged"),
+                        new Scrubber.Result("graphs/2-4", Scrubber.Result.NEVER, 0, null)),
                 3,
                 4,
                 -5,
@@ -31,12 +33,14 @@ class GossipBytesTest {
                 8,
                 List.of(1),
                 new Report.SiteSummary(List.of("a-2"), List.of(0, 40)));
+        PackedReport packed = PackedReport.of(report, 6);
+        assertThat(packed.unpack()).usingRecursiveComparison().isEqualTo(report);
         Progress progress = new Progress(1, 2, 4, true);
-        assertBytes(new Gossip.News("a-1", 0, 7, progress, List.of(report)), """
-                9f63612d310007bf6776657273696f6e016977617465726d61726b026a67656e65726174696f6e036861726368697665
-                64046774616c6c696564bf0305ff6864697370757465648102ff819f63612d310102819f00010203040563622d31f5ff
-                819f01008163622d32f4ff819f9f010203ff040506f40708ff819f9f010203ff0405f506440708090aff819f6a736c6963
-                65732f312d3301026764616d61676564ff030424685354455050494e478206070881019f8163612d3282001828ffffff
+        assertBytes(new Gossip.News("a-1", 0, 7, progress, List.of(packed)), """
+                9f63612d310007bf6776657273696f6e016977617465726d61726b0268617263686976656404686469737075746564f5
+                ff819f63612d310102065834010203020802020708090a01020303020106040708090a02000a6772617068732f322d33
+                02020764616d6167656409013400000058419f63612d310102819f00010203040563622d31f5ff819f01008163622d32
+                f4ff808080030424685354455050494e478206070881019f8163612d3282001828ffffffff
                 """);
     }
 

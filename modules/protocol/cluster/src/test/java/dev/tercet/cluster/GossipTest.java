@@ -58,7 +58,7 @@ class GossipTest {
         Report old = cluster.at("a-1").peers().report("a-2").orElseThrow();
         cluster.boot("a-2");
         world.runFor(500);
-        world.machine("a-1").run(() -> cluster.at("a-1").peers().hear(old));
+        world.machine("a-1").run(() -> cluster.at("a-1").peers().hear(PackedReport.of(old, 0)));
         assertThat(cluster.at("a-1").peers().report("a-2").orElseThrow().boot()).isGreaterThan(old.boot());
     }
 

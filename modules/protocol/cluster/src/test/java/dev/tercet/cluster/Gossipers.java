@@ -53,7 +53,7 @@ final class Gossipers implements AutoCloseable {
     }
 
     void retire(int site) {
-        record = record.with(record.topology(), List.of(site), record.layout());
+        record = record.with(record.topology(), List.of(site), record.layout(), record.pending());
         running()
                 .forEach(node -> world.machine(node.state().self())
                         .run(() -> node.state().learn(record)));

@@ -1,10 +1,10 @@
 package dev.tercet.engine;
 
-import dev.tercet.api.Answers;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.cluster.AgreedClock;
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
@@ -23,22 +23,31 @@ final class ControlPlane implements Operations {
     private final Redundancy redundancy;
     private final StatusPage page;
     private final PlanChanges changes;
+    private final MoveReport moves;
+    private final Disputes disputes;
+    private final Peers peers;
+    private final long lateMillis;
     private final TokenRegistry tokens;
     private final Revocations revocations;
 
     /** Starts its background tasks. */
-    ControlPlane(Platform platform, Topology configured, Membership membership, Lanes lanes, Answers answers) {
+    ControlPlane(Platform platform, Topology configured, Membership membership, Lanes lanes) {
         this.state = membership.state();
         this.clock = membership.clock();
         this.lanes = lanes;
-        Peers peers = membership.peers();
-        long lateMillis = platform.tuning().deadlines().lateMillis;
+        this.peers = membership.peers();
+        this.lateMillis = platform.tuning().deadlines().lateMillis;
         RecordEditor editor = new RecordEditor(platform, state);
+        Disks disks = new Disks(peers, platform.tuning().engine().spareDiskBytes);
+        Goals goals = new Goals(platform.scheduler(), disks);
+        moves = new MoveReport(platform.scheduler(), disks);
+        disputes = new Disputes(platform, state, peers);
         redundancy = new Redundancy(state, peers, membership.links(), lateMillis);
-        page = new StatusPage(lateMillis, configured, membership, redundancy, lanes::shortages);
-        changes = new PlanChanges(editor);
+        page = new StatusPage(lateMillis, configured, membership, redundancy, moves, lanes::shortages);
+        changes = new PlanChanges(platform.scheduler(), editor, goals);
         tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);
         revocations = new Revocations(state, clock, editor);
+        platform.scope().spawn("reconciler", new Reconciler(platform, state, peers, editor, goals)::run);
         platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page::status)::run);
         platform.scope().spawn("token watch", revocations::follow);
     }
@@ -54,22 +63,31 @@ final class ControlPlane implements Operations {
         return progress.watermark() > state.record().firstEpoch()
                 && clock.isKnown()
                 && state.record().partsOf(state.self()).stream()
+                        .filter(part -> !state.record().isFilling(part, state.self()))
                         .allMatch(part -> redundancy.isCurrent(part, state.self()));
     }
 
     @Override
     public void retire(String site) {
-        changes.retire(site);
+        awaitSpread(changes.retire(site));
     }
 
     @Override
     public void restore(String site) {
-        changes.restore(site);
+        awaitSpread(changes.restore(site));
     }
 
     @Override
     public int replan(@Nullable Topology topology) {
-        return changes.replan(topology, lanes.measuredTraffic());
+        ClusterRecord changed = topology == null ? changes.replan(lanes.measuredTraffic()) : changes.adopt(topology);
+        int count = moves.list(changed).size();
+        awaitSpread(changed);
+        return count;
+    }
+
+    @Override
+    public void endDispute() {
+        disputes.end();
     }
 
     @Override
@@ -97,5 +115,14 @@ final class ControlPlane implements Operations {
     @Override
     public long reserveRecords(Token token, long wanted) {
         return tokens.reserveRecords(token, wanted);
+    }
+
+    /** So that status, asked of any node right after a change, shows its moves. */
+    private void awaitSpread(ClusterRecord changed) {
+        state.changed()
+                .await(
+                        () -> peers.liveReports().stream()
+                                .allMatch(report -> peers.hasSeenRecord(report.node(), changed.version())),
+                        lateMillis);
     }
 }

@@ -55,7 +55,7 @@ public final class Engine {
         new Graphs(platform, membership, feeds, new Stores(platform, membership, feeds)).start();
         new Tallies(platform, membership, feeds).start();
         answerer = new Answerer(platform, membership);
-        control = new ControlPlane(platform, configured, membership, lanes, answerer);
+        control = new ControlPlane(platform, configured, membership, lanes);
         platform.scope().spawn("publisher", new Publisher(platform, membership.state(), membership.peers())::run);
         platform.scope().spawn("retirement watch", () -> awaitRetirement(membership.state()));
         LOG.info("{} has joined the cluster", name);
@@ -79,15 +79,18 @@ public final class Engine {
         return onceJoined(scrubber);
     }
 
-    /** Done when this node's site has been retired. The process should then end. */
+    /** Done when this node has been removed, or its site retired. The process should then end. */
     public CompletableFuture<Void> retired() {
         return retired;
     }
 
     private void awaitRetirement(ClusterState state) {
         int life = state.record().lives().get(state.site());
-        state.changed().await(() -> state.record().lives().get(state.site()) != life);
-        LOG.warn("This site has been retired");
+        state.changed().await(() -> state.isRemoved() || state.record().lives().get(state.site()) != life);
+        LOG.warn(
+                state.isRemoved()
+                        ? "This node has handed everything over, and has been removed"
+                        : "This site has been retired");
         retired.complete(null);
     }
 

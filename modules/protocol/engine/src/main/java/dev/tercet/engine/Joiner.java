@@ -20,7 +20,6 @@ import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,7 +94,7 @@ final class Joiner {
                     ErrorCode.CONFLICT,
                     "the data folder belongs to " + onDisk.get() + ", which the registry does not know");
         }
-        Layout first = scheduler.offload(() -> Planner.layout(configured, Set.of(), Traffic.expected(configured)));
+        Layout first = scheduler.offload(() -> Planner.layout(configured, Traffic.expected(configured)));
         ClusterRecord record = ClusterRecord.first(scheduler.random().nextLong(), 0, configured, first);
         if (scheduler.await(platform.registry().write(ClusterRecord.KEY, Json.write(record), Registry.ABSENT))) {
             LOG.info("Founded a cluster of {} sites", record.sites());

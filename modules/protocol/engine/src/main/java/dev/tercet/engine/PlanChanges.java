@@ -1,106 +1,116 @@
 package dev.tercet.engine;
 
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterRecord.Pending;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Layout;
+import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
-import dev.tercet.model.TopologyFile;
+import dev.tercet.planner.Planner;
+import dev.tercet.planner.Traffic;
+import dev.tercet.platform.Scheduler;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An operator's changes to the cluster. A lost site, new nodes and a better plan all start a new generation. */
+/** An operator's changes to the cluster. Each only sets a new goal, which the {@link Reconciler} then works towards. */
 final class PlanChanges {
     private static final Logger LOG = LoggerFactory.getLogger(PlanChanges.class);
 
+    private final Scheduler scheduler;
     private final RecordEditor editor;
+    private final Goals goals;
 
-    PlanChanges(RecordEditor editor) {
+    PlanChanges(Scheduler scheduler, RecordEditor editor, Goals goals) {
+        this.scheduler = scheduler;
         this.editor = editor;
+        this.goals = goals;
     }
 
-    void retire(String siteName) {
-        editor.change(record -> {
-            int site = record.topology().site(siteName);
+    /** The site's replicas leave the layout at once, so T waits for no copying. */
+    ClusterRecord retire(String siteName) {
+        ClusterRecord changed = editor.change(record -> {
+            Topology topology = record.topology();
+            int site = topology.site(siteName);
             if (record.isRetired(site)) {
                 return record;
             }
-            record.obstacleToRetiring().ifPresent(obstacle -> {
+            record.obstacleToRetiring(site).ifPresent(obstacle -> {
                 throw new TercetException(ErrorCode.CONFLICT, obstacle);
             });
             List<Integer> retired = Stream.concat(record.retired().stream(), Stream.of(site))
                     .sorted()
                     .toList();
-            return record.with(record.topology(), retired, record.layout());
+            Plan plan = scheduler.offload(() -> Planner.withoutSites(
+                    record.layout().plan(), topology, Set.copyOf(retired), Traffic.expected(topology)));
+            List<String> lost = topology.nodeNames(site);
+            Layout layout = record.layout().with(plan).withReplicas(part -> without(record.replicas(part), lost));
+            Pending pending =
+                    record.pending().withGivenUp(without(record.pending().givenUp(), lost));
+            return goals.revised(record, topology, retired, layout, pending);
         });
         LOG.info("Site {} is retired", siteName);
+        return changed;
     }
 
-    void restore(String siteName) {
-        editor.change(record -> {
+    ClusterRecord restore(String siteName) {
+        return editor.change(record -> {
             int site = record.topology().site(siteName);
             List<Integer> retired =
                     record.retired().stream().filter(other -> other != site).toList();
-            return record.isRetired(site) ? record.with(record.topology(), retired, record.layout()) : record;
+            return record.isRetired(site)
+                    ? withBetterSites(record, retired, Traffic.expected(record.topology()))
+                    : record;
         });
     }
 
     /**
-     * Returns the number of the newest generation.
+     * Chooses shadows and partners for the traffic, and evens out the nodes.
      *
-     * @param wanted null to keep the present topology
      * @param measured records by site and class
      */
-    int replan(@Nullable Topology wanted, long[][] measured) {
-        editor.change(record -> replanned(record, wanted == null ? record.topology() : wanted, measured));
-        return 0;
+    ClusterRecord replan(long[][] measured) {
+        boolean hasTraffic =
+                Arrays.stream(measured).flatMapToLong(Arrays::stream).sum() > 0;
+        return editor.change(record -> fitting(withBetterSites(
+                record,
+                record.retired(),
+                hasTraffic ? Traffic.measured(measured) : Traffic.expected(record.topology()))));
     }
 
-    private ClusterRecord replanned(ClusterRecord record, Topology wanted, long[][] measured) {
-        checkChange(record.topology(), wanted);
-        if (!record.topology().nodesMovedIn(wanted).isEmpty()) {
-            return moved(record, wanted);
-        }
-        return record.with(wanted);
+    /** Adopts the configuration's nodes, addresses, links and settings. No duty changes its sites. */
+    ClusterRecord adopt(Topology wanted) {
+        return editor.change(record -> {
+            TopologyChange change = TopologyChange.of(record.topology(), wanted);
+            Pending pending = record.pending().withLeaving(change.leaving());
+            boolean hasSameNodes = pending.equals(record.pending())
+                    && change.topology().nodeNames().equals(record.topology().nodeNames());
+            return hasSameNodes
+                    ? record.with(change.topology())
+                    : fitting(goals.revised(record, change.topology(), record.retired(), record.layout(), pending));
+        });
     }
 
-    /** New addresses move no data, so they need no recount, and no room for one. */
-    private static ClusterRecord moved(ClusterRecord record, Topology wanted) {
-        refuseIf(
-                !record.topology().withAddressesOf(wanted).equals(wanted),
-                "the configuration changes addresses and more; change only the addresses first");
-        return record.with(wanted);
+    private ClusterRecord withBetterSites(ClusterRecord record, List<Integer> retired, Traffic traffic) {
+        Plan plan = scheduler.offload(
+                () -> Planner.withBetterSites(record.layout().plan(), record.topology(), Set.copyOf(retired), traffic));
+        return goals.revised(record, record.topology(), retired, record.layout().with(plan), record.pending());
     }
 
-    private static void checkChange(Topology present, Topology wanted) {
-        TopologyFile.validate(wanted);
-        refuseIf(
-                !present.settings().epochMs().equals(wanted.settings().epochMs())
-                        || !present.settings()
-                                .lanesPerSite()
-                                .equals(wanted.settings().lanesPerSite()),
-                "epoch_ms and lanes_per_site are fixed for the cluster's life");
-        refuseIf(present.sites().size() != wanted.sites().size(), "the sites are fixed for the cluster's life");
-        for (int site = 0; site < present.sites().size(); site++) {
-            Topology.Site before = present.sites().get(site);
-            Topology.Site after = wanted.sites().get(site);
-            refuseIf(
-                    !before.name().equals(after.name()) || !before.prefix().equals(after.prefix()),
-                    "the sites' names, prefixes and order are fixed for the cluster's life");
-            refuseIf(
-                    after.nodes().size() < before.nodes().size()
-                            || !wanted.nodeNames(site)
-                                    .subList(0, before.nodes().size())
-                                    .equals(present.nodeNames(site)),
-                    "nodes can only be added, at the end of a site's list");
-        }
+    private ClusterRecord fitting(ClusterRecord next) {
+        goals.overfilled(next).ifPresent(node -> {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "the disk of " + node + " has no room for its share; add more nodes to its site");
+        });
+        return next;
     }
 
-    private static void refuseIf(boolean wrong, String why) {
-        if (wrong) {
-            throw new TercetException(ErrorCode.CONFLICT, why);
-        }
+    private static List<String> without(List<String> nodes, List<String> lost) {
+        return nodes.stream().filter(node -> !lost.contains(node)).toList();
     }
 }

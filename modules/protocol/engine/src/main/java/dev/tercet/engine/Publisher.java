@@ -1,6 +1,6 @@
 package dev.tercet.engine;
 
-import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Agreement;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Frontier;
 import dev.tercet.cluster.Peers;
@@ -86,20 +86,19 @@ final class Publisher {
         platform.counters().increment(Counter.TALLY_DISPUTES);
         LOG.error(
                 "Tallies disagree, so there are no more answers. The odd ones out are on {}",
-                new Frontier(peers, state.record().layout()).oddOnesOut());
+                new Agreement(state, peers).oddOnesOut());
     }
 
+    /** T stands still on purpose while a site is out of reach, although the shadows go on counting its duty. */
     private Optional<Progress> next(Progress present) {
-        ClusterRecord record = state.record();
-        Frontier frontier = new Frontier(peers, record.layout());
-        boolean disputed = frontier.isDisputed(present);
+        Frontier frontier = new Frontier(state, peers);
+        boolean disputed = present.disputed() || new Agreement(state, peers).isBroken();
         long watermark = disputed || !peers.missingSites().isEmpty()
                 ? present.watermark()
-                : Math.max(present.watermark(), frontier.finished());
-        long archived = Math.max(
-                present.archived(),
-                Math.min(watermark, Math.min(frontier.tallied(), frontier.archived()))
-                        - record.epochs(tuning.laneSlackMillis));
+                : Math.max(
+                        present.watermark(), frontier.finished(platform.tuning().deadlines().lateMillis));
+        long slack = state.record().epochs(tuning.laneSlackMillis);
+        long archived = Math.max(present.archived(), Math.min(watermark, frontier.durable()) - slack);
         return new Progress(present.version(), watermark, archived, disputed).equals(present)
                 ? Optional.empty()
                 : Optional.of(new Progress(present.version() + 1, watermark, archived, disputed));

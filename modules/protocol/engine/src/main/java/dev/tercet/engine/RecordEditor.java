@@ -26,11 +26,19 @@ final class RecordEditor {
             ClusterRecord present =
                     Json.read(scheduler.await(registry.read(ClusterRecord.KEY)).bytes(), ClusterRecord.class);
             ClusterRecord next = edit.apply(present);
-            if (next.version() == present.version()
-                    || scheduler.await(registry.write(ClusterRecord.KEY, Json.write(next), present.version()))) {
+            if (next.version() == present.version() || replace(present, next)) {
                 state.learn(next);
                 return next;
             }
         }
+    }
+
+    /** Returns false if the registry has a newer record than the present one. */
+    boolean replace(ClusterRecord present, ClusterRecord next) {
+        boolean written = scheduler.await(registry.write(ClusterRecord.KEY, Json.write(next), present.version()));
+        if (written) {
+            state.learn(next);
+        }
+        return written;
     }
 }

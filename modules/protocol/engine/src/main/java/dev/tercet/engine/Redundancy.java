@@ -2,13 +2,19 @@ package dev.tercet.engine;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Copies;
 import dev.tercet.cluster.LinkHealth;
+import dev.tercet.cluster.Move;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
 import dev.tercet.model.Part;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds what has fewer good copies than it should, as far as gossip tells. */
 final class Redundancy {
@@ -29,25 +35,23 @@ final class Redundancy {
         return Stream.of(lanes(), parts(), nodes()).flatMap(List::stream).toList();
     }
 
-    /** Whether the node's slice and tally of the part have reached T, give or take the usual jitter. */
+    /** Whether the node's graph and tally of the part have reached T, give or take the usual jitter. */
     boolean isCurrent(Part part, String node) {
-        long needed = state.progress().watermark() - state.record().epochs(lateMillis);
-        return peers.graphs(part).stream()
-                        .anyMatch(slice ->
-                                slice.node().equals(node) && slice.report().applied() >= needed)
-                && peers.tallies(part).stream()
-                        .anyMatch(tally ->
-                                tally.node().equals(node) && tally.report().applied() >= needed);
+        return new Copies(state, peers).isCurrent(part, node, lateMillis);
     }
 
-    /** Counting runs ahead of the disk, and the lanes are trimmed as soon as either replica has synced. */
+    /** Counting runs ahead of the disk, and the lanes are trimmed as soon as two sites have synced. */
     private boolean isOnDisk(Part part, String node) {
         long needed = state.progress().archived() - state.record().epochs(lateMillis);
         return peers.graphs(part).stream()
-                .anyMatch(slice -> slice.node().equals(node) && slice.report().durable() >= needed);
+                        .anyMatch(graph ->
+                                graph.node().equals(node) && graph.report().durable() >= needed)
+                && peers.tallies(part).stream()
+                        .anyMatch(tally ->
+                                tally.node().equals(node) && tally.report().durable() >= needed);
     }
 
-    /** A gap in a log holds it back too, and is named by the scrubber. */
+    /** Damage holds it back too, and is named by the scrubber. */
     private boolean reportsDamage(String node) {
         return peers.report(node).stream()
                 .flatMap(report -> report.scrubbed().stream())
@@ -70,31 +74,55 @@ final class Redundancy {
         return repairs;
     }
 
+    /** A node has many parts, so those with the same trouble share a line. */
     private List<String> parts() {
         ClusterRecord record = state.record();
-        List<String> repairs = new ArrayList<>();
+        Map<Part, Move> moves = record.pending().moves().stream().collect(Collectors.toMap(Move::part, move -> move));
+        Map<String, List<String>> partsByTrouble = new TreeMap<>();
         for (Part part : record.layout().allParts()) {
-            String name = "part " + record.topology().nameOf(part.duty(), part.index());
-            for (String node : record.replicas(part)) {
-                if (!peers.isAlive(node)) {
-                    String absence = peers.isReachable(record.topology().siteOf(node)) ? "down" : "out of reach";
-                    repairs.add(node + " is " + absence + ", and with it a copy of " + name);
-                } else if (!isCurrent(part, node)) {
-                    repairs.add(node + " is catching up on " + name);
-                } else if (!isOnDisk(part, node) && !reportsDamage(node)) {
-                    repairs.add(node + " has not got all of " + name + " on its disk");
-                }
-            }
+            troubles(part, moves.get(part))
+                    .forEach(trouble -> partsByTrouble
+                            .computeIfAbsent(trouble, _ -> new ArrayList<>())
+                            .add(record.nameOf(part)));
         }
+        List<String> repairs = new ArrayList<>();
+        partsByTrouble.forEach((trouble, parts) ->
+                repairs.add(trouble + (parts.size() == 1 ? " part " : " parts ") + String.join(", ", parts)));
         if (state.progress().disputed()) {
-            repairs.add("the tallies disagree");
+            repairs.add("the tallies have disagreed");
         }
         return repairs;
+    }
+
+    /** A replica that is still filling is no loss, as long as the one that it replaces is there. */
+    private List<String> troubles(Part part, @Nullable Move move) {
+        List<String> settled = new ArrayList<>(state.record().replicas(part));
+        List<String> troubles = new ArrayList<>();
+        if (move != null) {
+            settled.removeAll(move.filling());
+            if (settled.size() < move.goal().size()) {
+                troubles.add("a new replica is being made of");
+            }
+        }
+        for (String node : settled) {
+            if (!peers.isAlive(node)) {
+                String absence = peers.isReachable(state.record().topology().siteOf(node)) ? "down" : "out of reach";
+                troubles.add(node + " is " + absence + ", and with it a copy of");
+            } else if (!isCurrent(part, node)) {
+                troubles.add(node + " is catching up on");
+            } else if (!isOnDisk(part, node) && !reportsDamage(node)) {
+                troubles.add(node + " has not got on its disk all of");
+            }
+        }
+        return troubles;
     }
 
     private List<String> nodes() {
         List<String> repairs = new ArrayList<>();
         for (Report report : peers.liveReports()) {
+            if (state.record().pending().givenUp().contains(report.node())) {
+                repairs.add(report.node() + " is back, and has yet to take its share");
+            }
             if (links.isStranded(report.node())) {
                 repairs.add(report.node() + " has lost several of its peers, and works through a relay");
             }

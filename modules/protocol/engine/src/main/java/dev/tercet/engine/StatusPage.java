@@ -30,6 +30,7 @@ final class StatusPage {
     private final AgreedClock clock;
     private final Diagnosis diagnosis;
     private final Redundancy redundancy;
+    private final MoveReport moves;
     private final Supplier<List<String>> ingestShortages;
 
     /** Status shows every part of the membership, so it is given the whole. */
@@ -38,6 +39,7 @@ final class StatusPage {
             Topology configured,
             Membership membership,
             Redundancy redundancy,
+            MoveReport moves,
             Supplier<List<String>> ingestShortages) {
         this.lateMillis = lateMillis;
         this.configured = configured;
@@ -47,6 +49,7 @@ final class StatusPage {
         this.clock = membership.clock();
         this.diagnosis = membership.diagnosis();
         this.redundancy = redundancy;
+        this.moves = moves;
         this.ingestShortages = ingestShortages;
     }
 
@@ -76,7 +79,7 @@ final class StatusPage {
                 repairs.isEmpty(),
                 repairs,
                 shortages(),
-                List.of(),
+                moves.list(record),
                 sites,
                 nodes,
                 buffers,
@@ -113,7 +116,7 @@ final class StatusPage {
                 peers.isReachable(site),
                 record.isRetired(site),
                 record.settings().stampOf(sealed),
-                record.settings().stampOf(new Frontier(peers, record.layout()).closedAt(site)));
+                record.settings().stampOf(new Frontier(state, peers).closed(site)));
     }
 
     private Status.Node node(String name, String site, long now) {

@@ -92,7 +92,7 @@ final class Assignment {
     }
 
     private boolean canWrite(String node) {
-        return !links.isStranded(node);
+        return !links.isStranded(node) && !state.record().isLeaving(node);
     }
 
     /** In a new cluster the first node up would take every lane, and later pause one under load to give it back. */

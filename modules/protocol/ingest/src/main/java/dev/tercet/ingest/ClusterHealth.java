@@ -99,12 +99,6 @@ final class ClusterHealth {
     }
 
     private Optional<TercetException> shortageAt(Report report) {
-        if (report.memoryBytes() >= tuning.maxMemoryShare * report.memoryBudgetBytes()) {
-            return refusal(
-                    ErrorCode.MEMORY_FULL,
-                    report.node() + " is near its memory budget; restart it with a larger"
-                            + " `--memory-mb`, or add machines with `tercet replan --config FILE`");
-        }
         return report.diskFreeBytes() < tuning.minFreeDiskBytes
                 ? refusal(ErrorCode.DISK_FULL, "the disk of " + report.node() + " is nearly full")
                 : Optional.empty();

@@ -181,9 +181,7 @@ final class Leadership {
     private void checkEnd(LaneId id, ReplicatedLog.End end, long readThrough) {
         ClusterRecord record = state.record();
         boolean isShort = Math.max(end.mark(), record.firstEpoch()) < readThrough;
-        boolean mayComeBack = !end.nodes().isEmpty()
-                && end.nodes().stream()
-                        .noneMatch(node -> record.isRetired(record.topology().siteOf(node)));
+        boolean mayComeBack = !end.nodes().isEmpty() && end.nodes().stream().noneMatch(record::isGone);
         if (isShort && lostEnds.put(id, new LaneWait(id.site(), id.index(), end.nodes(), true)) == null) {
             LOG.error(
                     "Lane {} was read through epoch {}, but {} have it only through {}",

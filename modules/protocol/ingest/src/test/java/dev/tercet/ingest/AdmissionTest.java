@@ -132,7 +132,7 @@ class AdmissionTest {
     }
 
     @Test
-    void aFullBacklogDiskOrMemoryRefusesUntilThereIsRoom() {
+    void aFullBacklogOrDiskRefusesUntilThereIsRoomButFullMemoryDoesNot() {
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, new Settings(null, 1, 1L, null, null)))) {
             cluster.world.cutSite(2);
             offer(cluster, 4, 20, 10_000);
@@ -145,9 +145,9 @@ class AdmissionTest {
             assertThat(outcomeSoon(cluster)).isEqualTo(ErrorCode.DISK_FULL);
             machine.freeDisk();
             assertThat(outcomeSoon(cluster)).isNull();
-            machine.setMemoryBytes(1_050);
+            machine.setMemoryBytes(1_000);
             cluster.boot(machine);
-            assertThat(outcomeSoon(cluster)).isEqualTo(ErrorCode.MEMORY_FULL);
+            assertThat(outcomeSoon(cluster)).isNull();
         }
     }
 

@@ -167,6 +167,7 @@ final class Cluster implements AutoCloseable {
                 lives,
                 retired,
                 record.layout(),
+                record.pending(),
                 List.of()));
         nodes.forEach((name, node) -> {
             if (!retired.contains(world.machine(name).site())) {

@@ -96,10 +96,12 @@ final class Bookies {
         return peers.isAlive(node) && !links.needsRelay(node);
     }
 
-    /** Whether every copy is on a live node that has not restarted since the copy was checked. */
+    /** Whether every copy is on a live node that is staying, and has not restarted since the copy was checked. */
     boolean areIntact(List<Copy> copies) {
         return copies.stream()
-                .allMatch(copy -> peers.isAlive(copy.node()) && restarted(copy).isEmpty());
+                .allMatch(copy -> peers.isAlive(copy.node())
+                        && restarted(copy).isEmpty()
+                        && !state.record().isLeaving(copy.node()));
     }
 
     /** The copy as it would be recorded now, if its node is running again after a restart. */
@@ -110,30 +112,28 @@ final class Bookies {
                 : Optional.empty();
     }
 
-    /** Whether the node has been away for so long that its copies should be made again elsewhere. */
+    /** Whether the node is leaving, or has been away for so long that its copies should be made again elsewhere. */
     boolean isGivenUp(String node) {
+        if (state.record().isLeaving(node)) {
+            return true;
+        }
         if (peers.isAlive(node)) {
             deadSinceMillis.remove(node);
             return false;
         }
         long now = scheduler.monotonicMillis();
-        return isRetired(state.record(), node)
+        return state.record().isGone(node)
                 || now - deadSinceMillis.computeIfAbsent(node, _ -> now) >= tuning.replaceAfterMillis;
     }
 
     /** Asks the registry, because the end of a log rests on the answer and gossip may be out of date. */
     boolean isLostForGood(String node) {
-        if (!isRetired(state.record(), node)) {
+        if (!state.record().isGone(node)) {
             return false;
         }
         CompletableFuture<Registry.Document> read = platform.registry().read(ClusterRecord.KEY);
         return Futures.succeeds(scheduler, read, Scheduler.FOREVER)
-                && isRetired(Json.read(read.join().bytes(), ClusterRecord.class), node);
-    }
-
-    private static boolean isRetired(ClusterRecord record, String node) {
-        return record.topology().node(node).isEmpty()
-                || record.isRetired(record.topology().siteOf(node));
+                && Json.read(read.join().bytes(), ClusterRecord.class).isGone(node);
     }
 
     /** The plan's order, then any site that has been restored since it was made. */
@@ -173,6 +173,7 @@ final class Bookies {
 
     private List<String> withRoom(int site) {
         return peers.liveNodes(site).stream()
+                .filter(node -> !state.record().isLeaving(node))
                 .filter(node -> peers.report(node)
                         .filter(report -> report.diskFreeBytes() >= tuning.minFreeBytes)
                         .isPresent())

@@ -38,6 +38,7 @@ final class OperatorEndpoints {
                 Route.post("/v1/sites/{site}/retire", this::retire),
                 Route.post("/v1/sites/{site}/restore", this::restore),
                 Route.post("/v1/replan", this::replan),
+                Route.post("/v1/dispute/end", this::endDispute),
                 Route.open("/livez", exchange -> exchange.reply(Map.of("live", true))),
                 Route.open("/readyz", this::ready),
                 Route.open("/metrics", this::metrics),
@@ -77,7 +78,13 @@ final class OperatorEndpoints {
         }
         Topology topology = json.length == 0 ? null : TopologyFile.parse(json);
         note(exchange, "replan", topology == null ? "the present topology" : "a new topology");
-        exchange.reply(Map.of("generation", operations.replan(topology)));
+        exchange.reply(Map.of("moves", operations.replan(topology)));
+    }
+
+    private void endDispute(Exchange exchange) throws IOException {
+        note(exchange, "end-dispute", "the tallies");
+        operations.endDispute();
+        exchange.reply(Map.of("disputed", false));
     }
 
     private void ready(Exchange exchange) throws IOException {

@@ -172,6 +172,9 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
+    public void endDispute() {}
+
+    @Override
     public List<ListedToken> tokens() {
         return listed.stream()
                 .map(token -> new ListedToken(token, isRevoked(token)))

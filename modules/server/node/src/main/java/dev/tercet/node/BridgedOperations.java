@@ -36,6 +36,11 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus) imple
     }
 
     @Override
+    public void endDispute() {
+        bridge.run(backend -> backend.operations().endDispute());
+    }
+
+    @Override
     public List<ListedToken> tokens() {
         return bridge.call(backend -> backend.operations().tokens());
     }

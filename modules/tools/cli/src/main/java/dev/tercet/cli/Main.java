@@ -22,6 +22,7 @@ import picocli.CommandLine.HelpCommand;
             StatusCommand.class,
             SiteCommand.class,
             ReplanCommand.class,
+            EndDisputeCommand.class,
             PlanCommand.class,
             LoadCommand.class,
             VerifyCommand.class,

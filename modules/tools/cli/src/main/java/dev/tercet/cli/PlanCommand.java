@@ -2,7 +2,6 @@ package dev.tercet.cli;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Plan;
-import dev.tercet.model.Regions;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -21,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -52,7 +50,11 @@ final class PlanCommand implements Runnable {
             description = "Of the traffic: 1 is a carrier's, 0 is none. Default: the file's.")
     private @Nullable Double locality;
 
-    @Option(names = "--retired", split = ",", paramLabel = "SITE", description = "Plan without these sites.")
+    @Option(
+            names = "--retired",
+            split = ",",
+            paramLabel = "SITE",
+            description = "Show the plan after these sites have been retired.")
     private List<String> retiredNames = List.of();
 
     @Option(
@@ -91,10 +93,11 @@ final class PlanCommand implements Runnable {
                 Objects.requireNonNullElse(locality, topology.settings().locality()));
         Map<String, Forecast> alternatives = new LinkedHashMap<>();
         for (Settings.Routing routing : Settings.Routing.values()) {
-            Plan other = Planner.plan(topology.with(topology.settings().withRouting(routing)), retired, traffic);
-            alternatives.put(routing.name().toLowerCase(Locale.ROOT), Forecast.of(topology, retired, traffic, other));
+            Topology routed = topology.with(topology.settings().withRouting(routing));
+            Plan other = Planner.withoutSites(Planner.plan(routed, traffic), routed, retired, traffic);
+            alternatives.put(routing.name().toLowerCase(Locale.ROOT), Forecast.of(routed, retired, traffic, other));
         }
-        Plan plan = Planner.plan(topology, retired, traffic);
+        Plan plan = Planner.withoutSites(Planner.plan(topology, traffic), topology, retired, traffic);
         Forecast forecast = Forecast.of(topology, retired, traffic, plan);
         Deployment deployment = Deployment.of(
                 topology, forecast, new Deployment.Goal(edges, newEdgesPerDay, machineCores, machineGib << 30));
@@ -109,20 +112,11 @@ final class PlanCommand implements Runnable {
     }
 
     private static String placement(Topology topology, Plan plan, Forecast forecast) {
-        Table table = new Table("REGION", "SITE", "PARTNER", ">SHARE", "COUNTS TRIANGLES OF", "ONLY KEEPS EDGES OF");
+        Table table = new Table("REGION", "SITE", "PARTNER", ">SHARE", "DUTY AT", "SHADOW AT", "COUNTS TRIANGLES OF");
         for (int site = 0; site < plan.regions(); site++) {
             List<String> triples = new ArrayList<>();
-            List<String> kept = new ArrayList<>();
-            int shadowSite = site;
-            long keptClasses = IntStream.range(0, plan.regions())
-                    .filter(duty -> plan.shadow(duty) == shadowSite)
-                    .mapToLong(plan::counted)
-                    .reduce(0, (a, b) -> a | b);
             for (int a = 0; a < plan.regions(); a++) {
                 for (int b = a; b < plan.regions(); b++) {
-                    if ((keptClasses >>> Regions.edgeClass(a, b) & 1) != 0) {
-                        kept.add(letter(a) + letter(b));
-                    }
                     for (int c = b; c < plan.regions(); c++) {
                         if (plan.owner(a, b, c) == site) {
                             triples.add(letter(a) + letter(b) + letter(c));
@@ -139,11 +133,12 @@ final class PlanCommand implements Runnable {
                     topology.siteName(site),
                     partner,
                     LoadText.percent(forecast.shares().get(site)),
-                    String.join(" ", triples),
-                    String.join(" ", kept));
+                    topology.siteName(plan.home(site)),
+                    topology.siteName(plan.shadow(site)),
+                    String.join(" ", triples));
         }
         return table
-                + "A share is of the memory and work of counting the whole graph. The partner has the second copy of a site's records.\n";
+                + "A site's share is of two replicas of the whole graph. The partner has the second copy of a site's records.\n";
     }
 
     private static String links(Topology topology, Forecast forecast) {

@@ -8,12 +8,15 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "replan", description = "Adopt new machines, new addresses, or a plan that suits the measured traffic.")
+@Command(
+        name = "replan",
+        description = "Add or remove machines, adopt new addresses, or suit the shadow sites to the measured traffic.")
 final class ReplanCommand implements Runnable {
     @Option(
             names = {"--config", "--topology"},
             paramLabel = "FILE",
-            description = "A configuration with new nodes, links or addresses.")
+            description =
+                    "A configuration with other nodes, links or addresses. A node that it leaves out hands everything over, and stops.")
     private @Nullable Path config;
 
     @Mixin
@@ -24,10 +27,11 @@ final class ReplanCommand implements Runnable {
 
     @Override
     public void run() {
-        int generation = target.client().replan(config == null ? null : TopologyFile.read(config));
+        int moves = target.client().replan(config == null ? null : TopologyFile.read(config));
         output.print(
-                Map.of("generation", generation),
-                () -> "The newest plan is generation " + generation
-                        + ". `tercet status --wait` returns once it answers.");
+                Map.of("moves", moves),
+                () -> moves == 0
+                        ? "Adopted. Nothing has to move."
+                        : "Adopted. Moves left: " + moves + ". `tercet status --wait` returns once they are done.");
     }
 }

@@ -20,7 +20,8 @@ final class SiteCommand {
         site.elsewhere().retire(site.name());
         output.print(
                 new Result(site.name(), true),
-                () -> site.name() + " is retired. T resumes once the other sites have recounted: see tercet status.");
+                () -> site.name()
+                        + " is retired. T resumes, and its replicas are made again at the other sites: see tercet status.");
     }
 
     @Command(name = "restore", description = "Let empty nodes take a retired site's place.")

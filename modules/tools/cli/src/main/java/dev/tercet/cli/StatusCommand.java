@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,9 @@ final class StatusCommand implements Callable<Integer> {
             description = "Also list every node, lane and link, and when stored data was last checked.")
     private boolean all;
 
-    @Option(names = "--check", description = "Exit with 1 unless T is fresh and redundancy is whole.")
+    @Option(
+            names = "--check",
+            description = "Exit with 1 unless T is fresh, redundancy is whole and nothing is left to move.")
     private boolean check;
 
     @Option(names = "--wait", description = "Like --check, but wait for it: 10 minutes, or --timeout.")
@@ -48,7 +51,7 @@ final class StatusCommand implements Callable<Integer> {
         Status last = status;
         output.print(
                 last,
-                () -> summary(last) + "\n" + sites(last)
+                () -> summary(last) + "\n" + moves(last) + sites(last)
                         + (all
                                 ? "\n" + nodes(last) + "\n" + lanes(last) + "\n" + links(last) + "\n" + scrubs(last)
                                 : ""));
@@ -76,7 +79,7 @@ final class StatusCommand implements Callable<Integer> {
         status.repairs().forEach(repair -> lines.add("  " + repair));
         status.shortages().forEach(shortage -> lines.add("Batches are REFUSED: " + shortage));
         if (!status.moves().isEmpty()) {
-            lines.add(status.moves().size() + " replicas have yet to move.");
+            lines.add(progress(status.moves()));
         }
         // The links of an unreachable or retired site are all down, so they are not listed.
         List<String> gone = status.sites().stream()
@@ -91,6 +94,35 @@ final class StatusCommand implements Callable<Integer> {
                         Collectors.mapping(Status.Link::to, Collectors.joining(", "))))
                 .forEach((from, to) -> lines.add("Link down from " + from + " to " + to));
         return String.join("\n", lines) + "\n";
+    }
+
+    private static String progress(List<Status.Move> moves) {
+        long bytesLeft = moves.stream().mapToLong(Status.Move::bytesLeft).sum();
+        String time = moves.stream()
+                .map(Status.Move::secondsLeft)
+                .filter(Objects::nonNull)
+                .max(Long::compare)
+                .map(seconds -> ", in about " + Words.span(1_000 * seconds))
+                .orElse("");
+        return "Moves left: " + moves.size() + ", with " + Words.bytes(bytesLeft) + " to copy" + time + ".";
+    }
+
+    /** Those that are waiting for their turn are listed only with --all. */
+    private String moves(Status status) {
+        List<Status.Move> shown =
+                status.moves().stream().filter(move -> all || move.started()).toList();
+        Table table = new Table("MOVING", "FROM", "TO", ">SIZE", ">LEFT", ">TIME LEFT");
+        for (Status.Move move : shown) {
+            Long seconds = move.secondsLeft();
+            table.row(
+                    move.part(),
+                    move.from(),
+                    move.to(),
+                    Words.bytes(move.bytes()),
+                    move.started() ? Words.bytes(move.bytesLeft()) : "waiting",
+                    seconds == null ? null : Words.span(1_000 * seconds));
+        }
+        return shown.isEmpty() ? "" : table + "\n";
     }
 
     private static Table sites(Status status) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class Requests implements Answers permits NodeClient, TercetClient {
     private record Stamp(long stamp) {}
 
-    private record Replanned(int generation) {}
+    private record Replanned(int moves) {}
 
     /** @param target a path with its own parameters, to which the moment's are added */
     abstract <T> T ask(String target, Moment moment, Class<T> type, ToLongFunction<T> watermark);
@@ -98,13 +98,18 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     }
 
     /**
-     * Starts a new generation and returns its number.
+     * See {@link Operations#replan}.
      *
      * @param topology null to keep the present one
      */
     public int replan(@Nullable Topology topology) {
         byte[] reply = post("/v1/replan", topology == null ? new byte[0] : Json.write(topology));
-        return Json.read(reply, Replanned.class).generation;
+        return Json.read(reply, Replanned.class).moves;
+    }
+
+    /** See {@link Operations#endDispute}. */
+    public void endDispute() {
+        post("/v1/dispute/end", new byte[0]);
     }
 
     public List<Operations.ListedToken> tokens() {

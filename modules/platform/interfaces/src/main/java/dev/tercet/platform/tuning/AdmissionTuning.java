@@ -60,9 +60,6 @@ public final class AdmissionTuning extends DerivedSection {
     /** Bounds the tasks that queue for the window. */
     public final int maxQueuedBatches = 4_096;
 
-    /** Ingest is refused when a node has used this share of its memory budget. The rest is for the backlog. */
-    public final double maxMemoryShare = 0.9;
-
     /** Ingest is refused when a disk has less room than this. The rest is for the backlog. */
     public final long minFreeDiskBytes = 512 << 20;
 

@@ -44,7 +44,7 @@ public final class ClusterTuning extends DerivedSection {
     /** Status calls a link congested when a round trip takes twice the configured time, and this much for jitter. */
     public final long congestedExtraMillis = 200;
 
-    /** The pause before a failed slice or tally starts again, so that a lasting fault does not make it spin. */
+    /** The pause before a failed graph or tally starts again, so that a lasting fault does not make it spin. */
     public final long partRestartMillis = vary(1_000, 500, 1_500);
 
     /** A clock that is read over a slower round trip is ignored. A reading may be off by half of this. */
@@ -62,8 +62,8 @@ public final class ClusterTuning extends DerivedSection {
     /** A step waits until every older reading has expired: at its own site, on the way, and at the site that heard it. */
     public final long clockStepDelayMillis = 2 * clockReadingLifeMillis + clockRoundTripMillis;
 
-    /** T counts as stopped when it has not moved for this long, which is longer than any failover takes. */
-    public final long stoppedMillis = deadlines.freshMillis * 2 / 3;
+    /** Tallies gossip their fingerprints from this far before T, so that a replica a little behind is still compared. */
+    public final int comparedEpochsBeforeT = 4;
 
     ClusterTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
@@ -79,11 +79,10 @@ public final class ClusterTuning extends DerivedSection {
                 linkSilenceMillis,
                 deadlines.siteSilenceMillis);
         requireOrder(
-                "a step of the time ends before T counts as stopped, and T stops before it is stale",
+                "a step of the time ends before T is stale",
                 clockAgreementMillis,
                 clockErrorMillis,
                 clockStepDelayMillis,
-                stoppedMillis,
                 deadlines.freshMillis);
     }
 }

@@ -1,0 +1,63 @@
+package dev.tercet.cluster;
+
+import dev.tercet.model.Part;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Which replicas count as good copies of a part at this moment. Nothing is dropped or deleted without asking here. */
+public record Copies(ClusterState state, Peers peers) {
+    /**
+     * The live replicas whose graph and tally are on disk through all that the lanes have dropped, and have been read
+     * back. There are none while tallies disagree, since any of them may be the wrong one.
+     */
+    public List<String> verified(Part part) {
+        if (state.progress().disputed()) {
+            return List.of();
+        }
+        // An empty replica must not pass, even if the registry has lost its progress.
+        long needed = Math.max(state.progress().archived(), state.record().firstEpoch() + 1);
+        List<String> tallies = intact(
+                HostedParts.TALLIES,
+                part,
+                peers.tallies(part).stream().filter(tally -> tally.report().durable() >= needed));
+        return intact(
+                        HostedParts.GRAPHS,
+                        part,
+                        peers.graphs(part).stream()
+                                .filter(graph -> graph.report().durable() >= needed))
+                .stream()
+                .filter(tallies::contains)
+                .toList();
+    }
+
+    /** Whether the part has verified copies at two sites on these nodes alone. */
+    public boolean areAtTwoSites(Part part, List<String> nodes) {
+        return verified(part).stream()
+                        .filter(nodes::contains)
+                        .map(peers::siteOf)
+                        .distinct()
+                        .count()
+                >= 2;
+    }
+
+    /** Whether the node's graph and tally of the part are loaded, and have reached T give or take this time. */
+    public boolean isCurrent(Part part, String node, long lateMillis) {
+        long needed = state.progress().watermark() - state.record().epochs(lateMillis);
+        return peers.graphs(part).stream()
+                        .anyMatch(graph -> graph.node().equals(node)
+                                && graph.report().state() != GraphReport.State.LOADING
+                                && graph.report().applied() >= needed)
+                && peers.tallies(part).stream()
+                        .anyMatch(tally ->
+                                tally.node().equals(node) && tally.report().applied() >= needed);
+    }
+
+    private List<String> intact(String role, Part part, Stream<? extends From<?>> replicas) {
+        String folder = HostedParts.folder(role, part);
+        return replicas.map(From::node)
+                .filter(node -> peers.report(node)
+                        .filter(report -> report.isVerified(folder))
+                        .isPresent())
+                .toList();
+    }
+}

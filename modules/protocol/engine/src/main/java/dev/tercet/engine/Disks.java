@@ -1,0 +1,67 @@
+package dev.tercet.engine;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.From;
+import dev.tercet.cluster.GraphReport;
+import dev.tercet.cluster.Peers;
+import dev.tercet.cluster.Report;
+import dev.tercet.cluster.TallyReport;
+import dev.tercet.model.Part;
+import dev.tercet.planner.Sizes;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * How large the parts are and how much room the nodes have, as far as gossip tells.
+ *
+ * @param spareBytes what moves leave free on every disk
+ */
+record Disks(Peers peers, long spareBytes) {
+    /** The largest graph, and a tally, whose files take about as much as its memory. */
+    long bytesOf(Part part) {
+        return peers.graphs(part).stream()
+                        .mapToLong(graph -> graph.report().diskBytes())
+                        .max()
+                        .orElse(0)
+                + peers.tallies(part).stream()
+                        .mapToLong(tally -> tally.report().memoryBytes())
+                        .max()
+                        .orElse(0);
+    }
+
+    /** What a new replica on the node has yet to copy. Until it has found out what it lacks, its size must tell. */
+    long bytesLeft(Part part, String node) {
+        Optional<GraphReport> graph = peers.graphs(part).stream()
+                .filter(replica -> replica.node().equals(node))
+                .map(From::report)
+                .findFirst();
+        long byItsSize = bytesOf(part) - graph.map(GraphReport::diskBytes).orElse(0L);
+        return graph.filter(report -> report.durable() > 0 || report.missingBytes() > 0)
+                .map(GraphReport::missingBytes)
+                .orElse(byItsSize);
+    }
+
+    /** What the node can still take. Nothing, if it is down. */
+    long freeBytes(String node) {
+        return peers.report(node)
+                .filter(_ -> peers.isAlive(node))
+                .map(report -> report.diskFreeBytes() - spareBytes)
+                .orElse(-1L);
+    }
+
+    Sizes sizes(ClusterRecord record) {
+        Map<Part, Long> partBytes = new HashMap<>();
+        record.layout().allParts().forEach(part -> partBytes.put(part, bytesOf(part)));
+        Map<String, Long> roomBytes = new HashMap<>();
+        for (Report report : peers.liveReports()) {
+            long heldBytes =
+                    report.graphs().stream().mapToLong(GraphReport::diskBytes).sum()
+                            + report.tallies().stream()
+                                    .mapToLong(TallyReport::memoryBytes)
+                                    .sum();
+            roomBytes.put(report.node(), Math.min(freeBytes(report.node()), Long.MAX_VALUE - heldBytes) + heldBytes);
+        }
+        return new Sizes(partBytes, roomBytes);
+    }
+}

@@ -1,0 +1,67 @@
+package dev.tercet.engine;
+
+import dev.tercet.cluster.Agreement;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Peers;
+import dev.tercet.cluster.Progress;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Registry;
+import dev.tercet.platform.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends a dispute between tallies, on an operator's word that the wrong replicas are gone. It never ends by itself,
+ * because the side that is left after a failure may be the wrong one.
+ */
+final class Disputes {
+    private static final Logger LOG = LoggerFactory.getLogger(Disputes.class);
+
+    private final Scheduler scheduler;
+    private final Registry registry;
+    private final ClusterState state;
+    private final Peers peers;
+
+    Disputes(Platform platform, ClusterState state, Peers peers) {
+        this.scheduler = platform.scheduler();
+        this.registry = platform.registry();
+        this.state = state;
+        this.peers = peers;
+    }
+
+    void end() {
+        while (true) {
+            Progress present = Progress.of(scheduler.await(registry.read(Progress.KEY)), state.record());
+            if (!present.disputed()) {
+                return;
+            }
+            requireAgreement(present.watermark());
+            Progress next = new Progress(present.version() + 1, present.watermark(), present.archived(), false);
+            if (scheduler.await(registry.write(Progress.KEY, Json.write(next), present.registryVersion()))) {
+                state.learn(next);
+                LOG.warn("An operator has ended the dispute between tallies");
+                return;
+            }
+        }
+    }
+
+    private void requireAgreement(long watermark) {
+        Agreement agreement = new Agreement(state, peers);
+        if (agreement.isBroken()) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "tallies still disagree; the odd ones out are on " + String.join(", ", agreement.oddOnesOut()));
+        }
+        for (Part part : state.record().layout().allParts()) {
+            if (peers.tallies(part).stream().noneMatch(tally -> tally.report().applied() >= watermark)) {
+                throw new TercetException(
+                        ErrorCode.CONFLICT,
+                        "no running tally of part " + state.record().nameOf(part) + " has reached T");
+            }
+        }
+    }
+}

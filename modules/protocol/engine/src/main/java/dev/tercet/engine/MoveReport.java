@@ -1,0 +1,91 @@
+package dev.tercet.engine;
+
+import dev.tercet.api.Status;
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Move;
+import dev.tercet.platform.Scheduler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Lists what is left to move, and estimates the time from how fast each node has been filling. */
+final class MoveReport {
+    /** The name under which a node that is leaving is listed, until it has handed over its lanes and their ledgers. */
+    private static final String LANES = "lanes";
+
+    /** The most that a node has had left to copy since it was last idle, and when. */
+    private record Start(long bytesLeft, long atMillis) {}
+
+    private final Scheduler scheduler;
+    private final Disks disks;
+    private final Map<String, Start> starts = new HashMap<>();
+
+    MoveReport(Scheduler scheduler, Disks disks) {
+        this.scheduler = scheduler;
+        this.disks = disks;
+    }
+
+    /** Those that have started come first. */
+    List<Status.Move> list(ClusterRecord record) {
+        List<Status.Move> moves = new ArrayList<>();
+        record.pending().moves().forEach(move -> describe(record, move, moves));
+        moves.sort(Comparator.comparing(move -> !move.started()));
+        record.pending().leaving().forEach(node -> moves.add(new Status.Move(LANES, node, null, true, 0, 0, null)));
+        return timed(moves);
+    }
+
+    private void describe(ClusterRecord record, Move move, List<Status.Move> into) {
+        String name = record.nameOf(move.part());
+        List<String> present = record.replicas(move.part());
+        Iterator<String> old =
+                present.stream().filter(node -> !move.goal().contains(node)).iterator();
+        long bytes = disks.bytesOf(move.part());
+        int listed = into.size();
+        for (String node : move.goal()) {
+            if (!present.contains(node) || move.filling().contains(node)) {
+                long left = Math.min(bytes, disks.bytesLeft(move.part(), node));
+                into.add(new Status.Move(
+                        name, old.hasNext() ? old.next() : null, node, present.contains(node), bytes, left, null));
+            }
+        }
+        if (old.hasNext() || into.size() == listed) {
+            into.add(new Status.Move(name, old.hasNext() ? old.next() : null, null, true, bytes, 0, null));
+        }
+    }
+
+    /** A node fills its replicas one after another, so each move also waits for those before it. */
+    private List<Status.Move> timed(List<Status.Move> moves) {
+        Map<String, Long> leftByNode = moves.stream()
+                .filter(move -> move.to() != null)
+                .collect(Collectors.groupingBy(Status.Move::to, Collectors.summingLong(Status.Move::bytesLeft)));
+        starts.keySet().retainAll(leftByNode.keySet());
+        long now = scheduler.monotonicMillis();
+        leftByNode.forEach((node, left) ->
+                starts.merge(node, new Start(left, now), (old, fresh) -> left > old.bytesLeft ? fresh : old));
+        Map<String, Long> queued = new HashMap<>();
+        List<Status.Move> timed = new ArrayList<>();
+        for (Status.Move move : moves) {
+            String to = move.to();
+            Long seconds = to == null
+                    ? null
+                    : seconds(to, leftByNode.getOrDefault(to, 0L), queued.merge(to, move.bytesLeft(), Long::sum));
+            timed.add(new Status.Move(
+                    move.part(), move.from(), to, move.started(), move.bytes(), move.bytesLeft(), seconds));
+        }
+        return timed;
+    }
+
+    private @Nullable Long seconds(String node, long nodeBytesLeft, long bytes) {
+        Start start = starts.get(node);
+        if (start == null || start.bytesLeft == nodeBytesLeft) {
+            return null;
+        }
+        double elapsedS = (scheduler.monotonicMillis() - start.atMillis) / 1_000.0;
+        return (long) Math.ceil(elapsedS * bytes / (start.bytesLeft - nodeBytesLeft));
+    }
+}

@@ -1,0 +1,96 @@
+package dev.tercet.engine;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Copies;
+import dev.tercet.cluster.Move;
+import dev.tercet.cluster.Peers;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Platform;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the changes to the cluster record that need no operator: it gives up dead nodes, carries out moves, and lets
+ * removed nodes go. Every site leader does this, and the first to write wins. All that it has decided is in the record,
+ * so any node can go on after any crash.
+ */
+final class Reconciler {
+    private static final Logger LOG = LoggerFactory.getLogger(Reconciler.class);
+
+    private final Platform platform;
+    private final ClusterState state;
+    private final Peers peers;
+    private final RecordEditor editor;
+    private final Goals goals;
+    private final Absences absences;
+
+    Reconciler(Platform platform, ClusterState state, Peers peers, RecordEditor editor, Goals goals) {
+        this.platform = platform;
+        this.state = state;
+        this.peers = peers;
+        this.editor = editor;
+        this.goals = goals;
+        this.absences = new Absences(platform.scheduler(), platform.tuning().engine().giveUpMillis, state, peers);
+    }
+
+    void run() {
+        while (!state.isRemoved()) {
+            absences.observe();
+            try {
+                if (peers.isSettled() && peers.isSiteLeader() && !state.record().isRetired(state.site())) {
+                    reconcile(state.record());
+                }
+            } catch (TercetException noQuorum) {
+                LOG.debug("Could not change the cluster record: {}", noQuorum.getMessage());
+            }
+            platform.scheduler().sleep(platform.tuning().engine().reconcileMillis);
+        }
+    }
+
+    private void reconcile(ClusterRecord record) {
+        ClusterRecord next = next(record);
+        if (next.version() != record.version() && editor.replace(record, next)) {
+            note(record, next);
+        }
+    }
+
+    private ClusterRecord next(ClusterRecord record) {
+        List<String> givenUp = absences.givenUp(record);
+        if (!givenUp.equals(record.pending().givenUp())) {
+            return goals.revised(
+                    record,
+                    record.topology(),
+                    record.retired(),
+                    record.layout(),
+                    record.pending().withGivenUp(givenUp));
+        }
+        return new Departures(peers)
+                .next(record)
+                .orElseGet(() -> record.pending().moves().isEmpty()
+                        ? record
+                        : new Mover(platform.tuning(), new Copies(state, peers), goals.disks(), record).step());
+    }
+
+    private void note(ClusterRecord before, ClusterRecord after) {
+        for (String node :
+                missingFrom(before.pending().givenUp(), after.pending().givenUp())) {
+            LOG.warn("{} has been down for too long, so its replicas are made again on other nodes", node);
+            platform.counters().increment(Counter.DEAD_NODE_REPLACEMENTS);
+        }
+        for (Move move : before.pending().moves()) {
+            for (String node : missingFrom(after.replicas(move.part()), before.replicas(move.part()))) {
+                LOG.info("Part {} has moved off {}, and is now on {}", after.nameOf(move.part()), node, move.goal());
+                platform.counters().increment(Counter.REPLICA_MOVES);
+            }
+        }
+        missingFrom(after.pending().leaving(), before.pending().leaving())
+                .forEach(node -> LOG.info("{} has left the cluster", node));
+    }
+
+    private static List<String> missingFrom(List<String> these, List<String> candidates) {
+        return candidates.stream().filter(node -> !these.contains(node)).toList();
+    }
+}
