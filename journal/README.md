@@ -22,6 +22,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [striping](striping.md): carrying the full rate over links that lose packets.
 - [order](order.md): the order of edges that lets each triangle count once.
 - [layout](layout.md): how a site's graph is split and stored.
+- [replicas](replicas.md): a replica as a log and files, and one way to fill it, whatever it lacks.
 - [shard-files](shard-files.md): the graph in immutable files on disk. The cluster does not use them yet.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
 - [tally](tally.md): totals, their history, and their recovery.
@@ -45,6 +46,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 ## Bugs
 
+- [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
+- [An empty replica passed for a verified copy](bugs/empty-replica-verified.md)
 - [A node with a full disk told analysts that they were asking too much](bugs/audit-log-on-a-full-disk.md)
 - [An analyst could erase the audit log in seconds](bugs/audit-log-pushed-out.md)
 - [Batches hung at a stuck lane and at a paused node](bugs/batches-that-hung.md)

@@ -10,9 +10,6 @@ import java.util.List;
 
 /** Moves a replica's shards through its log, in either direction. Nothing may be staged. */
 final class Replayer {
-    /** A rewind holds the changes of this many epochs in memory at a time. */
-    private static final int REWIND_EPOCHS = 32;
-
     private final Scheduler scheduler;
     private final MemoryShares memory;
     private final ChangeLog log;
@@ -37,12 +34,19 @@ final class Replayer {
         shards.locked(() -> shards.reach(before(moving, through), through));
     }
 
-    /** @param from the epoch at which all shards stand */
+    /**
+     * A log can only be read forward, so this reads it twice, and holds one chunk in memory at a time.
+     *
+     * @param from the epoch at which all shards stand
+     */
     void undo(long from, long to) {
-        for (long through = from; through > to; through -= REWIND_EPOCHS) {
-            long after = Math.max(to, through - REWIND_EPOCHS);
+        List<Long> stops = new ArrayList<>(List.of(to));
+        log.forEach(to, from, items -> stops.add(items.getLast().epoch()));
+        stops.add(from);
+        for (int i = stops.size() - 1; i > 0; i--) {
+            long after = stops.get(i - 1);
             List<Chunk.Item> items = new ArrayList<>();
-            log.forEach(after, through, items::addAll);
+            log.forEach(after, stops.get(i), items::addAll);
             shards.locked(() -> {
                 List<Integer> numbers = numbers(List.copyOf(shards.all()));
                 items.reversed().forEach(item -> shards.undo(decode(item, numbers)));

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A replica's life without damage: rewrites, trims, rewinds and a shortage of memory or disk. */
@@ -97,6 +98,25 @@ class RewriteTest {
             rig.resume("a-1");
             rig.assertAllExact();
             assertThat(rig.machine("a-1").haltReason()).isEmpty();
+        }
+    }
+
+    /** A new cluster's first epoch is in 1970. */
+    @Test
+    void aRewindTakesNoTimeForEmptyEpochs() {
+        try (Rig rig = new Rig(8, false).start()) {
+            rig.world.runFor(3_000);
+            rig.pause("a-1");
+            rig.world.runFor(1_000);
+            PartStore store = rig.store("a-1");
+            CompletableFuture<Long> rewound = rig.machine("a-1").start(() -> {
+                store.commit(18_000_000_000L);
+                store.seek(Rig.ORIGIN + 3);
+                return store.position();
+            });
+            assertThat(rig.world.runUntil(rewound::isDone, 1_000)).isTrue();
+            assertThat(rewound.join()).isEqualTo(Rig.ORIGIN + 3);
+            rig.assertExact("a-1");
         }
     }
 
