@@ -1,114 +1,125 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Credits;
-import dev.tercet.model.Numbers;
 
-/** Adds up a half-epoch's credits by subscriber, in a hash table. Its size follows subscribers, never triangles. */
+/**
+ * Adds up a half-epoch's credits by subscriber, in a hash table. Its size follows subscribers, never triangles.
+ *
+ * <pre>
+ * cell = subscriber, or 0 if free | contacts (bits 0-27), triangles (28-63)
+ * </pre>
+ */
 final class CreditSums {
-    private static final int SUBSCRIBER = 0;
-    private static final int CLOSED = 1;
-    private static final int CONTACTS = 2;
-    private static final int STRIDE = 3;
-    private static final int BATCH = 256;
+    /** A pass with more changing entries would not fit on the heap. */
+    private static final int CONTACT_BITS = 28;
 
-    private final long seed;
-    private final long[] deferredSubscribers = new long[BATCH];
-    private final int[] deferredColumns = new int[BATCH];
-    private final int[] deferredAmounts = new int[BATCH];
-    private int deferred;
+    private static final int BATCH = 128;
+
+    private final long multiplier;
+    /** Pairs of subscriber and amount, like the cells. */
+    private final long[] deferred = new long[2 * BATCH];
+
+    private int deferredWords;
     /** Only written to, so that the compiler keeps the loads. */
     @SuppressWarnings("unused")
-    private long touched;
+    private long loaded;
 
-    private long[] table;
-    private int slots;
+    private long[] table = new long[2];
     private int size;
     private long triangles;
     private long edges;
 
-    CreditSums(long seed, int expectedSubscribers) {
-        this.seed = seed;
-        slots = 4 * BATCH + 5 * expectedSubscribers / 2;
-        table = new long[slots * STRIDE];
+    CreditSums(long multiplier) {
+        this.multiplier = multiplier;
     }
 
-    void addEdge() {
-        edges++;
+    void addEdges(int count) {
+        edges += count;
     }
 
     void addTriangles(int count) {
         triangles += count;
     }
 
-    void addContact(long subscriber) {
-        defer(subscriber, CONTACTS, 1);
+    void addContacts(long subscriber, int count) {
+        defer(subscriber, count);
     }
 
     void addClosed(long subscriber, int count) {
-        defer(subscriber, CLOSED, count);
+        defer(subscriber, (long) count << CONTACT_BITS);
+    }
+
+    void reserve(int subscribers) {
+        if (4L * subscribers < table.length) {
+            return;
+        }
+        long[] old = table;
+        table = new long[Math.toIntExact(Math.max(2L * old.length, 6L * subscribers + 2))];
+        for (int cell = 0; cell < old.length; cell += 2) {
+            if (old[cell] != 0) {
+                add(old[cell], old[cell + 1], firstCell(old[cell]));
+            }
+        }
     }
 
     Credits toCredits(int sign) {
+        if (triangles >>> Long.SIZE - CONTACT_BITS != 0) {
+            throw new IllegalStateException("one half-epoch changes " + triangles + " triangles, which is too many");
+        }
         addDeferred();
         long[] subscribers = new long[size];
         long[] closed = new long[size];
         int[] contacts = new int[size];
-        // A free slot is copied too, and then overwritten: that is cheaper than a mispredicted branch.
-        for (int row = 0, next = 0; next < size; row += STRIDE) {
-            subscribers[next] = table[row + SUBSCRIBER];
-            closed[next] = sign * table[row + CLOSED];
-            contacts[next] = sign * (int) table[row + CONTACTS];
-            next += (int) (-table[row + SUBSCRIBER] >>> 63);
+        // A free cell is copied too, and then overwritten: that is cheaper than a mispredicted branch.
+        for (int cell = 0, next = 0; next < size; cell += 2) {
+            subscribers[next] = table[cell];
+            closed[next] = sign * (table[cell + 1] >>> CONTACT_BITS);
+            contacts[next] = sign * ((int) table[cell + 1] & (1 << CONTACT_BITS) - 1);
+            next += (int) (-table[cell] >>> 63);
         }
         return new Credits(sign * triangles, sign * edges, size, subscribers, closed, contacts);
     }
 
-    private void defer(long subscriber, int column, int amount) {
-        deferredSubscribers[deferred] = subscriber;
-        deferredColumns[deferred] = column;
-        deferredAmounts[deferred] = amount;
-        if (++deferred == BATCH) {
+    private void defer(long subscriber, long amount) {
+        deferred[deferredWords] = subscriber;
+        deferred[deferredWords + 1] = amount;
+        deferredWords += 2;
+        if (deferredWords == deferred.length) {
             addDeferred();
         }
     }
 
     /** The first loop only loads, so that its cache misses overlap. */
     private void addDeferred() {
-        while (2 * (size + deferred) >= slots) {
-            grow();
+        reserve(size + deferredWords / 2);
+        long sum = 0;
+        for (int i = 0; i < deferredWords; i += 2) {
+            sum += table[firstCell(deferred[i])];
         }
-        for (int i = 0; i < deferred; i++) {
-            touched += table[firstRow(deferredSubscribers[i])];
+        loaded = sum;
+        for (int i = 0; i < deferredWords; i += 2) {
+            size += add(deferred[i], deferred[i + 1], firstCell(deferred[i]));
         }
-        for (int i = 0; i < deferred; i++) {
-            int row = find(deferredSubscribers[i]);
-            size += (int) (table[row + SUBSCRIBER] - 1 >>> 63);
-            table[row + SUBSCRIBER] = deferredSubscribers[i];
-            table[row + deferredColumns[i]] += deferredAmounts[i];
-        }
-        deferred = 0;
+        deferredWords = 0;
     }
 
-    private int firstRow(long subscriber) {
-        return STRIDE * (int) Math.unsignedMultiplyHigh(Numbers.hash(subscriber, seed), slots);
+    /** Returns 1 if the subscriber is new, or else 0. */
+    private int add(long subscriber, long amount, int firstCell) {
+        int cell = firstCell;
+        // Negative only if the cell is taken and has another subscriber: one branch to mispredict instead of two.
+        while ((-(table[cell] ^ subscriber) & -table[cell]) < 0) {
+            cell = cell + 2 == table.length ? 0 : cell + 2;
+        }
+        int added = (int) (table[cell] - 1 >>> 63);
+        table[cell] = subscriber;
+        table[cell + 1] += amount;
+        return added;
     }
 
-    private int find(long subscriber) {
-        int row = firstRow(subscriber);
-        while (table[row + SUBSCRIBER] != subscriber && table[row + SUBSCRIBER] != 0) {
-            row = row + STRIDE == table.length ? 0 : row + STRIDE;
-        }
-        return row;
-    }
-
-    private void grow() {
-        long[] old = table;
-        slots *= 2;
-        table = new long[Math.multiplyExact(slots, STRIDE)];
-        for (int row = 0; row < old.length; row += STRIDE) {
-            if (old[row + SUBSCRIBER] != 0) {
-                System.arraycopy(old, row, table, find(old[row + SUBSCRIBER]), STRIDE);
-            }
-        }
+    private int firstCell(long subscriber) {
+        long product = subscriber * multiplier;
+        return 2
+                * (int) (((product ^ product >>> Integer.SIZE) * multiplier >>> Integer.SIZE) * (table.length / 2)
+                        >>> Integer.SIZE);
     }
 }

@@ -2,119 +2,73 @@ package dev.tercet.graph;
 
 import dev.tercet.model.Edges;
 import dev.tercet.model.Numbers;
-import java.util.Arrays;
 
-/** The first step: finds the records that change the graph, at their smaller ends, and offers them to the larger. */
+/** Finds the records that change the graph, and tells each such edge's other end. */
 final class Deduplicator {
-    /** A row that is not long rarely spans more pages. */
-    static final int SHORT_ROW_PAGES = 3;
-
     private final ShardGroup group;
-    private final Sharding sharding;
     private final HalfEpoch half;
-    private final Entries changing;
-    private final CreditSums sums;
-    private final Prefetcher prefetcher;
-    private final Probe probe = new Probe();
+    private final Hubs hubs;
+    private final Rows rows;
+    private final Outbox outbox;
+    private final Shipper shipper;
+    private Entries asked = new Entries();
 
-    /** @param changing receives one entry for each edge that changes, sorted */
-    Deduplicator(ShardGroup group, HalfEpoch half, Entries changing, CreditSums sums) {
+    Deduplicator(ShardGroup group, HalfEpoch half, Hubs hubs, Rows rows, Outbox outbox, Shipper shipper) {
         this.group = group;
-        sharding = group.grouping.sharding();
         this.half = half;
-        this.changing = changing;
-        this.sums = sums;
-        prefetcher = new Prefetcher(group);
+        this.hubs = hubs;
+        this.rows = rows;
+        this.outbox = outbox;
+        this.shipper = shipper;
     }
 
-    void run(Edges records, Outbox outbox) {
-        Entries asked = held(records);
-        asked.sort();
-        for (int from = 0, to; from < asked.size(); from = to) {
-            to = asked.rowEnd(Math.min(asked.size(), from + Pass.BATCH) - 1);
-            int firstChange = changing.size();
-            lookUp(asked, from, to);
-            // Offering at once finds the rows' pages still in the cache.
-            offer(firstChange, outbox);
-        }
-    }
-
-    private Entries held(Edges records) {
-        Entries held = new Entries();
-        held.keys.reserve(records.size());
-        held.neighbours.reserve(records.size());
+    /**
+     * An edge is looked up in the row of its smaller end, unless that is a hub. Then it is looked up in the larger end's
+     * row, to whose group it is forwarded; or, if that end is a hub too, in this group's slice of it.
+     */
+    void take(Edges records) {
+        asked.reserve(records.size());
+        long classes = group.duty.classes();
         for (int i = 0; i < records.size(); i++) {
             long smaller = records.first(i);
             long larger = records.second(i);
-            if (smaller < 1 || smaller >= larger || larger > Numbers.MAX) {
-                throw new IllegalArgumentException("a record must be two valid numbers, the smaller first");
+            long key = group.sharding.key(smaller);
+            if (smaller < 1 || smaller >= larger || larger > Numbers.MAX || !group.owns(key)) {
+                throw new IllegalArgumentException(
+                        "a record must be two valid numbers, first the smaller, of this group");
             }
-            // An edge between a hub and another subscriber is looked up in the latter's row.
-            boolean turned = sharding.isHub(smaller) && !sharding.isHub(larger);
-            long key = turned ? sharding.key(larger) : sharding.keyOfEntry(smaller, larger);
-            if (group.shardOf(key).file().identity().holds(group.duty.edgeClass(smaller, larger))) {
-                held.add(key, turned ? smaller : larger);
-            }
-        }
-        return held;
-    }
-
-    private void lookUp(Entries asked, int start, int end) {
-        prefetcher.rows(asked.keys.values, start, end);
-        for (int from = start, to; from < end; from = to) {
-            to = asked.rowEnd(from);
-            group.shardOf(asked.key(from)).stored().want(asked.key(from), asked.neighbours.values, from, to);
-        }
-        for (int from = start, to; from < end; from = to) {
-            to = asked.rowEnd(from);
-            long key = asked.key(from);
-            probe.numbers.size = 0;
-            for (int i = from; i < to; i++) {
-                probe.numbers.add(asked.neighbour(i));
-            }
-            group.shardOf(key).mark(key, probe);
-            for (int i = from; i < to; i++) {
-                boolean present = probe.isMarked(i - from);
-                if (present == half.departures()) {
-                    changing.add(key, asked.neighbour(i));
-                }
+            int held = (int) (classes >>> group.duty.edgeClass(smaller, larger)) & 1;
+            if (!hubs.contains(smaller)) {
+                asked.addIf(held, key, larger);
+            } else if (hubs.contains(larger)) {
+                asked.addIf(held, group.sharding.key(larger), smaller);
+            } else if (held == 1) {
+                outbox.add(group.sharding.key(larger), smaller, Message.ENTRY);
             }
         }
     }
 
-    private void offer(int start, Outbox outbox) {
-        for (int from = start; from < changing.size(); from = changing.rowEnd(from)) {
-            group.shardOf(changing.key(from)).stored().wantRow(changing.key(from), SHORT_ROW_PAGES);
-        }
-        for (int from = start, to; from < changing.size(); from = to) {
-            to = changing.rowEnd(from);
-            long key = changing.key(from);
-            long subscriber = sharding.number(key);
-            long[] others = Arrays.copyOfRange(changing.neighbours.values, from, to);
-            for (long other : others) {
-                group.duty.creditEdge(subscriber, other, sums);
-            }
-            if (sharding.isHub(subscriber)) {
-                outbox.toAll(new Offer(subscriber, others, 0, null));
-            } else {
-                offerRow(subscriber, key, others, outbox);
-            }
-        }
+    void takeForwarded(Entries forwarded) {
+        asked.addAll(forwarded, 0, forwarded.size());
     }
 
-    /** Edges to hubs are left to {@link HubSlices}, in the next round. */
-    private void offerRow(long subscriber, long key, long[] changes, Outbox outbox) {
-        long[] others = sharding.hubs().length == 0
-                ? changes
-                : Arrays.stream(changes).filter(other -> !sharding.isHub(other)).toArray();
-        if (others.length < changes.length) {
-            outbox.needRound();
+    /** Returns one entry for each edge that changes, sorted. */
+    Entries run() {
+        asked.sort();
+        Entries found = new Entries(asked.size());
+        int absent = half.departures() ? 0 : 1;
+        for (int start = 0, end, offered = 0; start < asked.size(); start = end) {
+            end = rows.take(group, asked, start);
+            rows.markPresent(asked);
+            for (int i = start; i < end; i++) {
+                found.addIf(rows.probe.mark(i - start) ^ absent, asked.key(i), asked.neighbour(i));
+            }
+            // Offering at once finds the rows' pages still in the cache.
+            while (offered < found.size()) {
+                offered = shipper.offer(found, offered);
+            }
         }
-        if (others.length > 0) {
-            Shard shard = group.shardOf(key);
-            long weight = shard.degree(key, probe) + changes.length;
-            boolean isLong = weight > group.grouping.longRow();
-            outbox.offer(subscriber, others, weight, isLong ? null : new Offer.Row(shard.row(key, probe), changes));
-        }
+        asked = new Entries();
+        return found;
     }
 }

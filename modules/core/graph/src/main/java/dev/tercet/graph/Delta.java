@@ -1,7 +1,6 @@
 package dev.tercet.graph;
 
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import dev.tercet.model.offheap.Memory;
 import java.util.Arrays;
 
 /**
@@ -9,86 +8,122 @@ import java.util.Arrays;
  * alike, and cancel each other. Once it no longer changes, any number of threads may read it.
  *
  * <pre>
- * slot = key + 1, or 0 if free (8 bytes) | the row's word offset (4) | its size (4)      by linear probing
- * row  = capacity (4) | insertions less removals (4) | ascending neighbours (8 each)
+ * slot = key (bits 0-49), the tail's size (50-63) | the row's word offset (0-31), its size (32-63)     by linear probing
+ * row  = insertions less removals | body: ascending neighbours | tail: ascending neighbours            8 bytes each
  * </pre>
  *
- * A row that outgrows its place moves to the end of the rows. When they are full, the live ones go to a larger block.
+ * Only a long row has a tail. It is one more layer, which takes the row's changes until a merge is worth its cost.
+ *
+ * <p>A slot is given by its address, which holds until the delta next changes. A free slot reads as an empty row.
  */
 final class Delta implements AutoCloseable {
     private static final int SLOT_BYTES = 16;
-    private static final int OFFSET_AT = 8;
-    private static final int SIZE_AT = 12;
-    private static final int NET_AT = 4;
-    private static final int MIN_SLOTS = 16;
-    private static final int MIN_WORDS = 32;
-    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED;
-    private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED;
+    private static final int MIN_SLOTS = 8;
+    private static final int MAX_PLAIN_ROW = 512;
+    private static final int MAX_TAIL = (1 << Long.SIZE - Sharding.KEY_BITS) - 1;
+    private static final int BATCH = 64;
+    /** One free slot, or one empty row, for all deltas that have nothing yet. */
+    private static final long NOTHING = new Memory().allocate(SLOT_BYTES);
 
-    private NativeBlock slots = emptySlots(MIN_SLOTS);
-    private NativeBlock rows = new NativeBlock(MIN_WORDS, Long.BYTES);
-    private int slotCount = MIN_SLOTS;
+    private final Memory memory = new Memory();
+    private long slots = NOTHING;
+    private int slotCount = 1;
     private int rowCount;
+    private long rows = NOTHING;
+    private int rowWords = 1;
     /** Word 0 is an empty row, to which all free slots point. */
     private int usedWords = 1;
+    /** By {@link #sizeClass}: the offset of a place that a row has left, whose first word has the next such offset. */
+    private final int[] vacated = new int[2 * Integer.SIZE];
 
-    Delta() {
-        rows.memory().set(LONG, 0, 0);
-    }
-
-    /** Exactly what it has taken from the allocator. */
     long bytes() {
-        return slots.memory().byteSize() + rows.memory().byteSize();
+        return memory.inUseBytes();
     }
 
-    /** Loads the slot at which a search for the key begins, for {@link Prefetcher}. */
-    long touch(long key) {
-        return slots.memory().get(LONG, firstSlot(key));
+    boolean isEmpty() {
+        return rowCount == 0;
     }
 
-    /** Insertions less removals. */
-    int netChange(long key) {
-        return rows.memory().get(INT, rowAt(find(key)) + NET_AT);
+    /** Where a search for the key begins. By its top bits, a sorted batch would pile up at one end of a small table. */
+    long firstSlot(long key) {
+        return slots + (key & slotCount - 1) * SLOT_BYTES;
     }
 
-    /** Sets the list to the row's differences. */
-    void read(long key, LongList list) {
-        copy(find(key), list);
-    }
-
-    void flip(long key, Probe probe) {
-        long slot = find(key);
-        int size = size(slot);
-        if (size == 0) {
-            return;
-        }
-        if (size <= (long) Probe.SEARCH_RATIO * Probe.SEARCH_RATIO * probe.numbers.size) {
-            copy(slot, probe.unpacked);
-            probe.flipListed(probe.unpacked.values, 0, size);
-            return;
-        }
-        for (int index = 0; index < probe.numbers.size; index++) {
-            if (contains(rowAt(slot), size, probe.numbers.values[index])) {
-                probe.flip(index);
+    /** The key's slot, or the free one where it belongs. */
+    long find(long key) {
+        for (long place = key; ; place++) {
+            long slot = firstSlot(place);
+            // Negative only if the slot is taken and has another key: one branch to mispredict instead of two.
+            if ((-(keyAt(slot) ^ key) & -(long) offset(slot)) >= 0) {
+                return slot;
             }
         }
     }
 
-    /** Records that these ascending neighbours all arrived (sign 1) or all departed (sign -1). */
-    void change(long key, long[] neighbours, int from, int to, int sign) {
-        long slot = findOrAdd(key);
-        int size = size(slot);
-        reserve(slot, size + to - from);
-        long row = rowAt(slot);
-        slots.memory().set(INT, slot + SIZE_AT, merge(row, size, neighbours, from, to));
-        rows.memory().set(INT, row + NET_AT, rows.memory().get(INT, row + NET_AT) + sign * (to - from));
+    /** Insertions less removals. */
+    long netChange(long slot) {
+        return Raw.get(row(slot));
+    }
+
+    void prefetchRow(long slot, Prefetch prefetch) {
+        long end = cell(slot, size(slot));
+        if (size(slot) > MAX_PLAIN_ROW) {
+            prefetch.add(row(slot));
+            prefetch.add(end - (long) Long.BYTES * tailSize(slot), end);
+        } else {
+            prefetch.add(row(slot), end);
+        }
+    }
+
+    /** Flips the row's differences in an ascending list. */
+    void overlay(long slot, LongList list, LongList scratch) {
+        int body = size(slot) - tailSize(slot);
+        overlay(cell(slot, 0), body, list, scratch);
+        overlay(cell(slot, body), tailSize(slot), list, scratch);
+    }
+
+    /** Has the probe search the row for a range of its numbers. */
+    void search(long slot, Probe probe, int from, int to) {
+        int body = size(slot) - tailSize(slot);
+        probe.search(cell(slot, 0), body, from, to);
+        probe.search(cell(slot, body), tailSize(slot), from, to);
+    }
+
+    /** Records that these sorted entries all arrived (sign 1) or all departed (sign -1). */
+    void flip(Entries entries, int sign) {
+        Prefetch prefetch = new Prefetch();
+        long[] found = new long[Math.min(BATCH, entries.size())];
+        for (int start = 0, end; start < entries.size(); start = end) {
+            end = entries.rowEnd(Math.min(entries.size(), start + BATCH) - 1);
+            int count = Math.min(BATCH, end - start);
+            while (4L * (rowCount + count) > 3L * slotCount) {
+                growSlots();
+            }
+            for (int i = 0; i < count; i++) {
+                prefetch.add(firstSlot(entries.key(start + i)));
+            }
+            prefetch.run();
+            for (int i = 0; i < count; i++) {
+                found[i] = find(entries.key(start + i));
+                prefetchRow(found[i], prefetch);
+            }
+            prefetch.run();
+            for (int from = start, to; from < end; from = to) {
+                to = entries.rowEnd(from);
+                long key = entries.key(from);
+                // A new row of this batch may have taken the slot that was free.
+                long slot = keyAt(found[from - start]) == key ? found[from - start] : find(key);
+                flip(slot, key, entries.neighbours.values, from, to);
+                Raw.set(row(slot), netChange(slot) + (long) sign * (to - from));
+            }
+        }
     }
 
     long[] sortedKeys() {
         LongList keys = new LongList();
-        for (long slot = 0; slot < (long) slotCount * SLOT_BYTES; slot += SLOT_BYTES) {
-            if (size(slot) > 0) {
-                keys.add(slots.memory().get(LONG, slot) - 1);
+        for (int place = 0; place < slotCount; place++) {
+            if (size(firstSlot(place)) > 0) {
+                keys.add(keyAt(firstSlot(place)));
             }
         }
         long[] sorted = keys.toArray();
@@ -98,148 +133,189 @@ final class Delta implements AutoCloseable {
 
     @Override
     public void close() {
-        slots.close();
-        rows.close();
+        free(slots, (long) slotCount * SLOT_BYTES);
+        free(rows, (long) rowWords * Long.BYTES);
+        slots = rows = NOTHING;
+        slotCount = rowWords = usedWords = 1;
+        rowCount = 0;
+        Arrays.fill(vacated, 0);
+    }
+
+    private void flip(long slot, long key, long[] neighbours, int from, int to) {
+        int size = size(slot);
+        if (offset(slot) == 0 || size + to - from >= words(size)) {
+            rowCount += offset(slot) == 0 ? 1 : 0;
+            move(slot, size + to - from);
+        }
+        int tail = tailSize(slot);
+        int body = size - tail;
+        if (size <= MAX_PLAIN_ROW && tail == 0) {
+            body = merge(cell(slot, 0), body, neighbours, from, to);
+        } else {
+            tail = merge(cell(slot, body), tail, neighbours, from, to);
+            // A change costs the tail's length, and a merge the body's, so their sum is least near a square root.
+            if (tail > MAX_TAIL || (long) tail * tail > 16L * body) {
+                long[] copy = new long[tail];
+                Raw.read(cell(slot, body), copy, 0, tail);
+                body = merge(cell(slot, 0), body, copy, 0, tail);
+                tail = 0;
+            }
+        }
+        Raw.set(slot, key | (long) tail << Sharding.KEY_BITS);
+        place(slot, offset(slot), body + tail);
     }
 
     /** Merges in place from the back, and returns the new size. Each pair that cancels leaves a gap to be closed. */
-    private int merge(long row, int size, long[] neighbours, int from, int to) {
-        MemorySegment memory = rows.memory();
-        int end = size + to - from;
-        int written = end;
-        int unread = size;
+    private static int merge(long cells, int size, long[] neighbours, int from, int to) {
+        long end = cells + (long) Long.BYTES * (size + to - from);
+        long written = end;
+        long unread = cells + (long) Long.BYTES * size;
         for (int i = to - 1; i >= from; i--) {
-            while (unread > 0 && memory.get(LONG, cell(row, unread - 1)) > neighbours[i]) {
-                memory.set(LONG, cell(row, --written), memory.get(LONG, cell(row, --unread)));
+            long last;
+            // The word before the cells is still the row's own, so it is safe to read.
+            while ((last = Raw.get(unread - Long.BYTES)) > neighbours[i] && unread > cells) {
+                Raw.set(written -= Long.BYTES, last);
+                unread -= Long.BYTES;
             }
-            if (unread > 0 && memory.get(LONG, cell(row, unread - 1)) == neighbours[i]) {
-                unread--;
+            if (last == neighbours[i] && unread > cells) {
+                unread -= Long.BYTES;
             } else {
-                memory.set(LONG, cell(row, --written), neighbours[i]);
+                Raw.set(written -= Long.BYTES, neighbours[i]);
             }
         }
         if (written > unread) {
-            MemorySegment.copy(
-                    memory, cell(row, written), memory, cell(row, unread), (long) Long.BYTES * (end - written));
+            Raw.copy(written, unread, (end - written) / Long.BYTES);
         }
-        return unread + end - written;
+        return (int) ((unread - cells + end - written) / Long.BYTES);
     }
 
-    private boolean contains(long row, int size, long neighbour) {
-        int index = 0;
-        for (int length = size; length > 1; length -= length >>> 1) {
-            int half = length >>> 1;
-            index += rows.memory().get(LONG, cell(row, index + half - 1)) < neighbour ? half : 0;
+    private static void overlay(long cells, int count, LongList list, LongList scratch) {
+        if (count > 0) {
+            LongList target = list.size == 0 ? list : scratch;
+            target.size = 0;
+            target.reserve(count);
+            Raw.read(cells, target.values, 0, count);
+            target.size = count;
+            if (target == scratch) {
+                list.flip(scratch.values, 0, count);
+            }
         }
-        return rows.memory().get(LONG, cell(row, index)) == neighbour;
     }
 
-    private void copy(long slot, LongList list) {
-        list.size = 0;
-        list.reserve(size(slot));
-        list.size = size(slot);
-        MemorySegment.copy(rows.memory(), LONG, cell(rowAt(slot), 0), list.values, 0, list.size);
-    }
-
-    /** The key's slot, or the free one where it belongs. */
-    private long find(long key) {
-        MemorySegment memory = slots.memory();
-        long slot = firstSlot(key);
-        for (long found; (found = memory.get(LONG, slot)) != 0 && found != key + 1; ) {
-            slot = slot + SLOT_BYTES == memory.byteSize() ? 0 : slot + SLOT_BYTES;
+    /** Gives the row a place for this many neighbours. */
+    private void move(long slot, int size) {
+        int words = words(size);
+        int offset = vacated[sizeClass(words)];
+        if (offset != 0) {
+            vacated[sizeClass(words)] = (int) Raw.get(address(offset));
+        } else {
+            if (words > rowWords - usedWords) {
+                growRows(words);
+            }
+            offset = usedWords;
+            usedWords += words;
         }
-        return slot;
-    }
-
-    /** By the key's low bits. By its top bits, a sorted batch would pile up at one end of a growing table. */
-    private long firstSlot(long key) {
-        return (key & slotCount - 1) * SLOT_BYTES;
-    }
-
-    private long findOrAdd(long key) {
-        long slot = find(key);
-        if (slots.memory().get(LONG, slot) != 0) {
-            return slot;
+        Raw.copy(row(slot), address(offset), 1L + size(slot));
+        if (offset(slot) != 0) {
+            int sizeClass = sizeClass(words(size(slot)));
+            Raw.set(row(slot), vacated[sizeClass]);
+            vacated[sizeClass] = offset(slot);
         }
-        if (4L * (rowCount + 1) > 3L * slotCount) {
-            growSlots();
-            slot = find(key);
-        }
-        rowCount++;
-        slots.memory().set(LONG, slot, key + 1);
-        return slot;
+        place(slot, offset, size(slot));
     }
 
     private void growSlots() {
-        NativeBlock larger = emptySlots(2L * slotCount);
-        try (NativeBlock old = slots) {
-            slots = larger;
-            slotCount = Math.multiplyExact(slotCount, 2);
-            for (long slot = 0; slot < old.memory().byteSize(); slot += SLOT_BYTES) {
-                long stored = old.memory().get(LONG, slot);
-                if (stored != 0) {
-                    MemorySegment.copy(old.memory(), slot, slots.memory(), find(stored - 1), SLOT_BYTES);
-                }
+        long old = slots;
+        int oldCount = slotCount;
+        int count = Math.max(MIN_SLOTS, Math.multiplyExact(slotCount, 2));
+        slots = memory.allocate((long) count * SLOT_BYTES);
+        slotCount = count;
+        for (long slot = old; slot < old + (long) oldCount * SLOT_BYTES; slot += SLOT_BYTES) {
+            if (offset(slot) != 0) {
+                long target = find(keyAt(slot));
+                Raw.set(target, Raw.get(slot));
+                place(target, offset(slot), size(slot));
             }
         }
+        free(old, (long) oldCount * SLOT_BYTES);
     }
 
-    private void reserve(long slot, int size) {
-        if (size <= capacity(slot)) {
-            return;
-        }
-        int capacity = size + size / 2;
-        if ((usedWords + 1L + capacity) * Long.BYTES > rows.memory().byteSize()) {
-            growRows(1 + capacity);
-        }
-        moveToEnd(slot, rows.memory(), capacity);
-    }
-
+    /** Copies the live rows to a larger block. */
     private void growRows(int moreWords) {
-        long words = 1L + moreWords;
-        for (long slot = 0; slot < slots.memory().byteSize(); slot += SLOT_BYTES) {
-            words += rowAt(slot) == 0 ? 0 : 1 + capacity(slot);
+        long live = 1L + moreWords;
+        for (int place = 0; place < slotCount; place++) {
+            live += (long) Integer.signum(offset(firstSlot(place))) * words(size(firstSlot(place)));
         }
-        NativeBlock larger = new NativeBlock(Math.toIntExact(words + words / 2), Long.BYTES);
-        try (NativeBlock old = rows) {
-            rows = larger;
-            rows.memory().set(LONG, 0, 0);
-            usedWords = 1;
-            for (long slot = 0; slot < slots.memory().byteSize(); slot += SLOT_BYTES) {
-                if (rowAt(slot) != 0) {
-                    moveToEnd(slot, old.memory(), old.memory().get(INT, rowAt(slot)));
+        int words = Math.toIntExact(live + live / 2);
+        long larger = memory.allocate((long) words * Long.BYTES);
+        Prefetch prefetch = new Prefetch();
+        usedWords = 1;
+        for (int start = 0; start < slotCount; start += BATCH) {
+            int end = Math.min(slotCount, start + BATCH);
+            for (int place = start; place < end; place++) {
+                prefetchRow(firstSlot(place), prefetch);
+            }
+            prefetch.run();
+            for (int place = start; place < end; place++) {
+                long slot = firstSlot(place);
+                if (offset(slot) != 0) {
+                    Raw.copy(row(slot), larger + (long) Long.BYTES * usedWords, 1L + size(slot));
+                    place(slot, usedWords, size(slot));
+                    usedWords += words(size(slot));
                 }
             }
         }
+        free(rows, (long) rowWords * Long.BYTES);
+        rows = larger;
+        rowWords = words;
+        Arrays.fill(vacated, 0);
     }
 
-    private void moveToEnd(long slot, MemorySegment source, int capacity) {
-        long row = (long) usedWords * Long.BYTES;
-        MemorySegment.copy(source, rowAt(slot), rows.memory(), row, Long.BYTES * (1L + size(slot)));
-        rows.memory().set(INT, row, capacity);
-        slots.memory().set(INT, slot + OFFSET_AT, usedWords);
-        usedWords += 1 + capacity;
+    private void free(long block, long bytes) {
+        if (block != NOTHING) {
+            memory.free(block, bytes);
+        }
     }
 
-    private long rowAt(long slot) {
-        return (long) slots.memory().get(INT, slot + OFFSET_AT) * Long.BYTES;
+    /** The room that a row of this size has at least, with its first word: 2, 3, 4, 6, 8, 12, 16 and so on. */
+    private static int words(int size) {
+        int step = Math.max(1, Integer.highestOneBit(size) >>> 1);
+        return Math.max(2, size + step & -step);
     }
 
-    private int size(long slot) {
-        return slots.memory().get(INT, slot + SIZE_AT);
+    private static int sizeClass(int words) {
+        return 2 * Integer.numberOfLeadingZeros(words) + Integer.bitCount(words) - 1;
     }
 
-    private int capacity(long slot) {
-        return rows.memory().get(INT, rowAt(slot));
+    private long address(int offset) {
+        return rows + (long) Long.BYTES * offset;
     }
 
-    private static long cell(long row, int index) {
-        return row + Long.BYTES * (1L + index);
+    private long row(long slot) {
+        return address(offset(slot));
     }
 
-    private static NativeBlock emptySlots(long count) {
-        NativeBlock block = new NativeBlock(count, SLOT_BYTES);
-        block.memory().fill((byte) 0);
-        return block;
+    private long cell(long slot, int index) {
+        return row(slot) + Long.BYTES * (1L + index);
+    }
+
+    private static long keyAt(long slot) {
+        return Raw.get(slot) & Sharding.KEY_MASK;
+    }
+
+    private static int tailSize(long slot) {
+        return (int) (Raw.get(slot) >>> Sharding.KEY_BITS);
+    }
+
+    private static int offset(long slot) {
+        return (int) Raw.get(slot + Long.BYTES);
+    }
+
+    private static int size(long slot) {
+        return (int) (Raw.get(slot + Long.BYTES) >>> Integer.SIZE);
+    }
+
+    private static void place(long slot, int offset, int size) {
+        Raw.set(slot + Long.BYTES, (long) size << Integer.SIZE | offset);
     }
 }

@@ -7,16 +7,20 @@ import dev.tercet.model.Regions;
 /** What a plan asks one site to count, laid out for lookup by a pair of homes. */
 public final class Duty {
     private final Homes homes;
-    private final Plan plan;
-    private final int site;
+    private final long classes;
     private final int[] apexHomes = new int[Regions.MAX * Regions.MAX];
+    /** By pair of homes, 1 if the duty counts such an edge, or such a contact of the first home's subscriber. */
+    private final int[] countsEdge = new int[Regions.MAX * Regions.MAX];
+
+    private final int[] countsContact = new int[Regions.MAX * Regions.MAX];
 
     public Duty(Homes homes, Plan plan, int site) {
         this.homes = homes;
-        this.plan = plan;
-        this.site = site;
+        classes = plan.counted(site);
         for (int a = 0; a < plan.regions(); a++) {
             for (int b = 0; b < plan.regions(); b++) {
+                countsEdge[a * Regions.MAX + b] = plan.edgeCounter(a, b) == site ? 1 : 0;
+                countsContact[a * Regions.MAX + b] = plan.contactCounter(a, b) == site ? 1 : 0;
                 for (int c = 0; c < plan.regions(); c++) {
                     apexHomes[a * Regions.MAX + b] |= plan.owner(a, b, c) == site ? 1 << c : 0;
                 }
@@ -26,25 +30,22 @@ public final class Duty {
 
     /** The edge classes that the site's shards must hold. */
     public long classes() {
-        return plan.counted(site);
+        return classes;
     }
 
     int edgeClass(long a, long b) {
         return homes.edgeClass(a, b);
     }
 
-    /** Credits an edge and its ends' contacts, as far as this site counts them. */
-    void creditEdge(long a, long b, CreditSums sums) {
-        int homeA = homes.of(a);
-        int homeB = homes.of(b);
-        if (plan.edgeCounter(homeA, homeB) == site) {
-            sums.addEdge();
-        }
-        if (plan.contactCounter(homeA, homeB) == site) {
-            sums.addContact(a);
-        }
-        if (plan.contactCounter(homeB, homeA) == site) {
-            sums.addContact(b);
+    /** Credits each entry as a contact, and the one at an edge's smaller end as the edge, as far as the duty counts them. */
+    void creditEdges(Entries entries, Sharding sharding, CreditSums sums) {
+        for (int i = 0; i < entries.size(); i++) {
+            long subscriber = sharding.number(entries.key(i));
+            int pair = homes.of(subscriber) * Regions.MAX + homes.of(entries.neighbour(i));
+            sums.addEdges(countsEdge[pair] & (int) (subscriber - entries.neighbour(i) >>> 63));
+            if (countsContact[pair] == 1) {
+                sums.addContacts(subscriber, 1);
+            }
         }
     }
 
@@ -54,7 +55,7 @@ public final class Duty {
             return;
         }
         int owned = apexHomes[homes.of(a) * Regions.MAX + homes.of(b)];
-        boolean ownsAll = Integer.bitCount(owned) == plan.regions();
+        boolean ownsAll = Integer.bitCount(owned) == homes.regions();
         int triangles = 0;
         for (int i = 0; i < apexes.size; i++) {
             if (ownsAll || (owned >>> homes.of(apexes.values[i]) & 1) != 0) {

@@ -1,12 +1,20 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.KeyOrder;
 import java.util.Arrays;
 
 /** A list of entries: a subscriber's key, and a neighbour's number. Rows can be found in it once it is sorted. */
 final class Entries {
-    final LongList keys = new LongList();
-    final LongList neighbours = new LongList();
+    final LongList keys;
+    final LongList neighbours;
+
+    Entries() {
+        this(0);
+    }
+
+    Entries(int capacity) {
+        keys = new LongList(capacity);
+        neighbours = new LongList(capacity);
+    }
 
     int size() {
         return keys.size;
@@ -25,50 +33,91 @@ final class Entries {
         neighbours.add(neighbour);
     }
 
+    void addAll(Entries source, int from, int to) {
+        keys.addAll(source.keys.values, from, to);
+        neighbours.addAll(source.neighbours.values, from, to);
+    }
+
+    void reserve(int more) {
+        keys.reserve(more);
+        neighbours.reserve(more);
+    }
+
+    /** Without a branch. There must be room for the entry either way. */
+    void addIf(int oneOrZero, long key, long neighbour) {
+        keys.values[keys.size] = key;
+        neighbours.values[keys.size] = neighbour;
+        neighbours.size = keys.size += oneOrZero;
+    }
+
     Entries copy(int from, int to) {
-        Entries copy = new Entries();
-        copy.keys.values = Arrays.copyOfRange(keys.values, from, to);
-        copy.neighbours.values = Arrays.copyOfRange(neighbours.values, from, to);
-        copy.keys.size = to - from;
-        copy.neighbours.size = to - from;
+        Entries copy = new Entries(to - from);
+        copy.addAll(this, from, to);
         return copy;
     }
 
     /** Sorts by key and then by neighbour, and drops repeats. */
     void sort() {
-        int[] order = KeyOrder.sort(keys.values, size());
-        long[] sorted = new long[size()];
-        Arrays.setAll(sorted, index -> neighbour(order[index]));
-        int kept = 0;
-        for (int from = 0, to; from < size(); from = to) {
-            to = rowEnd(from);
-            if (to - from > 1) {
-                Arrays.sort(sorted, from, to);
-            }
-            for (int i = from; i < to; i++) {
-                if (i == from || sorted[i] != sorted[i - 1]) {
-                    keys.values[kept] = key(i);
-                    neighbours.values[kept++] = sorted[i];
-                }
-            }
+        new EntrySort(this).run();
+        int size = size();
+        neighbours.size = keys.size = Math.min(1, size);
+        for (int i = 1; i < size; i++) {
+            long difference = key(i) ^ key(size() - 1) | neighbour(i) ^ neighbour(size() - 1);
+            addIf((int) (-difference >>> 63), key(i), neighbour(i));
         }
-        keys.size = kept;
-        neighbours.size = kept;
+    }
+
+    /** Whether the entries are sorted, distinct, and of 50 bits. */
+    boolean isWellFormed() {
+        long bits = 0;
+        long descents = 0;
+        for (int i = 0; i < size(); i++) {
+            bits |= key(i) | neighbour(i) | neighbour(i) - 1;
+            descents |= i == 0 ? 0 : 2 * (key(i) - key(i - 1)) + (neighbour(i) - neighbour(i - 1) - 1 >> 63);
+        }
+        return bits >>> Sharding.KEY_BITS == 0 && descents >= 0;
+    }
+
+    /** Of two sorted lists that have no entry in common. */
+    static Entries merge(Entries first, Entries second) {
+        if (second.size() == 0) {
+            return first;
+        }
+        Entries all = new Entries(first.size() + second.size());
+        int a = 0;
+        int b = 0;
+        while (a < first.size() && b < second.size()) {
+            long byKey = first.key(a) - second.key(b);
+            long byNeighbour = first.neighbour(a) - second.neighbour(b);
+            long takeFirst = 2 * byKey + (byNeighbour >> 63) >> 63;
+            all.addIf(1, second.key(b) + (byKey & takeFirst), second.neighbour(b) + (byNeighbour & takeFirst));
+            a -= (int) takeFirst;
+            b += 1 + (int) takeFirst;
+        }
+        all.addAll(first, a, first.size());
+        all.addAll(second, b, second.size());
+        return all;
+    }
+
+    /** Where the key's row starts, given a place that is not past it, and usually not far before. */
+    int rowStart(int from, long key) {
+        int before = from;
+        int step = 1;
+        while (before + step <= size() && key(before + step - 1) < key) {
+            before += step;
+            step *= 2;
+        }
+        return LongList.lowerBound(keys.values, before, Math.min(size(), before + step - 1), key);
     }
 
     /** Where the row that has this entry ends. */
     int rowEnd(int index) {
-        return rowEnd(index, key(index));
+        return rowStart(index + 1, key(index) + 1);
     }
 
-    /** Where the key's row ends, given where it starts. The row may be empty, and is usually short. */
-    int rowEnd(int start, long key) {
-        int inRow = start;
-        int step = 1;
-        while (inRow + step <= size() && key(inRow + step - 1) == key) {
-            inRow += step;
-            step *= 2;
-        }
-        return LongList.lowerBound(keys.values, inRow, Math.min(size(), inRow + step - 1), key + 1);
+    /** The key's neighbours. */
+    long[] row(long key) {
+        int from = LongList.lowerBound(keys.values, 0, size(), key);
+        return Arrays.copyOfRange(neighbours.values, from, rowStart(from, key + 1));
     }
 }

@@ -17,7 +17,7 @@ final class Fences {
     private final KeyIndex index;
 
     /** @param words as they are in the file */
-    Fences(LongList words) {
+    Fences(LongList words, FileIdentity identity) {
         keys = new long[words.size / 2];
         tails = new long[keys.length];
         for (int page = 0; page < keys.length; page++) {
@@ -27,7 +27,10 @@ final class Fences {
                     keys[page] >= (page == 0 ? 0 : keys[page - 1]) && keys[page] <= Sharding.KEY_MASK,
                     "a file's fences are out of order");
         }
-        index = new KeyIndex(keys, keys.length);
+        index = new KeyIndex(
+                keys,
+                identity.sharding().firstKey(identity.shard()),
+                identity.sharding().firstKey(identity.shard() + 1));
     }
 
     long bytes() {
@@ -49,8 +52,8 @@ final class Fences {
     }
 
     /** The only page that can hold the entry, or -1 if it would come before the first. */
-    int pageOf(long key, long neighbour) {
-        int low = pageBefore(key);
+    int pageOf(long key, int pageBefore, long neighbour) {
+        int low = pageBefore;
         if (!startsWith(low + 1, key)) {
             return low;
         }

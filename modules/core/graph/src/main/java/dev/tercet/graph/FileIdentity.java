@@ -29,9 +29,6 @@ public record FileIdentity(Sharding sharding, int shard, long classes, long epoc
     /** Mixed into a page's CRC, so that a page from another place, shard, duty or rewrite counts as damaged. */
     int salt(int page) {
         long hash = Numbers.hash((long) sharding.shards() << Integer.SIZE | shard, sharding.seed());
-        for (long hub : sharding.hubs()) {
-            hash = Numbers.hash(hub, hash);
-        }
         return (int) Numbers.hash(epoch, Numbers.hash(classes, hash)) + page;
     }
 }

@@ -3,7 +3,7 @@ package dev.tercet.graph;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up rows in one shard file, through the cache. */
+/** Looks up rows in one shard file, through the cache. A row is given by its key, and the {@link #pageBefore} that. */
 final class FileRows {
     /** Unpacking a run costs about as much as one search for every this many of its numbers. */
     private static final int NUMBERS_PER_SEARCH = 12;
@@ -11,6 +11,7 @@ final class FileRows {
     private final PageCache cache;
     private final PageCache.Table table;
     private final Fences fences;
+    private int usualDirectoryBytes = Page.DIRECTORY_AT;
 
     FileRows(ShardFile file, PageCache cache) {
         this.cache = cache;
@@ -31,35 +32,42 @@ final class FileRows {
         cache.forget(table);
     }
 
-    /** The page in which the key's row begins, if the cache has it. */
+    /** The last page that starts with a smaller key, or -1. The key's row may begin there. */
+    int pageBefore(long key) {
+        return fences.pageBefore(key);
+    }
+
+    /** Of the page that was read last. Pages of one file are much alike. */
+    int usualDirectoryBytes() {
+        return usualDirectoryBytes;
+    }
+
+    /** The page, if the cache has it. */
     @Nullable
-    MemorySegment peek(long key) {
-        int page = fences.pageBefore(key);
+    MemorySegment peek(int page) {
         return page < 0 ? null : cache.peek(table, page);
     }
 
     /** Asks the cache for the pages that could hold these ascending neighbours. */
-    void want(long key, long[] neighbours, int from, int to) {
+    void want(long key, int before, LongList neighbours, int from, int to) {
         for (int i = from; i < to; ) {
-            int page = fences.pageOf(key, neighbours[i]);
+            int page = fences.pageOf(key, before, neighbours.values[i]);
             if (page >= 0) {
                 cache.want(table, page);
             }
-            i = endOfPage(page, key, neighbours, i, to);
+            i = endOfPage(page, key, neighbours.values, i, to);
         }
     }
 
     /** Asks the cache for the row's first pages. */
-    void wantRow(long key, int maxPages) {
-        int before = fences.pageBefore(key);
+    void wantRow(long key, int before, int maxPages) {
         for (int page = Math.max(0, before); page - before < maxPages && isInRow(page, before, key); page++) {
             cache.want(table, page);
         }
     }
 
     /** Reads one page at most, however long the row is. */
-    long degree(long key, RunReader runs) {
-        int before = fences.pageBefore(key);
+    long degree(long key, int before, RunReader runs) {
         long degree = 0;
         if (load(before, key, runs)) {
             while (runs.next()) {
@@ -72,9 +80,8 @@ final class FileRows {
         return degree;
     }
 
-    void appendRow(long key, RunReader runs, LongList row) {
-        wantRow(key, Integer.MAX_VALUE);
-        int before = fences.pageBefore(key);
+    void appendRow(long key, int before, RunReader runs, LongList row) {
+        wantRow(key, before, Integer.MAX_VALUE);
         for (int page = before; isInRow(page, before, key); page++) {
             if (load(page, key, runs)) {
                 while (runs.next()) {
@@ -84,12 +91,12 @@ final class FileRows {
         }
     }
 
-    /** Reads only the pages, and unpacks only the runs, that could hold one of the probe's numbers. */
-    void flip(long key, Probe probe) {
-        LongList numbers = probe.numbers;
-        for (int first = 0; first < numbers.size; ) {
-            int page = fences.pageOf(key, numbers.values[first]);
-            int end = endOfPage(page, key, numbers.values, first, numbers.size);
+    /** Reads only the pages, and unpacks only the runs, that could hold one in a range of the probe's numbers. */
+    void flip(long key, int before, Probe probe, int from, int to) {
+        long[] numbers = probe.numbers.values;
+        for (int first = from; first < to; ) {
+            int page = fences.pageOf(key, before, numbers[first]);
+            int end = endOfPage(page, key, numbers, first, to);
             if (load(page, key, probe.runs)) {
                 flipInRuns(probe, first, end);
             }
@@ -133,6 +140,7 @@ final class FileRows {
             return false;
         }
         MemorySegment bytes = cache.page(table, page);
+        usualDirectoryBytes = Page.DIRECTORY_AT + Long.BYTES * Page.rows(bytes);
         int row = Page.find(bytes, key);
         if (row >= 0) {
             Page.loadRuns(bytes, row, runs);

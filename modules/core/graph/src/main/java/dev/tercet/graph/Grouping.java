@@ -1,53 +1,62 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Edges;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
- * Which group runs each of a site's shards. All groups must use the same one for a half-epoch.
+ * Gives each group an equal, contiguous range of the shards. Its limits decide which group credits a triangle and which
+ * rows are sliced, so all replicas must agree on them.
  *
- * @param groupOfShard from 0 to one less than the number of groups
- * @param longRow a row of greater weight is not shipped unasked. It decides which shard credits a triangle, so all
- *     replicas must agree on it.
+ * @param longRow a row of greater weight is not shipped unasked
+ * @param hubRow a subscriber with more neighbours becomes a hub, and stays one down to about a quarter as many
+ * @param roundBytes how much one group ships, and so receives, in a round, give or take a row from each sender
  */
-public record Grouping(Sharding sharding, int groups, int[] groupOfShard, int longRow) {
+public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, int roundBytes) {
     /** About one page. Up to here, shipping a row costs less than reading it again in a later round. */
     public static final int USUAL_LONG_ROW = 1024;
+    /** Shipping a shorter row takes well under a millisecond. */
+    public static final int USUAL_HUB_ROW = 1 << 16;
+    /** The rows of about 10,000 new edges at degree 200. */
+    public static final int USUAL_ROUND_BYTES = 8 << 20;
 
     public Grouping {
-        groupOfShard = groupOfShard.clone();
-        if (groupOfShard.length != sharding.shards()
-                || !Arrays.stream(groupOfShard).allMatch(group -> group >= 0 && group < groups)) {
-            throw new IllegalArgumentException("each shard needs one of the " + groups + " groups");
+        if (groups < 1 || sharding.shards() % groups != 0) {
+            throw new IllegalArgumentException(
+                    groups + " groups cannot share " + sharding.shards() + " shards equally");
         }
     }
 
-    /** Gives each part an equal, contiguous range of the shards. */
     public static Grouping ofParts(Sharding sharding, int parts) {
-        if (parts < 1 || sharding.shards() % parts != 0) {
-            throw new IllegalArgumentException(parts + " parts cannot share " + sharding.shards() + " shards equally");
-        }
-        int[] groupOfShard = new int[sharding.shards()];
-        Arrays.setAll(groupOfShard, shard -> shard / (sharding.shards() / parts));
-        return new Grouping(sharding, parts, groupOfShard, USUAL_LONG_ROW);
+        return new Grouping(sharding, parts, USUAL_LONG_ROW, USUAL_HUB_ROW, USUAL_ROUND_BYTES);
     }
 
-    /** Splits records among the groups that deduplicate them: those of their smaller numbers, unless these are hubs. */
+    /** Splits records among the groups of their smaller numbers. */
     public List<Edges> deal(Edges records) {
-        List<Edges> dealt = Stream.generate(() -> new Edges(records.size() / groups))
-                .limit(groups)
-                .toList();
-        for (int i = 0; i < records.size(); i++) {
-            long end = sharding.isHub(records.first(i)) ? records.second(i) : records.first(i);
-            dealt.get(groupOf(end)).add(records.first(i), records.second(i));
+        Edges[] dealt = new Edges[groups];
+        for (int group = 0; group < groups; group++) {
+            dealt[group] = new Edges(records.size() / groups * 9 / 8);
         }
-        return dealt;
+        for (int i = 0; i < records.size(); i++) {
+            dealt[groupOf(records.first(i))].add(records.first(i), records.second(i));
+        }
+        return List.of(dealt);
     }
 
-    /** The group that has the subscriber's row. */
+    /** The subscriber's own group, which has its whole row unless it is a hub. */
     public int groupOf(long number) {
-        return groupOfShard[sharding.shardOfNumber(number)];
+        return groupOfKey(sharding.key(number));
+    }
+
+    /** The shard in which a group has the subscriber's row, or its slice of that row. */
+    public int shardOf(long number, int group) {
+        return group * shardsPerGroup() + sharding.shardOfNumber(number) % shardsPerGroup();
+    }
+
+    public int shardsPerGroup() {
+        return sharding.shards() / groups;
+    }
+
+    int groupOfKey(long key) {
+        return (int) (key * groups >>> Sharding.KEY_BITS);
     }
 }

@@ -1,7 +1,5 @@
 package dev.tercet.graph;
 
-import java.util.List;
-
 /**
  * Credits the triangles of the edges that came with a row.
  *
@@ -11,75 +9,101 @@ import java.util.List;
  * edge, and a lost one is debited by its greatest departing edge.
  */
 final class Intersector {
+    /** Searching a row for a number costs about as much as reading this many of its numbers into a set. */
+    private static final int NUMBERS_PER_SEARCH = 8;
+    /** A longer row is always searched where it lies, which bounds the heap. */
+    private static final int MAX_SET = 1 << 18;
+
     private final ShardGroup group;
+    private final HalfEpoch half;
+    private final Hubs hubs;
+    private final Rows rows;
     private final Entries changing;
-    private final KeyIndex changingIndex;
-    private final Prefetcher prefetcher;
     private final CreditSums sums;
-    private final Probe probe = new Probe();
-    private final long[] farEnds = new long[Pass.BATCH];
-    private final Offer.Row[] farRows = new Offer.Row[Pass.BATCH];
-    private final long[] nearEnds = new long[Pass.BATCH];
-    private final long[] keys = new long[Pass.BATCH];
-    private final int[] firstChanges = new int[Pass.BATCH];
-    private int size;
+    private final RowSet nearRow;
+    private final LongList scratch = new LongList();
+    private int changesFrom;
+    private int changesTo;
 
     /** @param changing all of the group's changing entries, in both directions, sorted */
-    Intersector(ShardGroup group, Entries changing, KeyIndex changingIndex, CreditSums sums) {
+    Intersector(ShardGroup group, HalfEpoch half, Hubs hubs, Rows rows, Entries changing, CreditSums sums) {
         this.group = group;
+        this.half = half;
+        this.hubs = hubs;
+        this.rows = rows;
         this.changing = changing;
-        this.changingIndex = changingIndex;
-        prefetcher = new Prefetcher(group);
         this.sums = sums;
+        nearRow = new RowSet(group.sharding.multiplier());
     }
 
-    /** Takes the offers that have a row. */
-    void addAll(List<Offer> received) {
-        for (Offer offer : received) {
-            Offer.Row row = offer.row();
-            if (row != null) {
-                for (long end : offer.others()) {
-                    add(offer.subscriber(), row, end, group.grouping.sharding().key(end));
-                }
+    void run(Inbox inbox) {
+        for (int start = 0, end; start < inbox.offers.size(); start = end) {
+            end = rows.take(group, inbox.offers, start);
+            rows.fetch();
+            inbox.prefetchRows(start, end);
+            for (int row = 0; row < rows.size(); row++) {
+                changesFrom = changing.rowStart(changesTo, rows.key(row));
+                changesTo = changing.rowStart(changesFrom, rows.key(row) + 1);
+                intersect(inbox, row);
             }
         }
     }
 
-    /** Queues one edge, given the far end's row and the key of the near end's row or slice. */
-    void add(long farEnd, Offer.Row farRow, long nearEnd, long nearKey) {
-        group.shardOf(nearKey).stored().want(nearKey, farRow.before(), 0, farRow.before().length);
-        farEnds[size] = farEnd;
-        farRows[size] = farRow;
-        nearEnds[size] = nearEnd;
-        keys[size++] = nearKey;
-        if (size == Pass.BATCH) {
-            flush();
+    private void intersect(Inbox inbox, int row) {
+        long nearEnd = group.sharding.number(rows.key(row));
+        long weight = rows.degree(row) + changesTo - changesFrom;
+        hubs.note(nearEnd, weight);
+        long searches = 0;
+        for (int offer = rows.from(row); offer < rows.to(row); offer++) {
+            searches += inbox.steadySize(offer) + NUMBERS_PER_SEARCH;
+        }
+        if (weight <= Math.min(MAX_SET, NUMBERS_PER_SEARCH * searches)) {
+            matchInSet(inbox, row, nearEnd);
+        } else {
+            searchInPlace(inbox, row, nearEnd);
         }
     }
 
-    void flush() {
-        prefetcher.rows(keys, 0, size);
-        // A loop of its own, so that its cache misses overlap.
-        for (int i = 0; i < size; i++) {
-            firstChanges[i] = changingIndex.lowerBound(keys[i]);
+    /** Takes the edges from the greatest far end down, and makes the near row's changes as it passes them. */
+    private void matchInSet(Inbox inbox, int row, long nearEnd) {
+        nearRow.setTo(rows.read(row, scratch), changesTo - changesFrom);
+        LongList apexes = rows.probe.numbers;
+        int unchanged = changesTo;
+        for (int offer = rows.to(row) - 1; offer >= rows.from(row); offer--) {
+            long farEnd = inbox.offers.neighbour(offer);
+            while (unchanged > changesFrom && changing.neighbour(unchanged - 1) > farEnd) {
+                nearRow.flip(changing.neighbour(--unchanged));
+            }
+            readFarRow(inbox, offer, nearEnd, apexes);
+            nearRow.keepPresent(apexes);
+            group.duty.creditTriangles(farEnd, nearEnd, apexes, sums);
         }
-        for (int i = 0; i < size; i++) {
-            intersect(farEnds[i], farRows[i], nearEnds[i], keys[i], firstChanges[i]);
-        }
-        size = 0;
     }
 
-    private void intersect(long farEnd, Offer.Row farRow, long nearEnd, long nearKey, int firstChange) {
-        long[] farChanges = farRow.changing();
-        int above = LongList.lowerBound(farChanges, 0, farChanges.length, nearEnd + 1);
-        probe.numbers.setToDifference(farRow.before(), farRow.before().length, farChanges, above, farChanges.length);
+    private void searchInPlace(Inbox inbox, int row, long nearEnd) {
+        Probe probe = rows.probe;
+        long[] changes = changing.neighbours.values;
+        for (int offer = rows.from(row); offer < rows.to(row); offer++) {
+            long farEnd = inbox.offers.neighbour(offer);
+            readFarRow(inbox, offer, nearEnd, probe.numbers);
+            rows.markPresent(row);
+            int above = LongList.lowerBound(changes, changesFrom, changesTo, farEnd + 1);
+            probe.flipListed(0, probe.numbers.size, changes, above, changesTo);
+            probe.keepMarked();
+            group.duty.creditTriangles(farEnd, nearEnd, probe.numbers, sums);
+        }
+    }
 
-        group.shardOf(nearKey).mark(nearKey, probe);
-        long[] nearChanges = changing.neighbours.values;
-        int to = changing.rowEnd(firstChange, nearKey);
-        probe.flipListed(nearChanges, LongList.lowerBound(nearChanges, firstChange, to, farEnd + 1), to);
-
-        probe.keepMarked();
-        group.duty.creditTriangles(farEnd, nearEnd, probe.numbers, sums);
+    /** As the edge sees it: with the neighbours that have arrived already, or that have not departed yet. */
+    private void readFarRow(Inbox inbox, int offer, long nearEnd, LongList farRow) {
+        inbox.readRow(offer, farRow, scratch);
+        if (scratch.size > 0) {
+            int above = LongList.lowerBound(scratch.values, 0, scratch.size, nearEnd + 1);
+            if (half.departures()) {
+                farRow.flip(scratch.values, 0, above);
+            } else {
+                farRow.flip(scratch.values, above, scratch.size);
+            }
+        }
     }
 }

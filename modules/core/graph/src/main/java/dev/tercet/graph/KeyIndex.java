@@ -8,14 +8,14 @@ final class KeyIndex {
     /** By range: the place of its first key. One more cell holds the number of keys. */
     private final int[] starts;
 
-    KeyIndex(long[] keys, int size) {
+    /** Nearly all keys lie between the two bounds. Those of hubs' slices may lie anywhere. */
+    KeyIndex(long[] keys, long least, long end) {
         this.keys = keys;
-        least = size == 0 ? 0 : keys[0];
-        long span = size == 0 ? 0 : keys[size - 1] - least;
-        shift = Long.SIZE - Long.numberOfLeadingZeros(span / Math.max(1, size));
-        starts = new int[(int) (span >>> shift) + 2];
-        for (int i = 0; i < size; i++) {
-            starts[(int) (keys[i] - least >>> shift) + 1]++;
+        this.least = least;
+        shift = Long.SIZE - Long.numberOfLeadingZeros((end - least) / Math.max(1, keys.length));
+        starts = new int[(int) (end - least >>> shift) + 4];
+        for (long key : keys) {
+            starts[range(key) + 1]++;
         }
         for (int range = 1; range < starts.length; range++) {
             starts[range] += starts[range - 1];
@@ -28,7 +28,11 @@ final class KeyIndex {
 
     /** The first place whose key is at least this one, or else the number of keys. */
     int lowerBound(long key) {
-        int range = Math.clamp(key - least >> shift, 0, starts.length - 2);
+        int range = range(key);
         return LongList.lowerBound(keys, starts[range], starts[range + 1], key);
+    }
+
+    private int range(long key) {
+        return Math.clamp((key - least >> shift) + 1, 0, starts.length - 2);
     }
 }

@@ -4,12 +4,26 @@ import java.util.Arrays;
 
 /** A growable list, whose fields are open to inner loops. */
 final class LongList {
-    long[] values = new long[16];
+    long[] values;
     int size;
+
+    LongList() {
+        this(16);
+    }
+
+    LongList(int capacity) {
+        values = new long[capacity];
+    }
 
     void add(long value) {
         reserve(1);
         values[size++] = value;
+    }
+
+    void addAll(long[] source, int from, int to) {
+        reserve(to - from);
+        System.arraycopy(source, from, values, size, to - from);
+        size += to - from;
     }
 
     void reserve(int more) {
@@ -22,23 +36,26 @@ final class LongList {
         return Arrays.copyOf(values, size);
     }
 
-    /** Becomes the numbers that are in exactly one of two ascending lists. Of the second, only a range is used. */
-    void setToDifference(long[] first, int firstSize, long[] second, int from, int to) {
-        size = 0;
-        reserve(firstSize + to - from);
-        int next = 0;
-        for (int i = from; i < to; i++) {
-            while (next < firstSize && first[next] < second[i]) {
-                values[size++] = first[next++];
+    /** Of a range of ascending numbers, adds those that this ascending list lacks, and removes those that it has. */
+    void flip(long[] numbers, int from, int to) {
+        reserve(to - from);
+        int end = size + to - from;
+        int written = end;
+        int unread = size;
+        for (int i = to - 1; i >= from; i--) {
+            while (unread > 0 && values[unread - 1] > numbers[i]) {
+                values[--written] = values[--unread];
             }
-            if (next < firstSize && first[next] == second[i]) {
-                next++;
+            if (unread > 0 && values[unread - 1] == numbers[i]) {
+                unread--;
             } else {
-                values[size++] = second[i];
+                values[--written] = numbers[i];
             }
         }
-        System.arraycopy(first, next, values, size, firstSize - next);
-        size += firstSize - next;
+        if (written > unread) {
+            System.arraycopy(values, written, values, unread, end - written);
+        }
+        size = unread + end - written;
     }
 
     /** The first index in an ascending range whose value is at least the given one, or else the range's end. */

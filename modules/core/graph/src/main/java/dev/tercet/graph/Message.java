@@ -1,19 +1,33 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.Numbers;
-import java.util.ArrayList;
-import java.util.List;
-
 /**
- * What one group of shards tells another in one round of a half-epoch. It follows from the records and the grouping
- * alone, so replicas send the same bytes, and a receiver may take them from either. Immutable.
+ * What one group of shards tells another in one round of a half-epoch. It follows from the graph, the records and the
+ * grouping alone, so replicas send the same bytes, and a receiver may take them from either. Immutable.
  *
  * <pre>
- * {@link Wire} fields = position of the half-epoch | round | sender | receiver | 1 if it needs another round, or else 0 | offer*
- * offer       = subscriber | list of other ends | weight | 0, or else 1 | list before | list changing
+ * {@link Wire} = version (1) | position of the half-epoch (8) | round (4) | sender (2) | receiver (2)
+ *        | 1 if another round is needed (1) | number of items (4) | item* | row*
+ * item = key of the near end (7) | number of the far end (7) | what it is (4)
+ * row  = number of steady neighbours (4) | number of changing ones (4) | list of the former | list of the latter
  * </pre>
+ *
+ * An item that comes with the far end's row says where that starts among the rows. Other kinds are negative.
  */
 public final class Message {
+    /** An entry of the receiver's that needs no answer. */
+    static final int ENTRY = -1;
+    /** An edge between two hubs changes. */
+    static final int HUB_PAIR = -2;
+    /** The far end becomes a hub, or stops being one. */
+    static final int TURN = -3;
+    /** An entry that moves to the receiver, because its subscriber turns. */
+    static final int MOVE = -4;
+    /** This, less the far end's weight, asks for the near end's row. */
+    static final int ASK = -5;
+
+    static final int NUMBER_BYTES = 7;
+    static final int ITEM_BYTES = 2 * NUMBER_BYTES + Integer.BYTES;
+
     final HalfEpoch half;
     final int round;
     final int sender;
@@ -21,49 +35,70 @@ public final class Message {
     /** Whether the sender, or any group that it wrote to, has more to send after this round. */
     final boolean needsRound;
 
-    final List<Offer> offers;
+    final int items;
 
-    Message(HalfEpoch half, int round, int sender, int receiver, boolean needsRound, List<Offer> offers) {
-        this.half = half;
-        this.round = round;
-        this.sender = sender;
-        this.receiver = receiver;
-        this.needsRound = needsRound;
-        this.offers = offers;
-    }
+    private final byte[] bytes;
+    private final int itemsAt;
 
-    public byte[] encode() {
-        Wire.Writer out = new Wire.Writer();
-        out.field(half.position()).field(round).field(sender).field(receiver).field(needsRound ? 1 : 0);
-        for (Offer offer : offers) {
-            Offer.Row row = offer.row();
-            out.field(offer.subscriber()).list(offer.others()).field(offer.weight());
-            if (row == null) {
-                out.field(0);
-            } else {
-                out.field(1).list(row.before()).list(row.changing());
-            }
-        }
-        return out.toArray();
-    }
-
-    public static Message decode(byte[] bytes) {
+    private Message(byte[] bytes) {
+        this.bytes = bytes;
         Wire.Reader in = new Wire.Reader(bytes);
-        HalfEpoch half = HalfEpoch.at(in.field(Long.MAX_VALUE));
-        int round = (int) in.field(Pass.ROUNDS);
-        int sender = (int) in.field(Integer.MAX_VALUE);
-        int receiver = (int) in.field(Integer.MAX_VALUE);
-        boolean needsRound = in.field(1) == 1;
-        List<Offer> offers = new ArrayList<>();
-        while (in.hasMore()) {
-            long subscriber = in.field(Numbers.MAX);
-            Corrupt.unless(subscriber > 0, "an offer has no subscriber");
-            long[] others = in.list();
-            Corrupt.unless(others.length > 0, "an offer has no edges");
-            long weight = in.field(Long.MAX_VALUE);
-            Offer.Row row = in.field(1) == 0 ? null : new Offer.Row(in.list(), in.list());
-            offers.add(new Offer(subscriber, others, weight, row));
-        }
-        return new Message(half, round, sender, receiver, needsRound, offers);
+        half = HalfEpoch.at(in.field(Long.BYTES));
+        round = (int) in.field(Integer.BYTES);
+        sender = (int) in.field(Short.BYTES);
+        receiver = (int) in.field(Short.BYTES);
+        needsRound = in.field(1) != 0;
+        long count = in.field(Integer.BYTES);
+        Corrupt.unless(count * ITEM_BYTES <= in.remaining(), "a message is cut short");
+        items = (int) count;
+        itemsAt = in.position();
+    }
+
+    static Message of(
+            HalfEpoch half,
+            int round,
+            int sender,
+            int receiver,
+            boolean needsRound,
+            Wire.Writer items,
+            Wire.Writer rows) {
+        return new Message(new Wire.Writer(32)
+                .field(Wire.VERSION, 1)
+                .field(half.position(), Long.BYTES)
+                .field(round, Integer.BYTES)
+                .field(sender, Short.BYTES)
+                .field(receiver, Short.BYTES)
+                .field(needsRound ? 1 : 0, 1)
+                .field(items.size() / ITEM_BYTES, Integer.BYTES)
+                .seal(items, rows));
+    }
+
+    /** The message's own array, which must not be changed. */
+    public byte[] encode() {
+        return bytes;
+    }
+
+    /** Takes over the array. Its rows are unpacked only when they are used. */
+    public static Message decode(byte[] bytes) {
+        return new Message(bytes);
+    }
+
+    long nearKey(int item) {
+        return Wire.get(bytes, itemsAt + item * ITEM_BYTES, NUMBER_BYTES) & Sharding.KEY_MASK;
+    }
+
+    long farEnd(int item) {
+        return Wire.get(bytes, itemsAt + item * ITEM_BYTES + NUMBER_BYTES, NUMBER_BYTES) & Sharding.KEY_MASK;
+    }
+
+    int kind(int item) {
+        return (int) Wire.get(bytes, itemsAt + item * ITEM_BYTES + 2 * NUMBER_BYTES, Integer.BYTES);
+    }
+
+    /** Where an item's row starts in the bytes. */
+    int rowAt(int kind) {
+        int rowsAt = itemsAt + items * ITEM_BYTES;
+        Corrupt.unless(kind < bytes.length - Wire.PADDING - rowsAt, "a row lies outside its message");
+        return rowsAt + kind;
     }
 }

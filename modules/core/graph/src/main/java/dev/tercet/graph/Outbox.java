@@ -1,64 +1,99 @@
 package dev.tercet.graph;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
-/** Collects one round's offers, by the group that they go to. */
+/** Writes one round's messages, one for each group. */
 final class Outbox {
-    private final Grouping grouping;
-    private final List<List<Offer>> offers = new ArrayList<>();
-    private final LongList sorting = new LongList();
+    private static final int MAX_WEIGHT = 1 << 30;
+
+    private final ShardGroup group;
+    private final Wire.Writer[] items;
+    private final Wire.Writer[] rows;
+    /** The row that is being shipped, packed once however many groups get it. */
+    private final Wire.Writer row = new Wire.Writer(0);
+
+    private final int[] rowOffsets;
+    private final int[] rowSerials;
+    private int serial;
+    private boolean full;
     private boolean needsRound;
 
-    Outbox(Grouping grouping) {
-        this.grouping = grouping;
-        for (int group = 0; group < grouping.groups(); group++) {
-            offers.add(new ArrayList<>());
+    Outbox(ShardGroup group) {
+        this.group = group;
+        int groups = group.grouping.groups();
+        items = new Wire.Writer[groups];
+        rows = new Wire.Writer[groups];
+        rowOffsets = new int[groups];
+        rowSerials = new int[groups];
+        for (int receiver = 0; receiver < groups; receiver++) {
+            items[receiver] = new Wire.Writer(0);
+            rows[receiver] = new Wire.Writer(0);
         }
     }
 
-    /** Sends one offer to each group that has some of the other ends, so a row travels there once for all of them. */
-    void offer(long subscriber, long[] others, long weight, Offer.@Nullable Row row) {
-        needsRound |= row == null;
-        if (others.length == 1) {
-            offers.get(grouping.groupOf(others[0])).add(new Offer(subscriber, others, weight, row));
-            return;
-        }
-        sorting.size = 0;
-        for (int i = 0; i < others.length; i++) {
-            sorting.add((long) grouping.groupOf(others[i]) << Integer.SIZE | i);
-        }
-        long[] order = sorting.values;
-        Arrays.sort(order, 0, others.length);
-        for (int from = 0, to; from < others.length; from = to) {
-            long group = order[from] >>> Integer.SIZE;
-            to = LongList.lowerBound(order, from, others.length, group + 1 << Integer.SIZE);
-            long[] share = new long[to - from];
-            for (int i = from; i < to; i++) {
-                share[i - from] = others[(int) order[i]];
-            }
-            offers.get((int) group).add(new Offer(subscriber, share, weight, row));
-        }
+    /** Whether further rows should wait for the next round. */
+    boolean isFull() {
+        return full;
     }
 
     void needRound() {
         needsRound = true;
     }
 
-    void to(int group, Offer offer) {
-        offers.get(group).add(offer);
+    void add(int receiver, long nearKey, long farEnd, int kind) {
+        items[receiver]
+                .field(nearKey, Message.NUMBER_BYTES)
+                .field(farEnd, Message.NUMBER_BYTES)
+                .field(kind, Integer.BYTES);
     }
 
-    void toAll(Offer offer) {
-        offers.forEach(ofGroup -> ofGroup.add(offer));
+    /** Tells the near end's own group. */
+    void add(long nearKey, long farEnd, int kind) {
+        add(group.grouping.groupOfKey(nearKey), nearKey, farEnd, kind);
     }
 
-    List<Message> toMessages(HalfEpoch half, int round, int sender) {
-        return IntStream.range(0, offers.size())
-                .mapToObj(receiver -> new Message(half, round, sender, receiver, needsRound, offers.get(receiver)))
-                .toList();
+    void announce(long nearKey, long farEnd, int kind) {
+        needsRound = true;
+        for (int receiver = 0; receiver < items.length; receiver++) {
+            add(receiver, nearKey, farEnd, kind);
+        }
+    }
+
+    void ask(long nearKey, long farEnd, long weight) {
+        needsRound = true;
+        add(nearKey, farEnd, Message.ASK - (int) Math.min(weight, MAX_WEIGHT));
+    }
+
+    /** Sets the row that later calls {@link #ship}: the neighbours that stay, and a range of those that change. */
+    void pack(LongList steady, long[] changing, int from, int to) {
+        serial++;
+        row.clear();
+        row.field(steady.size, Integer.BYTES).field(to - from, Integer.BYTES);
+        row.list(steady.values, 0, steady.size).list(changing, from, to);
+    }
+
+    /** A row travels to a group once, for all of its edges there. */
+    void ship(int receiver, long nearKey, long farEnd) {
+        if (rowSerials[receiver] != serial) {
+            rowSerials[receiver] = serial;
+            rowOffsets[receiver] = rows[receiver].size();
+            rows[receiver].append(row);
+        }
+        add(receiver, nearKey, farEnd, rowOffsets[receiver]);
+        full |= (long) (rows[receiver].size() + items[receiver].size()) * rows.length >= group.grouping.roundBytes();
+    }
+
+    /** Also empties the outbox for the next round. */
+    List<Message> send(HalfEpoch half, int round) {
+        List<Message> messages = new ArrayList<>(items.length);
+        for (int receiver = 0; receiver < items.length; receiver++) {
+            messages.add(Message.of(half, round, group.index, receiver, needsRound, items[receiver], rows[receiver]));
+            items[receiver].clear();
+            rows[receiver].clear();
+        }
+        full = false;
+        needsRound = false;
+        return messages;
     }
 }

@@ -3,153 +3,153 @@ package dev.tercet.graph;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
- * One group's way through one half-epoch. In each round, every group sends one message to every group,
- * itself included. Lists of messages are in the order of the groups. For an edge u-v with u &lt; v:
+ * One group's way through one half-epoch. In each round, every group sends one message to every group, itself included.
+ * Lists of messages are in the order of the groups. For an edge u-v with u &lt; v:
  *
  * <pre>
- * {@link #deduplicate}  u's shard finds that the edge changes, and offers it with u's row, unless that is long.
- * {@link #exchange}     v's shard notes the reverse entry, and intersects. If it got no row, it sends back
+ * {@link #deduplicate}  u's group finds that the edge changes, and offers it with u's row, unless that is long.
+ * {@link #exchange}     v's group notes the reverse entry, and intersects. If it got no row, it sends back
  *                       v's row, or asks for u's if that is the lighter one.
- * {@link #exchange}     u's shard intersects, or ships u's row after all.
- * {@link #exchange}     v's shard intersects what came last.
+ * {@link #exchange}     u's group intersects, or ships u's row after all.
+ * {@link #exchange}     v's group intersects what came last.
  * </pre>
  *
- * Each message says whether its sender needs another round, so all groups stop together, usually after the first.
- * Edges of hubs take the same rounds, as {@link HubSlices} describes.
+ * Each message says whether another round is needed, so all groups stop together, often after the first. Rows that do
+ * not fit in a round take further ones. While there are {@link Hubs}, a round before all these forwards their records.
  *
- * <p>If a step throws, as it does for a damaged page, drop the pass. After the repair, begin the same half-epoch again,
- * with the same records and messages. The other groups need repeat nothing. A pass never changes
- * the shards: the caller applies its {@link Outcome}.
+ * <p>A pass never changes the shards: the caller applies its {@link Outcome}. If a step throws, as it does for a damaged
+ * page, drop the pass. After the repair, begin the same half-epoch again, with the same records and messages.
  */
 public final class Pass {
-    static final int ROUNDS = 3;
-    /** How many rows are looked up together. It bounds a batch of reads, and fills a fast disk's queue. */
-    static final int BATCH = 128;
-
-    private static final int OVER = -1;
-    private static final int DONE = -2;
-
     /**
      * @param credits all negative or zero for departures
-     * @param changes for the change log: one for each shard that changed
+     * @param changes to be logged and applied in this order
      */
     public record Outcome(Credits credits, List<Changes> changes) {}
 
+    /** What the pass waits for. While a step runs it is OVER, and so it stays if the step fails. */
+    private enum Due {
+        RECORDS,
+        FORWARDED,
+        OFFERS,
+        ROWS,
+        FINISH,
+        OVER
+    }
+
     private final ShardGroup group;
     private final HalfEpoch half;
-    private final Entries changing = new Entries();
+    private final Rows rows = new Rows();
+    private final Outbox outbox;
+    private final Hubs hubs;
+    private final Shipper shipper;
+    private final Deduplicator deduplicator;
     private final CreditSums sums;
-    private final HubSlices hubs;
-    private KeyIndex changingIndex = new KeyIndex(new long[0], 0);
-    /** The round whose messages were sent last. While a step runs it is OVER, and so it stays if the step fails. */
-    private int sent;
+    /** Those that this group has found; after the offers, all of its entries that change. Sorted. */
+    private Entries changing = new Entries();
+
+    private Due due = Due.RECORDS;
+    private int round;
 
     Pass(ShardGroup group, HalfEpoch half) {
         this.group = group;
         this.half = half;
-        hubs = new HubSlices(group, changing);
-        sums = new CreditSums(group.grouping.sharding().seed(), half.departures() ? 0 : group.lastCredited);
+        outbox = new Outbox(group);
+        hubs = new Hubs(group, half, rows);
+        shipper = new Shipper(group, half, hubs, rows, outbox);
+        deduplicator = new Deduplicator(group, half, hubs, rows, outbox, shipper);
+        sums = new CreditSums(group.sharding.multiplier());
     }
 
     /**
      * @param records this group's share ({@link Grouping#deal}), in any order. Repeats, departures of absent edges and
-     *     classes that the shards do not hold are ignored.
+     *     classes that the duty does not count are ignored.
      */
     public List<Message> deduplicate(Edges records) {
-        startStep(sent == 0);
-        Outbox outbox = new Outbox(group.grouping);
-        new Deduplicator(group, half, changing, sums).run(records, outbox);
-        return send(outbox, 1);
+        start(due == Due.RECORDS);
+        deduplicator.take(records);
+        return hubs.isEmpty() ? offer() : send(Due.FORWARDED);
     }
 
     /** Returns the next round's messages, or an empty list if it is time to {@link #finish}, as it then is for all groups. */
-    public List<Message> exchange(List<Message> inbox) {
-        int round = startStep(sent >= 1);
-        Map<Boolean, List<Offer>> byHubs =
-                open(inbox, round).stream().collect(Collectors.partitioningBy(hubs::concerns));
-        List<Offer> offers = byHubs.getOrDefault(false, List.of());
-        List<Offer> ofHubs = byHubs.getOrDefault(true, List.of());
-        Outbox outbox = new Outbox(group.grouping);
-        if (round == 1) {
-            hubs.addReverseEntries(ofHubs);
-            addReverseEntries(offers);
-            hubs.scatterRows(changingIndex, outbox);
+    public List<Message> exchange(List<Message> messages) {
+        Due step = start(due == Due.FORWARDED || due == Due.OFFERS || due == Due.ROWS);
+        Inbox inbox = new Inbox(group, half, round, messages);
+        if (step == Due.FORWARDED) {
+            deduplicator.takeForwarded(inbox.entries);
+            return offer();
         }
-        Intersector intersector = new Intersector(group, changing, changingIndex, sums);
-        intersector.addAll(offers);
-        hubs.intersect(ofHubs, changingIndex, intersector);
-        intersector.flush();
-        if (inbox.stream().noneMatch(message -> message.needsRound)) {
-            sent = DONE;
+        if (step == Due.OFFERS) {
+            changing = Entries.merge(changing, Entries.merge(inbox.offers, Entries.merge(inbox.asks, inbox.entries)));
+            sums.reserve((int) Math.min(group.lastCredited, 64L * changing.size()));
+        }
+        new Intersector(group, half, hubs, rows, changing, sums).run(inbox);
+        hubs.gained.addAll(inbox.moves, 0, inbox.moves.size());
+        if (!inbox.needsRound) {
+            due = Due.FINISH;
             return List.of();
         }
-        new Responder(group, changing, changingIndex, offers).run(round + 1 < ROUNDS, outbox);
-        return send(outbox, round + 1);
+        shipper.answer(inbox, changing, step == Due.OFFERS);
+        shipper.takeHubPairs(inbox.hubPairs);
+        shipper.shipOwed(changing);
+        hubs.turn(inbox.turns, changing, outbox);
+        return send(Due.ROWS);
     }
 
     public Outcome finish() {
-        startStep(sent == DONE);
-        List<Changes> log = new ArrayList<>();
-        for (int from = 0, to = 0; from < changing.size(); from = to) {
-            Shard shard = group.shardOf(changing.key(from));
-            while (to < changing.size() && group.shardOf(changing.key(to)) == shard) {
-                to++;
-            }
-            log.add(shard.describe(half, changing.copy(from, to)));
-        }
+        start(due == Due.FINISH);
+        group.duty.creditEdges(changing, group.sharding, sums);
         Credits credits = sums.toCredits(half.sign());
-        if (!half.departures()) {
+        if (half.departures()) {
+            hubs.noteDepartures(changing);
+        } else {
             group.lastCredited = credits.size();
         }
+        hubs.finish();
+        List<Changes> log = new ArrayList<>();
+        Map<Shard, Changes> latest = new IdentityHashMap<>();
+        describe(changing, Changes.Cause.EDGES, log, latest);
+        describe(hubs.lost, Changes.Cause.MOVE_OUT, log, latest);
+        describe(hubs.gained, Changes.Cause.MOVE_IN, log, latest);
         return new Outcome(credits, log);
     }
 
-    private void addReverseEntries(List<Offer> offers) {
-        for (Offer offer : offers) {
-            for (long end : offer.others()) {
-                changing.add(group.grouping.sharding().key(end), offer.subscriber());
-            }
-        }
-        changing.sort();
-        changingIndex = new KeyIndex(changing.keys.values, changing.size());
+    private List<Message> offer() {
+        changing = deduplicator.run();
+        hubs.announceTurns(outbox);
+        return send(Due.OFFERS);
     }
 
-    /** A missing, repeated or stale message would miscount, so each one must be exactly the one that is due. */
-    private List<Offer> open(List<Message> inbox, int round) {
-        if (inbox.size() != group.grouping.groups()) {
-            throw new IllegalArgumentException("a round needs one message from each group");
+    /** Adds a record for each range of keys that has entries. A shard may get several, since it has slices too. */
+    private void describe(Entries entries, Changes.Cause cause, List<Changes> log, Map<Shard, Changes> latest) {
+        for (int from = 0, to; from < entries.size(); from = to) {
+            long key = entries.key(from);
+            to = entries.rowStart(from, group.sharding.firstKey(group.sharding.shardOfKey(key) + 1));
+            Shard shard = group.shardOf(key);
+            Changes previous = latest.get(shard);
+            long checksum = previous == null ? shard.digest().checksum() : previous.checksumAfter();
+            FileIdentity identity = shard.file().identity();
+            log.add(new Changes(identity.shard(), half, cause, identity.classes(), checksum, entries.copy(from, to)));
+            latest.put(shard, log.getLast());
         }
-        List<Offer> offers = new ArrayList<>();
-        for (int sender = 0; sender < inbox.size(); sender++) {
-            Message message = inbox.get(sender);
-            if (!message.half.equals(half)
-                    || message.round != round
-                    || message.sender != sender
-                    || message.receiver != group.index) {
-                throw new IllegalArgumentException(
-                        "expected group " + sender + "'s message for round " + round + " of " + half);
-            }
-            offers.addAll(message.offers);
-        }
-        return offers;
     }
 
-    private int startStep(boolean due) {
-        if (!due) {
+    private Due start(boolean allowed) {
+        if (!allowed) {
             throw new IllegalStateException("this step of " + half + " is not due");
         }
-        int round = sent;
-        sent = OVER;
-        return round;
+        Due step = due;
+        due = Due.OVER;
+        return step;
     }
 
-    private List<Message> send(Outbox outbox, int round) {
-        sent = round;
-        return outbox.toMessages(half, round, group.index);
+    private List<Message> send(Due next) {
+        due = next;
+        return outbox.send(half, ++round);
     }
 }

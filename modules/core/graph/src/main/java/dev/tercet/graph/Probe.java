@@ -3,13 +3,15 @@ package dev.tercet.graph;
 import java.util.Arrays;
 
 /**
- * Asks which of some ascending numbers are in a row. A row is stored as layers, each of which lists the neighbours in
- * which it differs from the layers below. So every layer flips the marks of the numbers that it lists, and those left
- * marked are in the row. Deduplicating and intersecting are both this one question.
+ * Asks which of some numbers are in their rows. A row is stored as layers, each of which lists the neighbours in which
+ * it differs from the layers below. So every layer flips the marks of the numbers that it lists, and those left marked
+ * are in the row. The numbers that are asked of one row must ascend.
  */
 final class Probe {
     /** When one list is this many times as long as the other, searching it beats walking it. */
-    static final int SEARCH_RATIO = 8;
+    private static final int SEARCH_RATIO = 8;
+
+    private static final int MAX_SEARCHES = 128;
 
     final LongList numbers = new LongList();
     /** Scratch space for the layers. */
@@ -17,6 +19,11 @@ final class Probe {
 
     final RunReader runs = new RunReader();
 
+    private final long[] searchStarts = new long[MAX_SEARCHES];
+    private final int[] searchLengths = new int[MAX_SEARCHES];
+    private final int[] searchIndexes = new int[MAX_SEARCHES];
+    private final int[] unfinished = new int[MAX_SEARCHES];
+    private int searches;
     private byte[] marks = {};
 
     void clearMarks() {
@@ -26,16 +33,50 @@ final class Probe {
         Arrays.fill(marks, 0, numbers.size, (byte) 0);
     }
 
-    boolean isMarked(int index) {
-        return marks[index] != 0;
+    /** 1 if the number is marked, or else 0. */
+    int mark(int index) {
+        return marks[index];
     }
 
     void flip(int index) {
         marks[index] ^= 1;
     }
 
-    void flipListed(long[] listed, int from, int to) {
-        flipListed(0, numbers.size, listed, from, to);
+    /** Flips, by the next {@link #finishSearches}, those in a range of the numbers that are in an ascending native list. */
+    void search(long address, int length, int from, int to) {
+        for (int index = from; index < to && length > 0; index++) {
+            searchStarts[searches] = address;
+            searchLengths[searches] = length;
+            searchIndexes[searches] = index;
+            unfinished[searches] = searches;
+            if (++searches == MAX_SEARCHES) {
+                finishSearches();
+            }
+        }
+    }
+
+    /** Bisects all the lists in step, and without branches, so that their cache misses overlap. */
+    void finishSearches() {
+        long[] asked = numbers.values;
+        for (int left = searches, kept; left > 0; left = kept) {
+            kept = 0;
+            for (int i = 0; i < left; i++) {
+                int search = unfinished[i];
+                int half = searchLengths[search] >>> 1;
+                long step = (long) Long.BYTES * half;
+                long start = searchStarts[search];
+                searchStarts[search] = start + (step & Raw.get(start + step) - asked[searchIndexes[search]] - 1 >> 63);
+                int length = searchLengths[search] - half;
+                searchLengths[search] = length;
+                unfinished[kept] = search;
+                kept += 1 - length >>> 31;
+            }
+        }
+        for (int search = 0; search < searches; search++) {
+            int index = searchIndexes[search];
+            marks[index] ^= (byte) ((Raw.get(searchStarts[search]) ^ asked[index]) - 1 >>> 63);
+        }
+        searches = 0;
     }
 
     /** Flips those in a range of the numbers that are also in a range of an ascending list. */

@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Homes;
+import dev.tercet.model.Numbers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ public final class Rewrite {
     private final Filter filter;
     private final ShardWriter writer;
     private final LongList deltaRow = new LongList();
+    private final LongList scratch = new LongList();
     private long[] deltaKeys = {};
     private int nextDeltaKey;
     private int nextInDeltaRow;
@@ -58,8 +60,8 @@ public final class Rewrite {
             throw new IllegalArgumentException("the file does not hold all of those classes");
         }
         FileIdentity identity = new FileIdentity(old.sharding(), old.shard(), classes, old.epoch());
-        Filter filter = (key, neighbour) ->
-                identity.holds(homes.edgeClass(old.sharding().number(key), neighbour));
+        Filter filter = (key, neighbour) -> old.sharding().number(key) > Numbers.MAX
+                || identity.holds(homes.edgeClass(old.sharding().number(key), neighbour));
         return new Rewrite(source, reader, null, source.digest(), filter, new ShardWriter(identity, sink));
     }
 
@@ -110,9 +112,12 @@ public final class Rewrite {
 
     private void loadDeltaRow() {
         deltaKey = Long.MAX_VALUE;
-        if (delta != null && nextDeltaKey < deltaKeys.length) {
-            deltaKey = deltaKeys[nextDeltaKey++];
-            delta.read(deltaKey, deltaRow);
+        deltaRow.size = 0;
+        // A long row may be empty, if its tail cancels its body.
+        while (deltaRow.size == 0 && delta != null && nextDeltaKey < deltaKeys.length) {
+            long key = deltaKeys[nextDeltaKey++];
+            delta.overlay(delta.find(key), deltaRow, scratch);
+            deltaKey = deltaRow.size == 0 ? Long.MAX_VALUE : key;
             nextInDeltaRow = 0;
         }
     }

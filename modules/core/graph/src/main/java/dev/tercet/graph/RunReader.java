@@ -9,7 +9,7 @@ final class RunReader {
     private static final int MAX_WIDTH = 30;
 
     /** Longer than the runs by a word, so that every field can be read as a whole word. */
-    private byte[] bytes = new byte[Page.BYTES + Long.BYTES];
+    private byte[] bytes = {};
 
     private int end;
     private int nextAt;
@@ -22,7 +22,7 @@ final class RunReader {
     /** Takes a copy of the runs, and stands before the first. */
     void load(MemorySegment source, long offset, int length) {
         if (length + Long.BYTES > bytes.length) {
-            bytes = new byte[length + Long.BYTES];
+            bytes = new byte[2 * length + Long.BYTES];
         }
         MemorySegment.copy(source, ValueLayout.JAVA_BYTE, offset, bytes, 0, length);
         end = length;

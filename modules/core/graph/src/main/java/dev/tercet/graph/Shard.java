@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class Shard implements AutoCloseable {
     private record Frozen(Delta delta, FileIdentity identity, Digest digest) {}
 
+    private static final Delta NO_DELTA = new Delta();
+
     private PageCache cache;
     private FileRows stored;
     private @Nullable Frozen frozen;
@@ -45,25 +47,27 @@ public final class Shard implements AutoCloseable {
         return stored.bytes();
     }
 
-    /** All neighbours of one of this shard's subscribers, ascending. For any hub, it gives this shard's slice. */
+    /** The subscriber's neighbours as far as this shard has them, ascending: all of them, or a hub's slice. */
     public long[] neighbours(long subscriber) {
-        FileIdentity identity = file().identity();
-        Sharding sharding = identity.sharding();
-        long key =
-                sharding.isHub(subscriber) ? sharding.sliceKey(subscriber, identity.shard()) : sharding.key(subscriber);
-        return row(key, new Probe());
+        long key = file().identity().sharding().key(subscriber);
+        LongList row = new LongList();
+        LongList scratch = new LongList();
+        stored.appendRow(key, stored.pageBefore(key), new RunReader(), row);
+        frozen().overlay(frozen().find(key), row, scratch);
+        active.overlay(active.find(key), row, scratch);
+        return row.toArray();
     }
 
     /** Reads no pages. Fails with CORRUPT, and changes nothing, unless the shard stands just before these changes. */
     public void apply(Changes changes) {
         require(changes, changes.checksumBefore());
-        flip(changes, changes.half().sign());
+        flip(changes, changes.sign());
     }
 
     /** The reverse of {@link #apply}. It may go back past a freeze, or past the file's epoch. */
     public void undo(Changes changes) {
         require(changes, changes.checksumAfter());
-        flip(changes, -changes.half().sign());
+        flip(changes, -changes.sign());
     }
 
     /**
@@ -122,49 +126,13 @@ public final class Shard implements AutoCloseable {
         return stored;
     }
 
-    /** @param entries sorted; all absent if they arrive, and all present if they depart */
-    Changes describe(HalfEpoch half, Entries entries) {
-        FileIdentity identity = file().identity();
-        return new Changes(identity.shard(), half, identity.classes(), digest.checksum(), entries);
+    Delta active() {
+        return active;
     }
 
-    long touchDelta(long key) {
-        return active.touch(key);
-    }
-
-    /** By how much the deltas change the row's length. */
-    long netChange(long key) {
-        return (long) active.netChange(key) + (frozen == null ? 0 : frozen.delta.netChange(key));
-    }
-
-    long degree(long key, Probe scratch) {
-        return stored.degree(key, scratch.runs) + netChange(key);
-    }
-
-    /** Marks those of the probe's numbers that are in the row. */
-    void mark(long key, Probe probe) {
-        probe.clearMarks();
-        stored.flip(key, probe);
-        if (frozen != null) {
-            frozen.delta.flip(key, probe);
-        }
-        active.flip(key, probe);
-    }
-
-    long[] row(long key, Probe scratch) {
-        scratch.numbers.size = 0;
-        stored.appendRow(key, scratch.runs, scratch.numbers);
-        long[] row = scratch.numbers.toArray();
-        return overlay(frozen == null ? row : overlay(row, frozen.delta, key, scratch), active, key, scratch);
-    }
-
-    private static long[] overlay(long[] row, Delta delta, long key, Probe scratch) {
-        delta.read(key, scratch.unpacked);
-        if (scratch.unpacked.size == 0) {
-            return row;
-        }
-        scratch.numbers.setToDifference(row, row.length, scratch.unpacked.values, 0, scratch.unpacked.size);
-        return scratch.numbers.toArray();
+    /** Empty unless a rewrite is due. */
+    Delta frozen() {
+        return frozen == null ? NO_DELTA : frozen.delta;
     }
 
     private void require(Changes changes, long checksum) {
@@ -179,10 +147,7 @@ public final class Shard implements AutoCloseable {
 
     private void flip(Changes changes, int sign) {
         Entries entries = changes.entries();
-        for (int from = 0, to; from < entries.size(); from = to) {
-            to = entries.rowEnd(from);
-            active.change(entries.key(from), entries.neighbours.values, from, to, sign);
-        }
+        active.flip(entries, sign);
         digest = new Digest(digest.entries() + (long) sign * entries.size(), digest.checksum() + sign * changes.sum());
     }
 

@@ -51,7 +51,7 @@ public final class ShardFile {
         Corrupt.unless(
                 trailer.identity().sharding().equals(sharding)
                         && trailer.identity().shard() == shard,
-                "the file given for shard " + shard + " belongs to another shard, cluster or list of hubs");
+                "the file given for shard " + shard + " belongs to another shard or cluster");
         return new ShardFile(reader, handle, trailer);
     }
 
@@ -130,7 +130,7 @@ public final class ShardFile {
                 words.add(body.getLong());
             }
         });
-        return new Fences(words);
+        return new Fences(words, identity());
     }
 
     private void read(PageReader reader, int fromPage, int toPage, PageVisitor visitor) {

@@ -1,47 +1,47 @@
 package dev.tercet.graph;
 
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The shards that one thread takes through an epoch together. They share a cache, so their reads form batches. A node
- * runs a group for each core that it gives to the graph. A group owns nothing, and is cheap to make anew after a move.
+ * The shards that one thread takes through an epoch together. They share a cache, so their reads form batches. A group
+ * owns nothing, and is cheap to make anew.
  */
 public final class ShardGroup {
     final Grouping grouping;
+    final Sharding sharding;
     final int index;
     final Duty duty;
-
-    /** By shard number. */
-    private final @Nullable Shard[] shards;
-
-    /** By shard number, and then by hub. Kept because finding a spare key takes several hashes. */
-    private final long[][] sliceKeys;
 
     /** Sizes the next table of credits, which saves growing it step by step. */
     int lastCredited;
 
-    public ShardGroup(Grouping grouping, int index, Duty duty, List<Shard> members) {
+    /** For every shard of every group, the member that has this group's entries under that shard's keys. */
+    private final Shard[] members;
+
+    public ShardGroup(Grouping grouping, int index, Duty duty, List<Shard> shards) {
         this.grouping = grouping;
+        sharding = grouping.sharding();
         this.index = index;
         this.duty = duty;
-        shards = new Shard[grouping.sharding().shards()];
-        sliceKeys = new long[shards.length][0];
-        for (Shard shard : members) {
-            FileIdentity identity = shard.file().identity();
-            if (!identity.sharding().equals(grouping.sharding()) || (duty.classes() & ~identity.classes()) != 0) {
-                throw new IllegalArgumentException("shard " + identity.shard() + " does not hold what the duty needs");
-            }
-            shards[identity.shard()] = shard;
-            sliceKeys[identity.shard()] = Arrays.stream(identity.sharding().hubs())
-                    .map(hub -> identity.sharding().sliceKey(hub, identity.shard()))
-                    .toArray();
+        List<Shard> sorted = shards.stream()
+                .sorted(Comparator.comparingInt(shard -> shard.file().identity().shard()))
+                .toList();
+        if (sorted.size() != grouping.shardsPerGroup()) {
+            throw new IllegalArgumentException("group " + index + " needs " + grouping.shardsPerGroup() + " shards");
         }
-        for (int shard = 0; shard < shards.length; shard++) {
-            if ((shards[shard] != null) != (grouping.groupOfShard()[shard] == index)) {
-                throw new IllegalArgumentException("group " + index + " lacks, or must not have, shard " + shard);
+        for (int i = 0; i < sorted.size(); i++) {
+            FileIdentity identity = sorted.get(i).file().identity();
+            if (identity.shard() != index * sorted.size() + i
+                    || !identity.sharding().equals(sharding)
+                    || (duty.classes() & ~identity.classes()) != 0) {
+                throw new IllegalArgumentException(
+                        "shard " + identity.shard() + " is not what group " + index + " needs");
             }
+        }
+        members = new Shard[sharding.shards()];
+        for (int shard = 0; shard < members.length; shard++) {
+            members[shard] = sorted.get(shard % sorted.size());
         }
     }
 
@@ -50,19 +50,12 @@ public final class ShardGroup {
         return new Pass(this, half);
     }
 
-    boolean has(int shard) {
-        return shards[shard] != null;
-    }
-
-    long sliceKey(long hub, int shard) {
-        return sliceKeys[shard][grouping.sharding().hubIndex(hub)];
-    }
-
+    /** The shard with the key's row, or with this group's slice of it. */
     Shard shardOf(long key) {
-        Shard shard = shards[grouping.sharding().shardOfKey(key)];
-        if (shard == null) {
-            throw new IllegalArgumentException("a subscriber was sent to group " + index + ", which does not have it");
-        }
-        return shard;
+        return members[sharding.shardOfKey(key)];
+    }
+
+    boolean owns(long key) {
+        return grouping.groupOfKey(key) == index;
     }
 }

@@ -27,11 +27,9 @@ public final class ShardWriter {
     /** Entries must come in ascending order of key, and then of neighbour. */
     public void add(long nextKey, long neighbour) {
         boolean sameRow = runSize > 0 && nextKey == key;
-        boolean fits = sameRow
-                ? neighbour > run[runSize - 1]
-                : nextKey > key && identity.sharding().shardOfKey(nextKey) == identity.shard();
+        boolean fits = sameRow ? neighbour > run[runSize - 1] : nextKey > key && nextKey <= Sharding.KEY_MASK;
         if (!fits || !Numbers.isValid(neighbour)) {
-            throw new IllegalArgumentException("an entry is out of order, or not of shard " + identity.shard());
+            throw new IllegalArgumentException("an entry of shard " + identity.shard() + " is invalid or out of order");
         }
         if (!sameRow || !RunWriter.canFollow(run[runSize - 1], neighbour, runSize)) {
             flushRun();

@@ -10,24 +10,23 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * 0     4       8         10         12     20       24      28        36
  * | CRC | magic | version | age bits | seed | shards | shard | classes | epoch |
- * 44           48        56         64               68
- * | data pages | entries | checksum | number of hubs | hubs, 8 bytes each |
+ * 44           48        56
+ * | data pages | entries | checksum |
  * </pre>
  *
  * Age bits is the width of each entry's age for retention (see {@link Page}). This release writes 0 and reads no other.
  */
 record Trailer(FileIdentity identity, int dataPages, Digest digest) {
     private static final int MAGIC = 0x44524853;
-    private static final short VERSION = 1;
+    private static final short VERSION = 2;
     private static final short AGE_BITS = 0;
-    private static final int HUB_COUNT_AT = 64;
 
     int pages() {
         return dataPages + Math.ceilDiv(dataPages, Fences.PER_PAGE) + 1;
     }
 
     ByteBuffer toPage() {
-        ByteBuffer page = Page.blank()
+        return Page.blank()
                 .putInt(MAGIC)
                 .putShort(VERSION)
                 .putShort(AGE_BITS)
@@ -38,10 +37,7 @@ record Trailer(FileIdentity identity, int dataPages, Digest digest) {
                 .putLong(identity.epoch())
                 .putInt(dataPages)
                 .putLong(digest.entries())
-                .putLong(digest.checksum())
-                .putInt(identity.sharding().hubs().length);
-        page.asLongBuffer().put(identity.sharding().hubs());
-        return page;
+                .putLong(digest.checksum());
     }
 
     /** Returns null if the page is not an intact trailer that belongs at this place. */
@@ -50,13 +46,10 @@ record Trailer(FileIdentity identity, int dataPages, Digest digest) {
         int magic = body.getInt();
         short version = body.getShort();
         short ageBits = body.getShort();
-        ByteBuffer hubList = Page.body(page).position(HUB_COUNT_AT);
-        long[] hubs = new long[Math.clamp(hubList.getInt(), 0, Sharding.MAX_HUBS)];
-        hubList.asLongBuffer().get(hubs);
         FileIdentity identity;
         try {
             identity = new FileIdentity(
-                    new Sharding(body.getLong(), body.getInt(), hubs), body.getInt(), body.getLong(), body.getLong());
+                    new Sharding(body.getLong(), body.getInt()), body.getInt(), body.getLong(), body.getLong());
         } catch (IllegalArgumentException impossibleIdentity) {
             return null;
         }

@@ -1,99 +1,178 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.PackedReader;
-import dev.tercet.model.PackedWriter;
-import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
- * The encoding of messages and changes. It has no checksum, since the log or feed that carries it has one.
+ * The encoding of messages and changes, in little-endian order. It has no checksum, since the log or feed that carries
+ * it has one. The bytes end in a word of zeros, so that every field can be read as a whole word.
  *
  * <pre>
- * bytes = length of the fields (4 bytes, little-endian) | version and other fields, as varints | runs
+ * list = the lengths of its numbers' gaps, 4 bits each | those gaps, 0 to 7 bytes each
+ * gap  = twice the step from the previous number, or from 0; less 1 if it is a step down
  * </pre>
  *
- * A list of ascending numbers is one field, its size, and its {@link RunWriter runs} come next among the runs.
+ * With the lengths apart from the gaps, neither packing nor unpacking has to branch.
  */
 final class Wire {
-    private static final int VERSION = 1;
-    private static final long HALF_WORD = 0xffff_ffffL;
+    static final int VERSION = 2;
+    static final int PADDING = Long.BYTES;
+
+    private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private Wire() {}
 
-    static final class Writer {
-        private final PackedWriter fields = new PackedWriter(64).varint(VERSION);
-        private final RunWriter runs = new RunWriter();
+    static long get(byte[] bytes, int at, int width) {
+        return (long) WORD.get(bytes, at) & -1L >>> Long.SIZE - Byte.SIZE * width;
+    }
 
-        Writer field(long value) {
-            fields.varint(value);
+    static final class Writer {
+        private byte[] bytes;
+        private int size;
+
+        Writer(int capacity) {
+            bytes = new byte[capacity];
+        }
+
+        int size() {
+            return size;
+        }
+
+        void clear() {
+            size = 0;
+        }
+
+        Writer field(long value, int width) {
+            reserve(Long.BYTES);
+            WORD.set(bytes, size, value);
+            size += width;
             return this;
         }
 
-        /** Any 64 bits, as two fields. */
-        Writer word(long value) {
-            return field(value >>> Integer.SIZE).field(value & HALF_WORD);
-        }
-
+        /** The reader must know the list's length. */
         Writer list(long[] numbers, int from, int to) {
-            runs.writeAll(numbers, from, to);
-            return field(to - from);
+            reserve(Long.BYTES * (to - from + 1));
+            byte[] out = bytes;
+            int lengthsAt = size;
+            int at = size + (to - from + 1) / 2;
+            long previous = 0;
+            for (int i = from; i < to; i += 2) {
+                long first = gap(previous, numbers[i]);
+                previous = numbers[Math.min(i + 1, to - 1)];
+                long second = gap(numbers[i], previous);
+                int firstLength = length(first);
+                int secondLength = length(second);
+                WORD.set(out, at, first);
+                WORD.set(out, at + firstLength, second);
+                at += firstLength + secondLength;
+                out[lengthsAt++] = (byte) (firstLength | secondLength << 4);
+            }
+            size = at;
+            return this;
         }
 
-        Writer list(long[] numbers) {
-            return list(numbers, 0, numbers.length);
+        Writer append(Writer other) {
+            reserve(other.size);
+            System.arraycopy(other.bytes, 0, bytes, size, other.size);
+            size += other.size;
+            return this;
         }
 
-        byte[] toArray() {
-            return ByteBuffer.allocate(Integer.BYTES + fields.size() + runs.size)
-                    .order(ByteOrder.LITTLE_ENDIAN)
-                    .putInt(fields.size())
-                    .put(fields.toArray())
-                    .put(runs.bytes, 0, runs.size)
-                    .array();
+        /** This writer's bytes, then those of the others, and then the padding. */
+        byte[] seal(Writer... others) {
+            int length = size;
+            for (Writer other : others) {
+                length += other.size;
+            }
+            byte[] sealed = new byte[length + PADDING];
+            System.arraycopy(bytes, 0, sealed, 0, size);
+            int at = size;
+            for (Writer other : others) {
+                System.arraycopy(other.bytes, 0, sealed, at, other.size);
+                at += other.size;
+            }
+            return sealed;
+        }
+
+        private void reserve(int more) {
+            if (size + more > bytes.length) {
+                bytes = Arrays.copyOf(bytes, Math.max(size + more, 2 * bytes.length));
+            }
+        }
+
+        private static long gap(long previous, long number) {
+            long step = number - previous;
+            return step << 1 ^ step >> 63;
+        }
+
+        private static int length(long gap) {
+            return Long.SIZE + 7 - Long.numberOfLeadingZeros(gap) >>> 3;
         }
     }
 
+    /** It fails with CORRUPT rather than read past the end. */
     static final class Reader {
-        private final PackedReader fields;
-        private final RunReader runs = new RunReader();
-        private final LongList numbers = new LongList();
+        private static final long[] MASKS = new long[8];
+
+        static {
+            Arrays.setAll(MASKS, length -> (1L << Byte.SIZE * length) - 1);
+        }
+
+        private final byte[] bytes;
+        private final int end;
+        private int at;
 
         Reader(byte[] bytes) {
-            int rest = bytes.length - Integer.BYTES;
-            int length = rest < 0
-                    ? -1
-                    : ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt();
-            Corrupt.unless(length >= 0 && length <= rest, "a message is cut short");
-            fields = new PackedReader(bytes, Integer.BYTES, length);
-            runs.load(MemorySegment.ofArray(bytes), Integer.BYTES + length, rest - length);
-            Corrupt.unless(fields.varint() == VERSION, "a message is in an unknown format");
+            this.bytes = bytes;
+            end = bytes.length - PADDING;
+            Corrupt.unless(field(1) == VERSION, "a message is in an unknown format");
         }
 
-        /** Whether fields are left. If none are, no runs may be either. */
-        boolean hasMore() {
-            Corrupt.unless(fields.hasMore() || !runs.next(), "a message has bytes left over");
-            return fields.hasMore();
+        int position() {
+            return at;
         }
 
-        long field(long max) {
-            long value = fields.varint();
-            Corrupt.unless(value <= max, "a field is out of range");
-            return value;
+        int remaining() {
+            return end - at;
         }
 
-        long word() {
-            return field(HALF_WORD) << Integer.SIZE | field(HALF_WORD);
+        Reader seek(int position) {
+            at = position;
+            return this;
         }
 
-        long[] list() {
-            long size = fields.varint();
-            numbers.size = 0;
-            while (numbers.size < size && runs.next()) {
-                runs.unpack(numbers);
+        long field(int width) {
+            Corrupt.unless(width <= end - at, "a message is cut short");
+            at += width;
+            return get(bytes, at - width, width);
+        }
+
+        /** Appends a list of this length. */
+        void list(long length, LongList list) {
+            Corrupt.unless(length <= 2L * (end - at), "a message is cut short");
+            int count = (int) length;
+            list.reserve(count + 1);
+            long[] numbers = list.values;
+            int lengthsAt = at;
+            int next = at + (count + 1) / 2;
+            long number = 0;
+            for (int i = list.size, last = list.size + count; i < last; i += 2) {
+                int firstLength = bytes[lengthsAt] & 7;
+                int secondLength = bytes[lengthsAt++] >>> 4 & 7;
+                int secondAt = next + firstLength;
+                Corrupt.unless(secondAt + secondLength <= end, "a message is cut short");
+                numbers[i] = number += step((long) WORD.get(bytes, next) & MASKS[firstLength]);
+                numbers[i + 1] = number += step((long) WORD.get(bytes, secondAt) & MASKS[secondLength]);
+                next = secondAt + secondLength;
             }
-            Corrupt.unless(numbers.size == size, "a list has another size than it says");
-            return numbers.toArray();
+            list.size += count;
+            at = next;
+        }
+
+        private static long step(long gap) {
+            return gap >>> 1 ^ -(gap & 1);
         }
     }
 }

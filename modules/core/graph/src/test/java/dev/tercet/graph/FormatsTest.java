@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,17 +19,7 @@ class FormatsTest {
     private static final Map<Long, long[]> ROWS =
             Map.of(4_790_000_001L, new long[] {100, 103, 110, 140, Numbers.MAX}, 12L, new long[] {4_790_000_001L});
     private static final Changes CHANGES =
-            new Changes(0, HalfEpoch.departuresOf(300), 3, 5L << 32 | 6, Samples.entries(ROWS));
-    private static final Message MESSAGE = new Message(
-            HalfEpoch.arrivalsOf(300),
-            1,
-            2,
-            3,
-            true,
-            List.of(
-                    new Offer(12, new long[] {50}, 6, new Offer.Row(new long[] {100, 103, 110, 140}, new long[] {50, 60
-                    })),
-                    new Offer(13, new long[] {Numbers.MAX}, 5_000, null)));
+            new Changes(0, HalfEpoch.departuresOf(300), Changes.Cause.MOVE_IN, 3, 5L << 32 | 6, Samples.entries(ROWS));
 
     @Test
     void aRun() {
@@ -47,40 +36,57 @@ class FormatsTest {
         assertThat(disk.pagesOf(disk.write(Samples.IDENTITY, ROWS)).stream()
                         .map(page -> HexFormat.of().formatHex(page).replaceFirst("(00)++$", "")))
                 .containsExactly(
-                        "56c489b002001a00d1b58b3f1427000096c0385157f81d00"
-                                + "8199811d0100fc6400000000000c0301130085ff7fc6a47e8dff",
-                        "b5ce81a5d1b58b3f142700008199811d010004",
-                        "d28d9913534852440100000007000000000000000100000000000000"
-                                + "ffffffffffffffff03000000000000000100000006000000000000004c28c707b017e92a");
-    }
-
-    @Test
-    void aTrailerAndASliceKeyWithHubs() {
-        Sharding sharding = new Sharding(7, 4, new long[] {9, 5});
-        List<byte[]> pages = new ArrayList<>();
-        new ShardWriter(new FileIdentity(sharding, 3, 1, 2), pages::add).finish();
-        assertThat(HexFormat.of().formatHex(pages.getFirst(), 0, 84))
-                .isEqualTo("299f195353485244010000000700000000000000040000000300000001000000000000000200000000000000"
-                        + "00".repeat(20) + "0200000005000000000000000900000000000000");
-        assertThat(sharding.sliceKey(9, 3)).isEqualTo(844_424_930_133_032L);
+                        "8fce410302001a00c73505d6f7b00000cf053d803a0a4e00"
+                                + "6400000000000c0301130085ff7fc6a47e8dff8199811d0100fc",
+                        "2f72ef72c73505d6f7b0000064000000000014",
+                        "3edb3b24534852440200000007000000000000000100000000000000"
+                                + "ffffffffffffffff0300000000000000010000000600000000000000802ad62428aaac78");
     }
 
     @Test
     void changesAndMessages() {
         assertThat(HexFormat.of().formatHex(CHANGES.encode()))
-                .isEqualTo("180000000100d80400030506d1ebaefcc3e20901c495b48db1a87405"
-                        + "8199811d0100fc6400000000000c0301130085ff7fc6a47e8dff");
-        assertThat(HexFormat.of().formatHex(MESSAGE.encode()))
-                .isEqualTo("1200000001d904010203010c01060104020d01882700"
-                        + "320000000000fc6400000000000c03011300853200000000000c01010202ff7fc6a47e8dff");
+                .isEqualTo("02" + "0000" + "5802000000000000" + "02" + "0300000000000000" + "0600000005000000"
+                        + "06000000" + "0700708e6b0aacef610110a06f5485b202"
+                        + "111177c8060e3ce6fe8c49fd1a07fbcc890efb1a07" + "00".repeat(8));
+        assertThat(HexFormat.of().formatHex(message()))
+                .isEqualTo("02" + "5902000000000000" + "01000000" + "0000" + "0000" + "01" + "02000000"
+                        + "4d000000000000" + "0c000000000000" + "00000000" + "4e000000000000" + "ff7fc6a47e8d03"
+                        + "73ecffff"
+                        + "03000000" + "02000000" + "1102c8060207" + "116414" + "00".repeat(8));
         assertThat(Changes.decode(CHANGES.encode()).encode()).isEqualTo(CHANGES.encode());
-        assertThat(Message.decode(MESSAGE.encode()).encode()).isEqualTo(MESSAGE.encode());
     }
 
     @Test
     void damagedChangesAndMessagesFailOnlyAsCorrupt() {
         fuzz(CHANGES.encode(), bytes -> Changes.decode(bytes).encode());
-        fuzz(MESSAGE.encode(), bytes -> Message.decode(bytes).encode());
+        fuzz(message(), bytes -> {
+            Message message = Message.decode(bytes);
+            for (int item = 0; item < message.items; item++) {
+                if (message.kind(item) >= 0) {
+                    Wire.Reader row = new Wire.Reader(bytes).seek(message.rowAt(message.kind(item)));
+                    long steady = row.field(Integer.BYTES);
+                    long changing = row.field(Integer.BYTES);
+                    row.list(steady, new LongList());
+                    row.list(changing, new LongList());
+                }
+            }
+        });
+    }
+
+    private static byte[] message() {
+        MemoryDisk disk = new MemoryDisk();
+        Duty duty = new Duty(Samples.HOMES, Samples.plan(new Random(0), 1), 0);
+        try (PageCache cache = new PageCache(disk, Samples.SMALL_CACHE);
+                Shard shard = new Shard(disk.write(Samples.IDENTITY, Map.of()), cache)) {
+            Outbox outbox = new Outbox(new ShardGroup(Grouping.ofParts(Samples.ONE_SHARD, 1), 0, duty, List.of(shard)));
+            LongList steady = new LongList();
+            steady.addAll(new long[] {100, 103, 1_000}, 0, 3);
+            outbox.pack(steady, new long[] {50, 60}, 0, 2);
+            outbox.ship(0, 77, 12);
+            outbox.ask(78, Numbers.MAX, 5_000);
+            return outbox.send(HalfEpoch.arrivalsOf(300), 1).getFirst().encode();
+        }
     }
 
     private static void fuzz(byte[] intact, Consumer<byte[]> decoder) {

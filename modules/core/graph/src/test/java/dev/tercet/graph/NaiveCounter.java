@@ -24,6 +24,13 @@ final class NaiveCounter {
         }
     }
 
+    long[] neighbours(long subscriber) {
+        return contacts.getOrDefault(subscriber, Set.of()).stream()
+                .mapToLong(n -> n)
+                .sorted()
+                .toArray();
+    }
+
     Counts count() {
         long corners = 0;
         long ends = 0;

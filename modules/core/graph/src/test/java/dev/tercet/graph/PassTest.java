@@ -7,10 +7,8 @@ import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Plan;
-import dev.tercet.model.Regions;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -21,24 +19,22 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PassTest {
-    private static final int REGIONS = Samples.HOMES.regions();
-    private static final Duty EVERYTHING = new Duty(Samples.HOMES, plan(new Random(0), 1), 0);
+    private static final Duty EVERYTHING = new Duty(Samples.HOMES, Samples.plan(new Random(0), 1), 0);
     private static final Sharding FOUR = new Sharding(7, 4);
+    private static final int NO_LIMIT = Integer.MAX_VALUE;
 
-    @Property(tries = 120, seed = "1")
+    @Property(tries = 200, seed = "1")
     void sitesAddUpToARecountUnderAnyPlanGroupingRewritesAndRestarts(@ForAll long seed) {
         Random random = new Random(seed);
         long[] people = people(random, 3 + random.nextInt(60));
-        long[] hubs = Arrays.copyOf(people, random.nextBoolean() ? 0 : random.nextInt(people.length));
-        Sharding sharding = new Sharding(seed, 1 + random.nextInt(16), hubs);
+        Grouping grouping = grouping(random, seed);
+        Sharding sharding = grouping.sharding();
         int siteCount = 1 + random.nextInt(3);
-        Plan plan = plan(random, siteCount);
+        Plan plan = Samples.plan(random, siteCount);
         List<Replica> sites = new ArrayList<>();
         for (int site = 0; site < siteCount; site++) {
             Duty duty = new Duty(Samples.HOMES, plan, site);
-            long extraClasses = random.nextBoolean() ? 0 : random.nextLong();
-            sites.add(new Replica(
-                    sharding, duty, duty.classes() | extraClasses, Samples.SMALL_CACHE << random.nextInt(5)));
+            sites.add(new Replica(sharding, duty, duty.classes(), Samples.SMALL_CACHE << random.nextInt(5)));
         }
         NaiveCounter truth = new NaiveCounter();
         Counts counted = new Counts();
@@ -46,8 +42,7 @@ class PassTest {
             for (HalfEpoch half : List.of(HalfEpoch.departuresOf(epoch), HalfEpoch.arrivalsOf(epoch))) {
                 Edges records = records(random, people, random.nextInt(1 << random.nextInt(11)));
                 for (Replica site : sites) {
-                    site.run(grouping(random, sharding, random.nextInt(40)), half, records)
-                            .forEach(counted::add);
+                    site.run(grouping, half, records).forEach(counted::add);
                 }
                 truth.apply(records, half.departures());
                 assertThat(counted).isEqualTo(truth.count());
@@ -63,8 +58,7 @@ class PassTest {
     void aRewoundReplicaComputesTheSameEpochsAgain(@ForAll long seed) {
         Random random = new Random(seed);
         long[] people = people(random, 3 + random.nextInt(60));
-        int parts = 1 + random.nextInt(3);
-        Grouping grouping = Grouping.ofParts(new Sharding(seed, parts * (1 + random.nextInt(3))), parts);
+        Grouping grouping = grouping(random, seed);
         List<Edges> records = new ArrayList<>();
         List<List<Counts>> credits = new ArrayList<>();
         try (Replica replica = replica(grouping.sharding(), Samples.SMALL_CACHE)) {
@@ -80,7 +74,6 @@ class PassTest {
                 for (int half = 2 * back; half < records.size(); half++) {
                     assertThat(counts(replica.run(grouping, HalfEpoch.at(half + 2), records.get(half))))
                             .isEqualTo(credits.get(half));
-                    assertThat(replica.rounds).isEqualTo(1);
                 }
                 assertThat(replica.log.subList(kept - undone.size(), replica.log.size()))
                         .containsExactlyElementsOf(undone);
@@ -93,14 +86,12 @@ class PassTest {
     void whichShardCreditsFollowsFromTheRecordsAlone(@ForAll long seed) {
         Random random = new Random(seed);
         long[] people = people(random, 1_500);
-        Sharding sharding = new Sharding(seed, 4, new long[] {people[1], people[3], people[4]});
-        Grouping alone = new Grouping(sharding, 4, new int[] {0, 1, 2, 3}, 100);
-        Grouping paired = new Grouping(sharding, 2, new int[] {0, 1, 1, 0}, 100);
+        Sharding sharding = new Sharding(seed, 4);
+        Grouping alone = new Grouping(sharding, 4, 100, 700, 100_000);
         NaiveCounter truth = new NaiveCounter();
         Counts counted = new Counts();
         try (Replica calm = replica(sharding, Samples.LARGE_CACHE);
-                Replica busy = replica(sharding, Samples.SMALL_CACHE);
-                Replica regrouped = replica(sharding, Samples.LARGE_CACHE)) {
+                Replica busy = replica(sharding, Samples.SMALL_CACHE)) {
             for (int epoch = 1; epoch <= 6; epoch++) {
                 for (HalfEpoch half : List.of(HalfEpoch.departuresOf(epoch), HalfEpoch.arrivalsOf(epoch))) {
                     Edges records = records(random, people, half.departures() ? 1_000 : 3_000);
@@ -108,16 +99,15 @@ class PassTest {
                     assertThat(counts(busy.run(alone, half, records))).isEqualTo(counts(byShard));
                     assertThat(Arrays.deepEquals(busy.sent.toArray(), calm.sent.toArray()))
                             .isTrue();
-                    assertThat(counts(regrouped.run(paired, half, records)))
-                            .containsExactly(
-                                    new Counts().add(byShard.get(0)).add(byShard.get(3)),
-                                    new Counts().add(byShard.get(1)).add(byShard.get(2)));
                     byShard.forEach(counted::add);
                     truth.apply(records, half.departures());
                 }
                 busy.disturb(random, epoch);
-                regrouped.rewriteAll(epoch);
-                assertThat(busy.digests()).isEqualTo(calm.digests()).isEqualTo(regrouped.digests());
+                assertThat(busy.digests()).isEqualTo(calm.digests());
+            }
+            assertThat(busy.hubs()).isNotEmpty();
+            for (long person : people) {
+                assertThat(busy.neighbours(person)).isEqualTo(truth.neighbours(person));
             }
         }
         assertThat(counted).isEqualTo(truth.count());
@@ -126,7 +116,7 @@ class PassTest {
     @ParameterizedTest
     @ValueSource(longs = {1, Numbers.MAX})
     void theLongerRowStaysAtHomeWhicheverEndItIs(long hub) {
-        Grouping grouping = new Grouping(FOUR, 4, new int[] {0, 1, 2, 3}, Grouping.USUAL_LONG_ROW);
+        Grouping grouping = Grouping.ofParts(FOUR, 4);
         long plain = 47_000_000_001L;
         long longish = 47_000_000_002L;
         Edges history = new Edges(0);
@@ -147,39 +137,67 @@ class PassTest {
             List<Credits> credits = replica.run(grouping, HalfEpoch.arrivalsOf(2), records);
             assertThat(credits.stream().mapToLong(Credits::triangles).sum()).isEqualTo(2_000);
             assertThat(replica.sent.stream().mapToInt(bytes -> bytes.length).sum())
-                    .isLessThan(5_000);
-            assertThat(replica.disk.pagesRead).isLessThan(10);
+                    .isLessThan(8_000);
+            // Each group also reads two pages for the lists of hubs.
+            assertThat(replica.disk.pagesRead).isLessThan(10 + 2 * 4);
         }
     }
 
     @Test
-    void anEdgeBetweenHubsIsSharedByAllShardsAndShipsNoRow() {
-        Sharding sharding = new Sharding(7, 4, new long[] {1, Numbers.MAX});
-        Grouping grouping = new Grouping(sharding, 4, new int[] {0, 1, 2, 3}, Grouping.USUAL_LONG_ROW);
+    void hubsAreFoundSlicedAndLetGoWithNoHelp() {
+        Grouping grouping = new Grouping(FOUR, 4, Grouping.USUAL_LONG_ROW, 10_000, NO_LIMIT);
         Edges history = new Edges(0);
         for (int i = 0; i < 20_000; i++) {
             add(history, 1, 34_000_000_000L + 1_000L * i);
             add(history, Numbers.MAX, 34_000_000_000L + 1_000L * i);
         }
-        assertThat(grouping.deal(history)).allMatch(share -> share.size() < 11_000);
-        try (Replica replica = replica(sharding, Samples.LARGE_CACHE)) {
+        try (Replica replica = replica(FOUR, Samples.LARGE_CACHE)) {
             replica.run(grouping, HalfEpoch.arrivalsOf(1), history);
-            replica.rewriteAll(1);
-            List<Credits> credits = replica.run(grouping, HalfEpoch.arrivalsOf(2), Edges.wrap(1, Numbers.MAX));
-            assertThat(credits.stream().mapToLong(Credits::triangles).sum()).isEqualTo(20_000);
-            assertThat(credits).allMatch(share -> share.triangles() < 5_500);
+            replica.run(grouping, HalfEpoch.arrivalsOf(2), new Edges(0));
+            assertThat(replica.hubs()).containsExactly(1, Numbers.MAX);
+            replica.rewriteAll(2);
+
+            List<Credits> credits = replica.run(grouping, HalfEpoch.arrivalsOf(3), Edges.wrap(1, Numbers.MAX));
+            assertThat(credits).allMatch(share -> share.triangles() > 4_500 && share.triangles() < 5_500);
+            assertThat(replica.bytesBetweenGroups).isLessThan(2_000);
+
+            replica.run(grouping, HalfEpoch.arrivalsOf(4), Edges.wrap(5, 34_000_000_000L, 5, 34_000_001_000L));
+            credits = replica.run(grouping, HalfEpoch.arrivalsOf(5), Edges.wrap(1, 5));
+            assertThat(credits.stream().mapToLong(Credits::triangles).sum()).isEqualTo(2);
             assertThat(replica.sent.stream().mapToInt(bytes -> bytes.length).sum())
-                    .isLessThan(1_000);
-            assertThat(replica.shards.stream()
-                            .mapToInt(shard -> shard.neighbours(1).length)
-                            .sum())
-                    .isEqualTo(20_001);
+                    .isLessThan(2_000);
+
+            replica.run(grouping, HalfEpoch.departuresOf(6), history);
+            replica.run(grouping, HalfEpoch.arrivalsOf(6), new Edges(0));
+            assertThat(replica.hubs()).isEmpty();
+            assertThat(replica.shards.get(FOUR.shardOfNumber(1)).neighbours(1)).containsExactly(5, Numbers.MAX);
+        }
+    }
+
+    @Test
+    void anOrdinaryPassTakesOneRoundAndACostlyOneStaysWithinItsBudget() {
+        Grouping grouping = new Grouping(FOUR, 4, Grouping.USUAL_LONG_ROW, NO_LIMIT, 20_000);
+        Edges history = new Edges(0);
+        Edges costly = new Edges(0);
+        for (int person = 1; person <= 1_000; person++) {
+            for (int contact = 1; contact <= 200; contact++) {
+                add(history, person, 47_000_000_000L + 1_000_000L * contact);
+            }
+            add(costly, person, person + 1);
+        }
+        try (Replica replica = replica(FOUR, Samples.LARGE_CACHE)) {
+            replica.run(Grouping.ofParts(FOUR, 4), HalfEpoch.arrivalsOf(1), history);
+            assertThat(replica.rounds).isEqualTo(1);
+            List<Credits> credits = replica.run(grouping, HalfEpoch.arrivalsOf(2), costly);
+            assertThat(credits.stream().mapToLong(Credits::triangles).sum()).isEqualTo(999 * 200);
+            assertThat(replica.bytesBetweenGroups).isGreaterThan(400_000);
+            assertThat(replica.sent).allMatch(bytes -> bytes.length < 8_000);
         }
     }
 
     @Test
     void repeatsCostOneReadEachInFewBatches() {
-        Grouping grouping = new Grouping(FOUR, 1, new int[4], Grouping.USUAL_LONG_ROW);
+        Grouping grouping = Grouping.ofParts(FOUR, 1);
         Edges history = new Edges(0);
         Edges repeats = new Edges(0);
         Samples.carrierRows(new Random(1), 400, 200).forEach((subscriber, row) -> {
@@ -194,13 +212,14 @@ class PassTest {
             assertThat(counts(replica.run(grouping, HalfEpoch.arrivalsOf(2), repeats)))
                     .containsExactly(new Counts());
             assertThat(replica.disk.pagesRead).isBetween(100L, 400L);
-            assertThat(replica.disk.batches).isLessThanOrEqualTo(4);
+            // Two are for the lists of hubs.
+            assertThat(replica.disk.batches).isLessThanOrEqualTo(6);
         }
     }
 
     @Test
     void aPassThatMeetsDamageChangesNothingAndCanBeRepeated() {
-        Grouping grouping = new Grouping(FOUR, 1, new int[4], 8);
+        Grouping grouping = new Grouping(FOUR, 1, 8, NO_LIMIT, NO_LIMIT);
         Random random = new Random(1);
         long[] people = people(random, 50);
         Edges first = records(random, people, 400);
@@ -227,7 +246,7 @@ class PassTest {
 
     @Test
     void refusesStepsAndMessagesThatAreNotDue() {
-        Grouping grouping = new Grouping(FOUR, 1, new int[4], 0);
+        Grouping grouping = new Grouping(FOUR, 1, 0, NO_LIMIT, NO_LIMIT);
         try (Replica replica = replica(FOUR, Samples.SMALL_CACHE)) {
             ShardGroup group = replica.group(grouping, 0);
             Pass pass = group.begin(HalfEpoch.arrivalsOf(1));
@@ -249,17 +268,11 @@ class PassTest {
         return credits.stream().map(one -> new Counts().add(one)).toList();
     }
 
-    /** Only the owners of triples matter here. */
-    private static Plan plan(Random random, int sites) {
-        List<Integer> owners =
-                random.ints(Regions.triples(REGIONS), 0, sites).boxed().toList();
-        return new Plan(owners, List.of(), Collections.nCopies(REGIONS, 0), List.of());
-    }
-
-    private static Grouping grouping(Random random, Sharding sharding, int longRow) {
+    /** Its limits are low enough for a few dozen people to have long rows and hubs, and to fill a round. */
+    private static Grouping grouping(Random random, long seed) {
         int groups = 1 + random.nextInt(5);
-        return new Grouping(
-                sharding, groups, random.ints(sharding.shards(), 0, groups).toArray(), longRow);
+        Sharding sharding = new Sharding(seed, groups * (1 + random.nextInt(4)));
+        return new Grouping(sharding, groups, random.nextInt(40), random.nextInt(70), 1 << random.nextInt(4, 20));
     }
 
     private static long[] people(Random random, int count) {

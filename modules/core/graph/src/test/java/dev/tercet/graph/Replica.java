@@ -3,6 +3,7 @@ package dev.tercet.graph;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,8 @@ final class Replica implements AutoCloseable {
     /** How many the last half-epoch took. */
     int rounds;
 
+    long bytesBetweenGroups;
+
     private final Duty duty;
     private final PageCache cache;
     private final Set<Integer> frozen = new HashSet<>();
@@ -35,15 +38,14 @@ final class Replica implements AutoCloseable {
     }
 
     ShardGroup group(Grouping grouping, int index) {
-        List<Shard> members = shards.stream()
-                .filter(shard -> grouping.groupOfShard()[shard.file().identity().shard()] == index)
-                .toList();
-        return new ShardGroup(grouping, index, duty, members);
+        int each = grouping.shardsPerGroup();
+        return new ShardGroup(grouping, index, duty, shards.subList(index * each, (index + 1) * each));
     }
 
     /** Returns each group's credits. */
     List<Credits> run(Grouping grouping, HalfEpoch half, Edges records) {
         sent.clear();
+        bytesBetweenGroups = 0;
         List<Edges> dealt = grouping.deal(records);
         List<Pass> passes = each(grouping, index -> group(grouping, index).begin(half));
         var outboxes = each(grouping, index -> passes.get(index).deduplicate(dealt.get(index)));
@@ -94,6 +96,21 @@ final class Replica implements AutoCloseable {
         }
     }
 
+    long[] hubs() {
+        return shards.stream()
+                .flatMapToLong(shard -> Arrays.stream(shard.neighbours(Hubs.LIST)))
+                .distinct()
+                .toArray();
+    }
+
+    /** From all shards, so that a stray or doubled entry shows. */
+    long[] neighbours(long subscriber) {
+        return shards.stream()
+                .flatMapToLong(shard -> Arrays.stream(shard.neighbours(subscriber)))
+                .sorted()
+                .toArray();
+    }
+
     List<Digest> digests() {
         return shards.stream().map(Shard::digest).toList();
     }
@@ -121,6 +138,7 @@ final class Replica implements AutoCloseable {
         List<byte[]> encoded =
                 outboxes.stream().map(outbox -> outbox.get(receiver).encode()).toList();
         sent.addAll(encoded);
+        bytesBetweenGroups += encoded.stream().mapToInt(bytes -> bytes.length).sum() - encoded.get(receiver).length;
         return encoded.stream().map(Message::decode).toList();
     }
 

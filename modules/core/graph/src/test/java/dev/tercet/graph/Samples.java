@@ -2,8 +2,12 @@ package dev.tercet.graph;
 
 import dev.tercet.model.Homes;
 import dev.tercet.model.Numbers;
+import dev.tercet.model.Plan;
+import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -19,6 +23,13 @@ final class Samples {
     static final long LARGE_CACHE = 8 << 20;
 
     private Samples() {}
+
+    /** Only the owners of triples matter here. */
+    static Plan plan(Random random, int sites) {
+        List<Integer> owners =
+                random.ints(Regions.triples(HOMES.regions()), 0, sites).boxed().toList();
+        return new Plan(owners, List.of(), Collections.nCopies(HOMES.regions(), 0), List.of());
+    }
 
     /** Clusters of every density, from consecutive numbers to ones spread over all 15 digits. */
     static long[] awkwardRow(Random random, int size) {
@@ -68,11 +79,16 @@ final class Samples {
         return entries;
     }
 
+    static long degree(Shard shard, long subscriber) {
+        return new Rows().take(shard, ONE_SHARD.key(subscriber)).degree(0);
+    }
+
     /** Which of the ascending numbers the shard says are the subscriber's neighbours. */
     static long[] present(Shard shard, long subscriber, long... numbers) {
-        Probe probe = new Probe();
+        Rows rows = new Rows().take(shard, ONE_SHARD.key(subscriber));
+        Probe probe = rows.probe;
         Arrays.stream(numbers).forEach(probe.numbers::add);
-        shard.mark(ONE_SHARD.key(subscriber), probe);
+        rows.markPresent(0);
         probe.keepMarked();
         return probe.numbers.toArray();
     }

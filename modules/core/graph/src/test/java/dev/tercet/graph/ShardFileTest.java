@@ -55,8 +55,7 @@ class ShardFileTest {
             for (long subscriber = 1; subscriber < 200; subscriber++) {
                 long[] row = rows.getOrDefault(subscriber, new long[0]);
                 assertThat(Arrays.equals(shard.neighbours(subscriber), row)).isTrue();
-                assertThat(shard.degree(Samples.ONE_SHARD.key(subscriber), new Probe()))
-                        .isEqualTo(row.length);
+                assertThat(Samples.degree(shard, subscriber)).isEqualTo(row.length);
                 int oneIn = 1 << random.nextInt(7);
                 long[] asked = LongStream.concat(
                                 LongStream.of(1, Numbers.MAX),
@@ -89,7 +88,7 @@ class ShardFileTest {
         try (PageCache cache = new PageCache(disk, Samples.LARGE_CACHE);
                 Shard shard = new Shard(file, cache)) {
             assertThat(Samples.present(shard, 5, hub[123_456])).containsExactly(hub[123_456]);
-            assertThat(shard.degree(Samples.ONE_SHARD.key(5), new Probe())).isEqualTo(hub.length);
+            assertThat(Samples.degree(shard, 5)).isEqualTo(hub.length);
             assertThat(cache.reads()).isEqualTo(1);
             assertThat(file.dataPages()).isGreaterThan(100);
         }
@@ -128,7 +127,6 @@ class ShardFileTest {
         assertThat(Stream.of(
                                 Samples.IDENTITY,
                                 new FileIdentity(new Sharding(8, 1), 0, -1, 3),
-                                new FileIdentity(new Sharding(7, 1, new long[] {5}), 0, -1, 3),
                                 new FileIdentity(two, 0, -1, 3),
                                 new FileIdentity(two, 1, -1, 3),
                                 new FileIdentity(Samples.ONE_SHARD, 0, 5, 3),
@@ -141,22 +139,22 @@ class ShardFileTest {
     void refusesAForeignFileACutOneAndALaterFormat() {
         ShardFile file = disk.write(Samples.IDENTITY, Samples.carrierRows(new Random(2), 20, 200));
         assertThatThrownBy(() -> disk.open(file.handle(), new Sharding(8, 1), 0))
-                .hasMessageContaining("another shard, cluster");
+                .hasMessageContaining("another shard or cluster");
         for (int pages = 0; pages < file.pages(); pages++) {
             int cut = disk.add(disk.pagesOf(file).subList(0, pages));
             assertThatThrownBy(() -> disk.open(cut, Samples.ONE_SHARD, 0)).isInstanceOf(DamagedPageException.class);
         }
         byte[] trailer = disk.pagesOf(file).getLast();
-        trailer[8] = 2;
+        trailer[8] = 3;
         reseal(trailer, file.pages() - 1);
-        assertThatThrownBy(() -> disk.open(file.handle(), Samples.ONE_SHARD, 0)).hasMessageContaining("has format 2");
+        assertThatThrownBy(() -> disk.open(file.handle(), Samples.ONE_SHARD, 0)).hasMessageContaining("has format 3");
     }
 
     @Test
-    void theWriterRefusesEntriesOutOfOrderOrOfAnotherShard() {
+    void theWriterRefusesEntriesOutOfOrderOrOutOfRange() {
         ShardWriter writer = new ShardWriter(new FileIdentity(new Sharding(7, 2), 0, -1, 0), _ -> {});
         writer.add(10, 20);
-        for (long[] entry : new long[][] {{10, 20}, {9, 21}, {Sharding.KEY_MASK, 1}, {11, 0}}) {
+        for (long[] entry : new long[][] {{10, 20}, {9, 21}, {Sharding.KEY_MASK + 1, 1}, {11, 0}}) {
             assertThatThrownBy(() -> writer.add(entry[0], entry[1])).isInstanceOf(IllegalArgumentException.class);
         }
     }

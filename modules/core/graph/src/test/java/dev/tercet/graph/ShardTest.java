@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -126,6 +127,30 @@ class ShardTest {
     }
 
     @Test
+    void aLongRowInTheDeltaGrowsAndShrinksInSmallSteps() {
+        Random random = new Random(8);
+        TreeSet<Long> row = new TreeSet<>();
+        for (int epoch = 4; epoch < 400 || !row.isEmpty(); epoch++) {
+            boolean departures = epoch >= 400 || random.nextInt(4) == 0;
+            long[] step = departures
+                    ? row.stream()
+                            .filter(_ -> random.nextInt(row.size()) < 20)
+                            .mapToLong(n -> n)
+                            .toArray()
+                    : random.longs(30, 1, 9_000).filter(n -> !row.contains(n)).toArray();
+            change(new HalfEpoch(epoch, departures), Samples.entries(Map.of(9L, step)));
+            Arrays.stream(step).forEach(departures ? row::remove : row::add);
+            long[] expected = row.stream().mapToLong(n -> n).toArray();
+            assertThat(shard.neighbours(9)).isEqualTo(expected);
+            assertThat(Samples.degree(shard, 9)).isEqualTo(expected.length);
+            assertThat(Samples.present(shard, 9, LongStream.range(1, 9_000).toArray()))
+                    .isEqualTo(expected);
+        }
+        shard.freeze(1_000);
+        assertThat(disk.rewrite(shard).digest()).isEqualTo(shard.file().digest());
+    }
+
+    @Test
     void aFilteredCopyHasOnlyItsClasses() {
         long classes = 1L << Regions.edgeClass(0, 1) | 1L << Regions.edgeClass(0, 3);
         List<byte[]> pages = new ArrayList<>();
@@ -205,17 +230,22 @@ class ShardTest {
     }
 
     private Changes change(HalfEpoch half, Entries entries) {
-        Changes changes = shard.describe(half, entries);
+        Changes changes = new Changes(
+                0,
+                half,
+                Changes.Cause.EDGES,
+                Samples.ALL_CLASSES,
+                shard.digest().checksum(),
+                entries);
         shard.apply(changes);
         return changes;
     }
 
     private void requireRows() {
-        Probe scratch = new Probe();
         rows.forEach((subscriber, row) -> {
             assertThat(shard.neighbours(subscriber)).isEqualTo(row);
             assertThat(Samples.present(shard, subscriber, row)).isEqualTo(row);
-            assertThat(shard.degree(Samples.ONE_SHARD.key(subscriber), scratch)).isEqualTo(row.length);
+            assertThat(Samples.degree(shard, subscriber)).isEqualTo(row.length);
         });
     }
 }

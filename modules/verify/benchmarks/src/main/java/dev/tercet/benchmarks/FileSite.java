@@ -1,5 +1,6 @@
 package dev.tercet.benchmarks;
 
+import dev.tercet.graph.Changes;
 import dev.tercet.graph.Duty;
 import dev.tercet.graph.FileIdentity;
 import dev.tercet.graph.Grouping;
@@ -28,10 +29,11 @@ import java.util.stream.Stream;
 
 /** A site on shard files, with all of its groups on one thread. Messages between different groups go through bytes. */
 final class FileSite implements AutoCloseable {
-    private static final int SHARDS = 256;
+    private static final int SHARDS_PER_GROUP = 16;
 
     final PageCache cache;
     long messageBytes;
+    long changeBytes;
 
     private final DirectFiles files = new DirectFiles();
     private final Grouping grouping;
@@ -46,8 +48,9 @@ final class FileSite implements AutoCloseable {
      * @param cacheShare the cache's size as a share of the files'
      */
     FileSite(Duty duty, long seed, int groupCount, Edges history, double cacheShare) throws IOException {
-        Sharding sharding = new Sharding(seed, SHARDS);
-        List<Edges> entries = Stream.generate(() -> new Edges(0)).limit(SHARDS).toList();
+        Sharding sharding = new Sharding(seed, SHARDS_PER_GROUP * groupCount);
+        List<Edges> entries =
+                Stream.generate(() -> new Edges(0)).limit(sharding.shards()).toList();
         for (int i = 0; i < history.size(); i++) {
             addEntry(entries, sharding, history.first(i), history.second(i));
             addEntry(entries, sharding, history.second(i), history.first(i));
@@ -58,18 +61,11 @@ final class FileSite implements AutoCloseable {
             written.add(files.write(identity, sink -> writeSorted(ofShard, new ShardWriter(identity, sink))));
         }
         long pages = written.stream().mapToLong(ShardFile::pages).sum();
-        cache = new PageCache(files, (long) (cacheShare * pages * PageReader.PAGE_BYTES));
+        cache = new PageCache(files, (long) (cacheShare * pages + 4) * PageReader.PAGE_BYTES);
         written.forEach(file -> shards.add(new Shard(file, cache)));
-        int[] groupOfShard =
-                IntStream.range(0, SHARDS).map(shard -> shard % groupCount).toArray();
-        grouping = new Grouping(sharding, groupCount, groupOfShard, Grouping.USUAL_LONG_ROW);
+        grouping = Grouping.ofParts(sharding, groupCount);
         groups = eachGroup(group -> new ShardGroup(
-                grouping,
-                group,
-                duty,
-                shards.stream()
-                        .filter(shard -> groupOfShard[shard.file().identity().shard()] == group)
-                        .toList()));
+                grouping, group, duty, shards.subList(group * SHARDS_PER_GROUP, (group + 1) * SHARDS_PER_GROUP)));
     }
 
     List<Credits> apply(Edges records) {
@@ -83,7 +79,10 @@ final class FileSite implements AutoCloseable {
         }
         return eachGroup(group -> {
             Pass.Outcome outcome = passes.get(group).finish();
-            outcome.changes().forEach(changes -> shards.get(changes.shard()).apply(changes));
+            for (Changes changes : outcome.changes()) {
+                shards.get(changes.shard()).apply(changes);
+                changeBytes += changes.encode().length;
+            }
             return outcome.credits();
         });
     }
@@ -129,7 +128,7 @@ final class FileSite implements AutoCloseable {
     }
 
     private static void addEntry(List<Edges> byShard, Sharding sharding, long subscriber, long neighbour) {
-        long key = sharding.keyOfEntry(subscriber, neighbour);
+        long key = sharding.key(subscriber);
         byShard.get(sharding.shardOfKey(key)).add(key, neighbour);
     }
 

@@ -85,8 +85,17 @@ public final class GraphTrial {
                 .toList();
         GraphTrial trial = new GraphTrial(spec, slices);
         long start = spec.records() - (long) epochs * epochRecords;
+        double cacheShare = Double.parseDouble(args[3]);
+        Edges history = trial.loadHistory(start);
         try (FileSite site = new FileSite(
-                new Duty(homes, plan, 0), SEED, groups, trial.loadHistory(start), Double.parseDouble(args[3]))) {
+                new Duty(homes, plan, 0), SEED, groups, cacheShare > 0 ? history : new Edges(0), cacheShare)) {
+            for (int from = 0; cacheShare == 0 && from < history.size(); from += LOAD_RECORDS) {
+                Edges piece = new Edges(LOAD_RECORDS);
+                for (int i = from; i < Math.min(history.size(), from + LOAD_RECORDS); i++) {
+                    piece.add(history.first(i), history.second(i));
+                }
+                site.apply(piece);
+            }
             trial.run(site, start, epochRecords, epochs);
         }
         slices.forEach(SliceGraph::close);
@@ -133,7 +142,7 @@ public final class GraphTrial {
         long warmUpReads = 0;
         for (int epoch = 0; epoch < epochs; epoch++) {
             if (epoch == epochs / 3) {
-                records = newEdges = triangles = filesNanos = kernelNanos = site.messageBytes = 0;
+                records = newEdges = triangles = filesNanos = kernelNanos = site.messageBytes = site.changeBytes = 0;
                 warmUpReads = site.cache.reads();
             }
             long from = start + (long) epoch * epochRecords;
@@ -145,8 +154,10 @@ public final class GraphTrial {
                 spec.kind(), entries / 2, records, 100.0 * newEdges / records, triangles);
         print("  CPU a record: files %.2f us, kernel %.2f us", filesNanos / 1e3 / records, kernelNanos / 1e3 / records);
         print(
-                "  reads a record %.3f; message bytes a new edge %.0f",
-                (double) (site.cache.reads() - warmUpReads) / records, (double) site.messageBytes / newEdges);
+                "  reads a record %.3f; bytes a new edge: messages %.0f, change log %.1f",
+                (double) (site.cache.reads() - warmUpReads) / records,
+                (double) site.messageBytes / newEdges,
+                (double) site.changeBytes / newEdges);
         print(
                 "  memory, bytes an edge: index %.3f, cache %.2f, deltas %.2f (they hold %.1f%%); kernel %.1f",
                 2 * site.sum(Shard::indexBytes) / entries,

@@ -1,0 +1,137 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.Numbers;
+import java.util.Arrays;
+
+/**
+ * The subscribers whose rows are sliced, as one pass knows and changes them. Each group has the <em>slice</em> of a
+ * hub's row that lists its own subscribers, under the hub's key, and credits the triangles whose third corner is one of
+ * them. So a hub's work is spread evenly, and its row never travels.
+ *
+ * <p>Who is a hub follows from the records alone. A pass that meets a row beyond the limit lists it as due. The next
+ * pass counts as before, and then <em>turns</em> it: its entries move to their new groups, and every group changes its
+ * list of hubs. A hub that has shrunk turns back in the same way. Both lists are rows under numbers that no subscriber
+ * can have, so all of this is logged, followed, rewritten and undone like any other change.
+ */
+final class Hubs {
+    /** Every group has the whole list. */
+    static final long LIST = Numbers.MAX + 1;
+    /** Every group lists those of its own subscribers that are due to turn. */
+    private static final long DUE = Numbers.MAX + 2;
+    /** For each group. A row that turns is on the heap meanwhile. */
+    private static final int MAX_TURNS = 4;
+    /** The gap between the two limits keeps a row from turning back and forth. */
+    private static final int SHRUNK_TO_ONE_IN = 4;
+
+    private final ShardGroup group;
+    private final Sharding sharding;
+    private final Rows rows;
+    private final long[] hubs;
+    /** A bit for each hub, by hash, so that few other numbers have to be searched for. */
+    private final long[] filter;
+
+    private final long multiplier;
+    private final long[] due;
+    private final long hubRow;
+    private final LongList noted = new LongList();
+
+    /** The entries that come and go because of turns, and not because edges do. */
+    final Entries gained = new Entries();
+
+    final Entries lost = new Entries();
+
+    Hubs(ShardGroup group, HalfEpoch half, Rows rows) {
+        this.group = group;
+        sharding = group.sharding;
+        this.rows = rows;
+        hubs = read(LIST).toArray();
+        due = read(DUE).toArray();
+        hubRow = half.departures() || group.grouping.groups() == 1 ? Long.MAX_VALUE : group.grouping.hubRow();
+        multiplier = sharding.multiplier();
+        filter = new long[2 * Integer.highestOneBit(hubs.length + 1)];
+        for (long hub : hubs) {
+            int bit = bit(hub);
+            filter[bit >>> 6] |= 1L << bit;
+        }
+    }
+
+    boolean isEmpty() {
+        return hubs.length == 0;
+    }
+
+    boolean contains(long number) {
+        if (hubs.length == 0) {
+            return false;
+        }
+        int bit = bit(number);
+        return (filter[bit >>> 6] >>> bit & 1) != 0 && Arrays.binarySearch(hubs, number) >= 0;
+    }
+
+    /** Each row that grows must be shown here. */
+    void note(long subscriber, long weight) {
+        if (weight > hubRow && !contains(subscriber)) {
+            noted.add(subscriber);
+        }
+    }
+
+    /** A hub's own group judges it by its slice, which is a fair sample of the row. */
+    void noteDepartures(Entries departing) {
+        for (long hub : hubs) {
+            long key = sharding.key(hub);
+            int leaving = group.owns(key) ? departing.row(key).length : 0;
+            if (leaving > 0) {
+                long left = rows.take(group.shardOf(key), key).degree(0) - leaving;
+                if (left * group.grouping.groups() * SHRUNK_TO_ONE_IN <= group.grouping.hubRow()) {
+                    noted.add(hub);
+                }
+            }
+        }
+    }
+
+    void announceTurns(Outbox outbox) {
+        for (int i = 0; i < Math.min(due.length, MAX_TURNS); i++) {
+            outbox.announce(sharding.key(due[i]), due[i], Message.TURN);
+            lost.add(sharding.key(DUE), due[i]);
+        }
+    }
+
+    /** Sends away the entries that will belong to other groups, as they stand after the half-epoch. */
+    void turn(Entries turns, Entries changing, Outbox outbox) {
+        for (int turn = 0; turn < turns.size(); turn++) {
+            long key = turns.key(turn);
+            long subscriber = turns.neighbour(turn);
+            boolean wasHub = contains(subscriber);
+            (wasHub ? lost : gained).add(sharding.key(LIST), subscriber);
+            LongList row = read(subscriber);
+            long[] changes = changing.row(key);
+            row.flip(changes, 0, changes.length);
+            for (int i = 0; i < row.size; i++) {
+                int holder = group.grouping.groupOf(wasHub ? subscriber : row.values[i]);
+                if (holder != group.index) {
+                    lost.add(key, row.values[i]);
+                    outbox.add(holder, key, row.values[i], Message.MOVE);
+                }
+            }
+        }
+    }
+
+    /** Completes {@link #gained} and {@link #lost}. */
+    void finish() {
+        for (int i = 0; i < noted.size; i++) {
+            if (Arrays.binarySearch(due, noted.values[i]) < 0) {
+                gained.add(sharding.key(DUE), noted.values[i]);
+            }
+        }
+        gained.sort();
+        lost.sort();
+    }
+
+    private LongList read(long number) {
+        long key = sharding.key(number);
+        return rows.take(group.shardOf(key), key).read(0, new LongList());
+    }
+
+    private int bit(long number) {
+        return (int) Math.unsignedMultiplyHigh(number * multiplier, (long) Long.SIZE * filter.length);
+    }
+}

@@ -1,0 +1,176 @@
+package dev.tercet.graph;
+
+import java.lang.foreign.MemorySegment;
+
+/**
+ * A batch of rows, as they stand in all their layers. Finding a row is a chain of loads that each wait for the last.
+ * Taking one link at a time for the whole batch lets those waits overlap, and lets the disk read its pages together.
+ * A batch holds only while its shards do not change.
+ */
+final class Rows {
+    /** It bounds a batch of reads, and fills a fast disk's queue. */
+    static final int BATCH = 128;
+    /** A row that is not long rarely spans more pages. */
+    private static final int SHORT_ROW_PAGES = 3;
+
+    final Probe probe = new Probe();
+
+    private final Prefetch prefetch = new Prefetch();
+    private final Shard[] shards = new Shard[BATCH];
+    private final long[] keys = new long[BATCH];
+    private final long[] activeSlots = new long[BATCH];
+    private final long[] frozenSlots = new long[BATCH];
+    private final int[] pagesBefore = new int[BATCH];
+    /** Where each row's entries start among those that were given. One more cell has the end of the last. */
+    private final int[] starts = new int[BATCH + 1];
+
+    private int size;
+
+    int size() {
+        return size;
+    }
+
+    long key(int row) {
+        return keys[row];
+    }
+
+    int from(int row) {
+        return starts[row];
+    }
+
+    int to(int row) {
+        return starts[row + 1];
+    }
+
+    /** Becomes the next rows of some sorted entries, and returns where their entries end. */
+    int take(ShardGroup group, Entries entries, int start) {
+        int end = start;
+        long[] all = entries.keys.values;
+        size = 0;
+        // Each entry is written as the start of a row, and kept if it is one. That spares a mispredicted branch a row.
+        for (long previous = -1; end < entries.size() && size < BATCH; previous = all[end++]) {
+            starts[size] = end;
+            size += (int) (previous - all[end] >>> 63);
+        }
+        end = entries.rowEnd(end - 1);
+        starts[size] = end;
+        for (int row = 0; row < size; row++) {
+            keys[row] = all[starts[row]];
+            shards[row] = group.shardOf(keys[row]);
+        }
+        locate();
+        return end;
+    }
+
+    /** Becomes one row. */
+    Rows take(Shard shard, long key) {
+        size = 1;
+        keys[0] = key;
+        shards[0] = shard;
+        locate();
+        return this;
+    }
+
+    /** Prepares to read all the rows, or the starts of those that are long. */
+    void fetch() {
+        for (int row = 0; row < size; row++) {
+            Shard shard = shards[row];
+            shard.active().prefetchRow(activeSlots[row], prefetch);
+            if (!shard.frozen().isEmpty()) {
+                shard.frozen().prefetchRow(frozenSlots[row], prefetch);
+            }
+            shard.stored().wantRow(keys[row], pagesBefore[row], SHORT_ROW_PAGES);
+        }
+        prefetchPages();
+    }
+
+    /** Sets the probe to the neighbours of the entries that were taken, and marks those that are in their rows. */
+    void markPresent(Entries entries) {
+        int start = starts[0];
+        probe.numbers.size = 0;
+        probe.numbers.addAll(entries.neighbours.values, start, starts[size]);
+        probe.clearMarks();
+        for (int row = 0; row < size; row++) {
+            shards[row].stored().want(keys[row], pagesBefore[row], probe.numbers, from(row) - start, to(row) - start);
+        }
+        prefetchPages();
+        for (int row = 0; row < size; row++) {
+            flipPresent(row, from(row) - start, to(row) - start);
+        }
+        probe.finishSearches();
+    }
+
+    /** Marks those of the probe's numbers that are in one row. It reads only the pages that could have them. */
+    void markPresent(int row) {
+        probe.clearMarks();
+        shards[row].stored().want(keys[row], pagesBefore[row], probe.numbers, 0, probe.numbers.size);
+        flipPresent(row, 0, probe.numbers.size);
+        probe.finishSearches();
+    }
+
+    long degree(int row) {
+        Shard shard = shards[row];
+        return shard.stored().degree(keys[row], pagesBefore[row], probe.runs)
+                + shard.frozen().netChange(frozenSlots[row])
+                + shard.active().netChange(activeSlots[row]);
+    }
+
+    /** Sets the list to the row's neighbours, ascending. */
+    LongList read(int row, LongList list) {
+        Shard shard = shards[row];
+        list.size = 0;
+        shard.stored().appendRow(keys[row], pagesBefore[row], probe.runs, list);
+        if (!shard.frozen().isEmpty()) {
+            shard.frozen().overlay(frozenSlots[row], list, probe.unpacked);
+        }
+        shard.active().overlay(activeSlots[row], list, probe.unpacked);
+        return list;
+    }
+
+    private void flipPresent(int row, int from, int to) {
+        Shard shard = shards[row];
+        shard.stored().flip(keys[row], pagesBefore[row], probe, from, to);
+        if (!shard.frozen().isEmpty()) {
+            shard.frozen().search(frozenSlots[row], probe, from, to);
+        }
+        shard.active().search(activeSlots[row], probe, from, to);
+    }
+
+    private void locate() {
+        for (int row = 0; row < size; row++) {
+            prefetch.add(shards[row].active().firstSlot(keys[row]));
+            if (!shards[row].frozen().isEmpty()) {
+                prefetch.add(shards[row].frozen().firstSlot(keys[row]));
+            }
+        }
+        prefetch.run();
+        for (int row = 0; row < size; row++) {
+            activeSlots[row] = shards[row].active().find(keys[row]);
+            frozenSlots[row] = shards[row].frozen().find(keys[row]);
+            pagesBefore[row] = shards[row].stored().pageBefore(keys[row]);
+        }
+    }
+
+    /** First the directories of the pages that are in the cache, and then the rows to which they point. */
+    private void prefetchPages() {
+        boolean any = false;
+        for (int row = 0; row < size; row++) {
+            MemorySegment page = shards[row].stored().peek(pagesBefore[row]);
+            if (page != null) {
+                prefetch.add(
+                        page.address(), page.address() + shards[row].stored().usualDirectoryBytes());
+                any = true;
+            }
+        }
+        prefetch.run();
+        for (int row = 0; row < size && any; row++) {
+            MemorySegment page = shards[row].stored().peek(pagesBefore[row]);
+            int place = page == null ? -1 : Page.find(page, keys[row]);
+            if (page != null && place >= 0) {
+                int end = Math.min(Page.BYTES, Page.runsAt(page, place + 1));
+                prefetch.add(page.address() + Math.min(end, Page.runsAt(page, place)), page.address() + end);
+            }
+        }
+        prefetch.run();
+    }
+}

@@ -1,0 +1,198 @@
+package dev.tercet.graph;
+
+/**
+ * Sends rows to where they are intersected. For an edge between two long rows, the lighter one travels: a row's
+ * <em>weight</em> is its length before the half-epoch, plus its changes as far as they are known. A row that does not
+ * fit in this round's messages waits for the next, which bounds the heap.
+ */
+final class Shipper {
+    private final ShardGroup group;
+    private final Sharding sharding;
+    private final HalfEpoch half;
+    private final Hubs hubs;
+    private final Rows rows;
+    private final Outbox outbox;
+    private final LongList steady = new LongList();
+    /** The edges for which this group still owes a row, each under that row's key. */
+    private Entries owed = new Entries();
+
+    Shipper(ShardGroup group, HalfEpoch half, Hubs hubs, Rows rows, Outbox outbox) {
+        this.group = group;
+        sharding = group.sharding;
+        this.half = half;
+        this.hubs = hubs;
+        this.rows = rows;
+        this.outbox = outbox;
+    }
+
+    /** Tells the other ends of a batch of the edges that this group has found to change. Returns where the batch ends. */
+    int offer(Entries found, int start) {
+        int end = rows.take(group, found, start);
+        rows.fetch();
+        for (int row = 0; row < rows.size(); row++) {
+            long subscriber = sharding.number(rows.key(row));
+            if (hubs.contains(subscriber)) {
+                announceHubPairs(found, row, subscriber);
+            } else {
+                offerRow(found, row, subscriber);
+            }
+        }
+        return end;
+    }
+
+    /** @param mayAskBack only the first ask of an edge may be answered by another */
+    void answer(Inbox inbox, Entries changing, boolean mayAskBack) {
+        Entries asks = inbox.asks;
+        if (!mayAskBack) {
+            owed.addAll(asks, 0, asks.size());
+            return;
+        }
+        for (int start = 0, end, changesFrom = 0; start < asks.size(); start = end) {
+            end = rows.take(group, asks, start);
+            rows.fetch();
+            for (int row = 0; row < rows.size(); row++) {
+                long key = rows.key(row);
+                changesFrom = changing.rowStart(changesFrom, key);
+                long weight = rows.degree(row) + changing.rowEnd(changesFrom) - changesFrom;
+                hubs.note(sharding.number(key), weight);
+                for (int ask = rows.from(row); ask < rows.to(row); ask++) {
+                    if (inbox.weight(ask) < weight) {
+                        outbox.ask(sharding.key(asks.neighbour(ask)), sharding.number(key), weight);
+                    } else {
+                        owed.add(key, asks.neighbour(ask));
+                    }
+                }
+            }
+        }
+    }
+
+    /** For an edge between hubs, each group ships the shorter of its two slices to itself. */
+    void takeHubPairs(Entries pairs) {
+        for (int pair = 0; pair < pairs.size(); pair++) {
+            long key = pairs.key(pair);
+            long otherKey = sharding.key(pairs.neighbour(pair));
+            if (rows.take(group.shardOf(key), key).degree(0)
+                    <= rows.take(group.shardOf(otherKey), otherKey).degree(0)) {
+                owed.add(key, pairs.neighbour(pair));
+            } else {
+                owed.add(otherKey, sharding.number(key));
+            }
+        }
+    }
+
+    /** @param changing all of the group's changing entries, in both directions */
+    void shipOwed(Entries changing) {
+        owed.sort();
+        int shipped = 0;
+        for (int changesFrom = 0; shipped < owed.size() && !outbox.isFull(); ) {
+            rows.take(group, owed, shipped);
+            rows.fetch();
+            for (int row = 0; row < rows.size() && !outbox.isFull(); row++) {
+                changesFrom = changing.rowStart(changesFrom, rows.key(row));
+                ship(row, changing, changesFrom, changing.rowStart(changesFrom, rows.key(row) + 1));
+                shipped = rows.to(row);
+            }
+        }
+        owed = owed.copy(shipped, owed.size());
+        if (owed.size() > 0) {
+            outbox.needRound();
+        }
+    }
+
+    private void announceHubPairs(Entries found, int row, long hub) {
+        for (int i = rows.from(row); i < rows.to(row); i++) {
+            long otherKey = sharding.key(found.neighbour(i));
+            outbox.add(group.grouping.groupOf(hub), otherKey, hub, Message.ENTRY);
+            outbox.announce(otherKey, hub, Message.HUB_PAIR);
+        }
+    }
+
+    private void offerRow(Entries found, int row, long subscriber) {
+        int from = rows.from(row);
+        int to = rows.to(row);
+        long weight = rows.degree(row) + to - from;
+        hubs.note(subscriber, weight);
+        boolean isLong = weight > group.grouping.longRow();
+        boolean packed = !isLong && !outbox.isFull();
+        if (packed) {
+            readSteady(row, found, from, to);
+            // An edge never sees itself, so a row's only change need not travel.
+            outbox.pack(steady, found.neighbours.values, from, to - from > 1 ? to : from);
+        }
+        for (int i = from; i < to; i++) {
+            long other = found.neighbour(i);
+            long otherKey = sharding.key(other);
+            if (hubs.contains(other)) {
+                // The hub may be the smaller end, and then the edge sees changes that are not known here yet.
+                postpone(group.index, rows.key(row), subscriber, other);
+            } else if (packed) {
+                outbox.ship(group.grouping.groupOfKey(otherKey), otherKey, subscriber);
+            } else if (isLong) {
+                outbox.ask(otherKey, subscriber, weight);
+            } else {
+                postpone(group.grouping.groupOfKey(otherKey), rows.key(row), subscriber, other);
+            }
+        }
+    }
+
+    private void postpone(int holder, long key, long subscriber, long other) {
+        outbox.add(holder, sharding.key(other), subscriber, Message.ENTRY);
+        outbox.needRound();
+        owed.add(key, other);
+    }
+
+    private void ship(int row, Entries changing, int changesFrom, int changesTo) {
+        long subscriber = sharding.number(rows.key(row));
+        readSteady(row, changing, changesFrom, changesTo);
+        boolean packed = false;
+        boolean toHubs = false;
+        for (int i = rows.from(row); i < rows.to(row); i++) {
+            long otherKey = sharding.key(owed.neighbour(i));
+            boolean toHub = hubs.contains(owed.neighbour(i));
+            if (toHub && !hubs.contains(subscriber)) {
+                toHubs = true;
+                continue;
+            }
+            if (!packed) {
+                outbox.pack(steady, changing.neighbours.values, changesFrom, changesTo);
+                packed = true;
+            }
+            outbox.ship(toHub ? group.index : group.grouping.groupOfKey(otherKey), otherKey, subscriber);
+        }
+        if (toHubs) {
+            scatter(row, subscriber, changing, changesFrom, changesTo);
+        }
+    }
+
+    /** Sends each group those of the row's neighbours that its slices of the hubs could have. */
+    private void scatter(int row, long subscriber, Entries changing, int changesFrom, int changesTo) {
+        Entries byGroup = new Entries(steady.size + changesTo - changesFrom);
+        for (int i = 0; i < steady.size; i++) {
+            byGroup.add(2L * group.grouping.groupOf(steady.values[i]), steady.values[i]);
+        }
+        for (int i = changesFrom; i < changesTo; i++) {
+            byGroup.add(2L * group.grouping.groupOf(changing.neighbour(i)) + 1, changing.neighbour(i));
+        }
+        byGroup.sort();
+        for (int from = 0, to; from < byGroup.size(); from = to) {
+            int receiver = (int) (byGroup.key(from) / 2);
+            int middle = byGroup.rowStart(from, 2L * receiver + 1);
+            to = byGroup.rowStart(middle, 2L * receiver + 2);
+            steady.size = 0;
+            steady.addAll(byGroup.neighbours.values, from, middle);
+            outbox.pack(steady, byGroup.neighbours.values, middle, to);
+            for (int i = rows.from(row); i < rows.to(row); i++) {
+                if (hubs.contains(owed.neighbour(i))) {
+                    outbox.ship(receiver, sharding.key(owed.neighbour(i)), subscriber);
+                }
+            }
+        }
+    }
+
+    private void readSteady(int row, Entries changes, int from, int to) {
+        rows.read(row, steady);
+        if (half.departures()) {
+            steady.flip(changes.neighbours.values, from, to);
+        }
+    }
+}
