@@ -3,7 +3,7 @@ package dev.tercet.graph;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
-/** Looks up rows in one shard file, through the cache. */
+/** Looks up rows in one shard file, through the cache. A row is given by its key, and the {@link #pageBefore} that. */
 final class FileRows {
     /** Unpacking a run costs about as much as one search for every this many of its numbers. */
     private static final int NUMBERS_PER_SEARCH = 12;
@@ -11,6 +11,7 @@ final class FileRows {
     private final PageCache cache;
     private final PageCache.Table table;
     private final Fences fences;
+    private int usualDirectoryBytes = Page.DIRECTORY_AT;
 
     FileRows(ShardFile file, PageCache cache) {
         this.cache = cache;
@@ -31,35 +32,42 @@ final class FileRows {
         cache.forget(table);
     }
 
-    /** The page in which the key's row begins, if the cache has it. */
+    /** The last page that starts with a smaller key, or -1. The key's row may begin there. */
+    int pageBefore(long key) {
+        return fences.pageBefore(key);
+    }
+
+    /** Of the page that was read last. Pages of one file are much alike. */
+    int usualDirectoryBytes() {
+        return usualDirectoryBytes;
+    }
+
+    /** The page, if the cache has it. */
     @Nullable
-    MemorySegment peek(long key) {
-        int page = fences.pageBefore(key);
+    MemorySegment peek(int page) {
         return page < 0 ? null : cache.peek(table, page);
     }
 
     /** Asks the cache for the pages that could hold these ascending neighbours. */
-    void want(long key, long[] neighbours, int from, int to) {
+    void want(long key, int before, LongList neighbours, int from, int to) {
         for (int i = from; i < to; ) {
-            int page = fences.pageOf(key, neighbours[i]);
+            int page = fences.pageOf(key, before, neighbours.values[i]);
             if (page >= 0) {
                 cache.want(table, page);
             }
-            i = endOfPage(page, key, neighbours, i, to);
+            i = endOfPage(page, key, neighbours.values, i, to);
         }
     }
 
     /** Asks the cache for the row's first pages. */
-    void wantRow(long key, int maxPages) {
-        int before = fences.pageBefore(key);
+    void wantRow(long key, int before, int maxPages) {
         for (int page = Math.max(0, before); page - before < maxPages && isInRow(page, before, key); page++) {
             cache.want(table, page);
         }
     }
 
     /** Reads one page at most, however long the row is. */
-    long degree(long key, RunReader runs) {
-        int before = fences.pageBefore(key);
+    long degree(long key, int before, RunReader runs) {
         long degree = 0;
         if (load(before, key, runs)) {
             while (runs.next()) {
@@ -72,9 +80,8 @@ final class FileRows {
         return degree;
     }
 
-    void appendRow(long key, RunReader runs, LongList row) {
-        wantRow(key, Integer.MAX_VALUE);
-        int before = fences.pageBefore(key);
+    void appendRow(long key, int before, RunReader runs, LongList row) {
+        wantRow(key, before, Integer.MAX_VALUE);
         for (int page = before; isInRow(page, before, key); page++) {
             if (load(page, key, runs)) {
                 while (runs.next()) {
@@ -84,12 +91,55 @@ final class FileRows {
         }
     }
 
-    /** Reads only the pages, and unpacks only the runs, that could hold one of the probe's numbers. */
-    void flip(long key, Probe probe) {
-        LongList numbers = probe.numbers;
-        for (int first = 0; first < numbers.size; ) {
-            int page = fences.pageOf(key, numbers.values[first]);
-            int end = endOfPage(page, key, numbers.values, first, numbers.size);
+    /**
+     * Adds whole pages of the row, from the one that could hold the next neighbour, until there are enough later ones.
+     * Returns the greatest neighbour that those pages could hold, or the largest long at the row's end.
+     */
+    long appendRange(long key, long after, int wanted, LongList row) {
+        RunReader runs = new RunReader();
+        for (int page = fences.pageOf(key, pageBefore(key), after + 1); ; page++) {
+            if (load(page, key, runs)) {
+                while (runs.next()) {
+                    runs.unpack(row);
+                }
+            }
+            long limit = fences.limit(page, key);
+            if (limit == Long.MAX_VALUE) {
+                return limit;
+            }
+            if (row.size - LongList.lowerBound(row.values, 0, row.size, after + 1) >= wanted) {
+                return limit - 1;
+            }
+        }
+    }
+
+    /**
+     * Adds the keys from this one on that the next few pages have. Returns the key through which that is all, or the
+     * largest long at the file's end.
+     */
+    long appendKeys(long first, int pages, LongList keys) {
+        int start = Math.max(0, pageBefore(first));
+        int end = Math.min(table.file.dataPages(), start + pages);
+        for (int page = start; page < end; page++) {
+            cache.want(table, page);
+        }
+        for (int page = start; page < end; page++) {
+            MemorySegment bytes = cache.page(table, page);
+            for (int row = 0; row < Page.rows(bytes); row++) {
+                if (Page.key(bytes, row) >= first) {
+                    keys.add(Page.key(bytes, row));
+                }
+            }
+        }
+        return end == table.file.dataPages() ? Long.MAX_VALUE : keys.values[keys.size - 1];
+    }
+
+    /** Reads only the pages, and unpacks only the runs, that could hold one in a range of the probe's numbers. */
+    void flip(long key, int before, Probe probe, int from, int to) {
+        long[] numbers = probe.numbers.values;
+        for (int first = from; first < to; ) {
+            int page = fences.pageOf(key, before, numbers[first]);
+            int end = endOfPage(page, key, numbers, first, to);
             if (load(page, key, probe.runs)) {
                 flipInRuns(probe, first, end);
             }
@@ -133,6 +183,7 @@ final class FileRows {
             return false;
         }
         MemorySegment bytes = cache.page(table, page);
+        usualDirectoryBytes = Page.DIRECTORY_AT + Long.BYTES * Page.rows(bytes);
         int row = Page.find(bytes, key);
         if (row >= 0) {
             Page.loadRuns(bytes, row, runs);

@@ -19,6 +19,8 @@ import dev.tercet.tally.TallyCalls;
  * </pre>
  */
 final class PartScan implements ExportSource {
+    private static final int KEY_BITS = 50;
+
     private final ClusterState state;
     private final TallyClient tallies;
     private final GraphClient graphs;
@@ -40,7 +42,7 @@ final class PartScan implements ExportSource {
     @Override
     public Page edges(long epoch, long[] after, int limit) {
         return page(after, 3, (part, from) -> {
-            if (from[0] >= state.record().settings().shardsPerPart() || from[1] == Long.MAX_VALUE) {
+            if (from[0] >= state.record().settings().shardsPerPart() || from[1] >>> KEY_BITS != 0) {
                 throw Exporter.badCursor();
             }
             GraphCalls.ScannedEdges found =
