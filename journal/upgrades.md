@@ -14,7 +14,8 @@ The record's format is read before the rest of it, since a record that did not p
 
 A fixed old commit would go stale at each change of format, and needs the history, which a source archive lacks. So `UpgradeTest` builds a copy of the present sources under another version,
 and moves six nodes to it, one at a time, while records arrive. That proves the procedure, the launcher and the reporting, and took 100 s in one run. It cannot find an incompatibility, because both builds have the same code.
-For that, `bin/upgrade-test FROM TO` runs the same test between any two commits, and belongs before each release.
+For that, `bin/upgrade-test FROM TO` runs the same test between any two commits, and belongs before each release. It passed from the last commit without versions (`14edc47`) to the first with them.
+To a commit of another format it failed as it should, with "the file answers/progress has format 1, but this release reads format 2".
 
 ## The class path
 

@@ -16,9 +16,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Exports from whole engines, while the graph grows and nodes fail. */
+@Tag("slow")
 class ExportTest {
     private static final int PAGE = 170;
 
