@@ -1,4 +1,6 @@
-// Questions to the node that served this page.
+// Requests to the node that served this page.
+
+import {signOut, token} from './session.js';
 
 const TIMEOUT_MS = 15_000;
 const STATUS_TIMEOUT_MS = 4_000;
@@ -14,18 +16,7 @@ class Problem extends Error {
   }
 }
 
-export const hasToken = () => sessionStorage.getItem('token') !== null;
-export const keepToken = token => sessionStorage.setItem('token', token);
 export const isLocal = () => local;
-
-/** The reload clears every subscriber's number from the screen. */
-export function signOut(reason = '') {
-  sessionStorage.removeItem('token');
-  sessionStorage.setItem('reason', reason);
-  location.reload();
-}
-
-export const whySignedOut = () => sessionStorage.getItem('reason');
 
 export const status = () => get('/v1/status', {}, STATUS_TIMEOUT_MS);
 
@@ -51,12 +42,19 @@ export async function seekQuorum() {
   }
 }
 
-async function get(path, parameters, timeoutMs = TIMEOUT_MS) {
+export function get(path, parameters = {}, timeoutMs = TIMEOUT_MS) {
   const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value != null));
+  return exchange(`${path}?${query}`, {}, timeoutMs);
+}
+
+export const send = (method, path, body) => exchange(path, {method, body: JSON.stringify(body)}, TIMEOUT_MS);
+
+async function exchange(url, request, timeoutMs) {
   let response, body;
   try {
-    response = await fetch(`${path}?${query}`, {
-      headers: {Authorization: `Bearer ${sessionStorage.getItem('token')}`},
+    response = await fetch(url, {
+      ...request,
+      headers: {Authorization: `Bearer ${token()}`, ...(request.body && {'Content-Type': 'application/json'})},
       cache: 'no-store',
       signal: AbortSignal.timeout(timeoutMs),
     });
@@ -64,7 +62,7 @@ async function get(path, parameters, timeoutMs = TIMEOUT_MS) {
   } catch {
     throw new Problem('no_reply', 'this node does not answer');
   }
-  if (response.status === 401 || response.status === 403) signOut(`That token was refused: ${body.detail}`);
+  if (response.status === 401) signOut(`That token was refused: ${body.detail}`);
   if (!response.ok) throw new Problem(body.code, body.detail);
   return body;
 }

@@ -1,14 +1,17 @@
-// The middle panel: one ring or one subscriber, with every figure at one T.
+// The main panel of Explore: one ring or one subscriber, with every figure at one T.
 
 import {ask} from './api.js';
 import {Chart} from './chart.js';
-import {byId, element, placeholder} from './dom.js';
+import {button, byId, element, placeholder} from './dom.js';
 import {drawAround, drawRing} from './drawing.js';
+import {listToggles} from './lists.js';
+import {numberLink} from './parts.js';
 import {Table} from './table.js';
-import {currentView, linkToNumber} from './view.js';
+import {currentView, linkTo} from './view.js';
 import {clock, explain, instant, percent, phone, whole} from './words.js';
 
 const TRIANGLES_A_PAGE = 200;
+const CONTACTS_LISTED = 1_000;
 const MAX_MEMBERS_ASKED = 32;
 const TRIANGLES_A_MEMBER = 1_000;
 const MEMBERS_ASKED_AT_ONCE = 4;
@@ -19,8 +22,6 @@ const HISTORY_SHOWN_S = 600;
 let shown = null;
 
 export const detailWatermark = () => shown?.watermark;
-
-export const numberLink = number => element('a', {href: linkToNumber(number), className: 'number'}, phone(number));
 
 export function showNothing() {
   replace(placeholder('empty', 'The first ring to close will be drawn here. Or look up a number, or choose a surge.'));
@@ -41,15 +42,22 @@ function replace(...content) {
 async function open(title, fill) {
   const parts = {
     note: element('span', {className: 'note'}),
+    actions: element('span', {className: 'actions'}),
     facts: element('dl', {className: 'facts'}),
     drawing: element('div', {className: 'drawing'}, placeholder('loading', 'Loading…')),
     caption: element('div', {className: 'caption'}),
     below: element('div', {className: 'below'}),
   };
-  const refresh = element('button', {onclick: () => open(title, fill), hidden: currentView().at !== null}, 'Refresh');
-  const head = element('div', {className: 'head'}, element('h1', {}, title), parts.note, refresh);
+  const refresh = button('Refresh', () => open(title, fill), {hidden: currentView().at !== null});
+  const head = element('div', {className: 'head'}, element('h1', {}, title), parts.note, parts.actions, refresh);
   const panel = Object.assign(replace(head, parts.facts, parts.drawing, parts.caption, parts.below), parts);
-  await fill(panel).catch(problem => panel.drawing.replaceChildren(placeholder('problem', explain(problem))));
+  await fill(panel).catch(problem => panel.drawing.replaceChildren(failure(problem)));
+}
+
+function failure(problem) {
+  const message = placeholder('problem', explain(problem));
+  if (problem.code === 'history_gone') message.append(element('a', {href: linkTo({at: null})}, 'Show it as it is now'));
+  return message;
 }
 
 function fixWatermark(panel, watermark) {
@@ -109,14 +117,17 @@ async function trianglesAmong(members, at) {
 }
 
 async function fillSubscriber(panel, number) {
+  panel.actions.append(...listToggles(number));
   const counts = await ask(`/v1/subscribers/${number}`, {at: currentView().at});
   fixWatermark(panel, counts.watermark);
   addFacts(panel, {Triangles: whole(counts.triangles), Contacts: whole(counts.contacts), Clustering: percent(counts.clustering)});
   if (counts.contacts === 0) {
-    panel.drawing.replaceChildren(placeholder('empty', 'No call to or from this number had been seen at this T.'));
+    panel.drawing.replaceChildren(placeholder('empty',
+      'No call to or from this number has been seen. A number needs its country code, as in +47 912 34 567.'));
     return;
   }
   addHistory(panel, number);
+  addContacts(panel, counts);
   const table = addTable(panel, 'Triangles', [
     {title: 'With', cell: row => numberLink(row.second)},
     {title: 'And', cell: row => numberLink(row.third)},
@@ -141,6 +152,18 @@ async function addHistory(panel, number) {
   } catch (problem) {
     box.append(placeholder('problem', explain(problem)));
   }
+}
+
+function addContacts(panel, {subscriber, contacts: total, watermark}) {
+  const table = addTable(panel, 'Contacts', [{title: 'Number', cell: row => numberLink(row.subscriber)}]);
+  ask(`/v1/subscribers/${subscriber}/contacts`, {limit: CONTACTS_LISTED, at: watermark}).then(
+    ({contacts}) => table.show({
+      rows: contacts,
+      name: `contacts-${subscriber}`,
+      context: {contact_of: subscriber, watermark},
+      note: contacts.length < total ? `the first ${whole(contacts.length)}` : '',
+    }),
+    problem => table.fail(problem));
 }
 
 /** A place is a page's cursor, the number of triangles before it, and the place before it. */

@@ -9,3 +9,56 @@ export function element(tag, properties = {}, ...children) {
 
 /** What stands in for content: `kind` is loading, empty or problem. */
 export const placeholder = (kind, text) => element('p', {className: `placeholder ${kind}`}, text);
+
+export const button = (label, onclick, properties = {}) => element('button', {type: 'button', onclick, ...properties}, label);
+
+export const heading = (title, ...rest) => element('div', {className: 'head'}, element('h2', {}, title), ...rest);
+
+/**
+ * Makes the parent's children look like these, changing as little as it can. Replacing them would take away the
+ * reader's focus and selection, and lose a click that the refresh falls in the middle of.
+ */
+export function update(parent, children) {
+  children.forEach((child, i) => (parent.childNodes[i] ? imitate(parent.childNodes[i], child) : parent.append(child)));
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+function imitate(old, model) {
+  if (old.nodeName !== model.nodeName || old.id !== model.id) {
+    old.replaceWith(model);
+  } else if (old instanceof Text) {
+    if (old.data !== model.data) old.data = model.data;
+  } else {
+    old.getAttributeNames().filter(name => !model.hasAttribute(name)).forEach(name => old.removeAttribute(name));
+    for (const {name, value} of model.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+    old.onclick = model.onclick;
+    update(old, [...model.childNodes]);
+  }
+}
+
+export function download(name, type, text) {
+  const href = URL.createObjectURL(new Blob([text], {type}));
+  element('a', {href, download: name}).click();
+  URL.revokeObjectURL(href);
+}
+
+export const downloadCsv = (name, rows) => download(name, 'text/csv', `${d3.csvFormat(rows)}\n`);
+
+const TOAST_MS = 6_000;
+
+/** Says briefly how an action ended. */
+export function toast(text, className = '') {
+  const message = element('p', {className}, text);
+  byId('toast').replaceChildren(message);
+  setTimeout(() => message.remove(), TOAST_MS);
+}
+
+export async function copyLink(link) {
+  try {
+    await navigator.clipboard.writeText(link);
+    toast('The link is copied.');
+  } catch {
+    // Browsers keep the clipboard from pages that came over plain HTTP.
+    prompt('Copy this link', link);
+  }
+}

@@ -1,11 +1,13 @@
 // Drawings of triangles, each given as its three members.
 
 import {linkToNumber} from './view.js';
-import {phone} from './words.js';
+import {lastDigits, phone} from './words.js';
 
 const RADIUS = 170;
 const MAX_LABELS = 24;
 const LAYOUT_STEPS = 250;
+/** On a phone the drawing shrinks, so console.css enlarges its labels, and they must be short. */
+const NARROW = matchMedia('(max-width: 800px)');
 
 /** The members on a circle, joined by the edges of the triangles among them. */
 export function drawRing(members, triangles) {
@@ -63,7 +65,7 @@ function draw(people, triangles) {
     .on('pointerenter focus', (event, person) => light(person.number))
     .on('pointerleave blur', () => light(null));
   dots.append('circle').attr('r', person => (person.kind === 'centre' ? 9 : crowded ? 3.5 : 6));
-  dots.append('text').text(person => phone(person.number))
+  dots.append('text').text(person => (NARROW.matches ? lastDigits : phone)(person.number))
     .attr('text-anchor', person => (person.x < 0 ? 'end' : 'start'))
     .attr('x', person => (person.x < 0 ? -12 : 12))
     .attr('y', person => 4 + (8 * person.y) / RADIUS);

@@ -1,7 +1,7 @@
 // The tables of rings and surges.
 
-import {numberLink} from './detail.js';
 import {byId, element} from './dom.js';
+import {numberLink} from './parts.js';
 import {Table} from './table.js';
 import {currentView, linkTo} from './view.js';
 import {clock, phone, span, whole} from './words.js';
@@ -22,6 +22,6 @@ export const showRings = answer => show(ringTable, 'rings', answer.rings, answer
 export const showSurges = answer => show(surgeTable, 'surges', answer.subscribers, answer, 'No triangle closed');
 
 function show(table, name, rows, {since, watermark}, nothing) {
-  const empty = `${nothing} in the ${span(currentView().window)} before T.`;
+  const empty = `${nothing} in the last ${span(currentView().window)}.`;
   table.show({rows, name, context: {since, watermark}, note: `${clock(since)} to ${clock(watermark)}`, empty});
 }

@@ -1,4 +1,4 @@
-import {element, placeholder} from './dom.js';
+import {downloadCsv, element, placeholder, update} from './dom.js';
 import {explain} from './words.js';
 
 /** A titled table that exports itself. A column is {title, cell(row, rows), numeric}. */
@@ -44,11 +44,9 @@ export class Table {
     if (rows.length === 0) {
       this.#instead(placeholder('empty', empty));
     } else {
-      const table = this.#table(rows);
-      // An unchanged table keeps the reader's selection and focus.
-      if (!table.isEqualNode(this.#body.firstChild)) this.#body.replaceChildren(table);
+      update(this.#body, [this.#table(rows)]);
       this.#export.disabled = false;
-      this.#export.onclick = () => download(`${name}-${context.watermark}.csv`, rows.map(row => ({...row, ...context})));
+      this.#export.onclick = () => downloadCsv(`${name}-${context.watermark}.csv`, rows.map(row => ({...row, ...context})));
     }
     this.#note.textContent = note;
   }
@@ -66,10 +64,4 @@ export class Table {
     this.#note.textContent = '';
     this.#export.disabled = true;
   }
-}
-
-function download(name, rows) {
-  const href = URL.createObjectURL(new Blob([`${d3.csvFormat(rows)}\n`], {type: 'text/csv'}));
-  element('a', {href, download: name}).click();
-  URL.revokeObjectURL(href);
 }

@@ -1,29 +1,43 @@
 // What is being looked at lives in the address's fragment, so that Back works and any view can be shared.
 
 export const WINDOWS_S = [10, 60, 300, 900];
-const DEFAULT_WINDOW_S = 60;
+const DEFAULTS = {page: 'inbox', folder: 'new', window: 60};
+const PAGES = ['inbox', 'explore', 'lists', 'operations'];
+const FOLDERS = ['new', 'mine', 'team', 'fraud', 'benign'];
 
 export const isNumber = text => /^[1-9]\d{0,14}$/.test(text);
 
 export function currentView() {
   const given = new URLSearchParams(location.hash.slice(1));
   const number = name => (isNumber(given.get(name)) ? Number(given.get(name)) : null);
+  const oneOf = (name, choices) => choices.find(choice => choice === given.get(name)) ?? DEFAULTS[name];
   const ring = given.get('ring')?.split(',');
+  const page = given.has('number') || ring ? 'explore' : oneOf('page', PAGES);
+  if (page !== 'explore') {
+    const alert = given.get('alert')?.match(/^[\w-]+$/)?.[0] ?? null;
+    return {page, folder: oneOf('folder', FOLDERS), alert, at: null};
+  }
   return {
+    page,
     number: number('number'),
     ring: ring?.every(isNumber) ? ring.map(Number) : null,
-    window: number('window') ?? DEFAULT_WINDOW_S,
+    window: number('window') ?? DEFAULTS.window,
     at: number('at'),
   };
 }
 
-/** Built from the known fields alone, so a token cannot get into it. */
-export function linkTo(changes) {
-  const fields = Object.entries({...currentView(), ...changes}).filter(([, value]) => value != null);
+function link(view) {
+  const fields = Object.entries(view).filter(([name, value]) => value != null && value !== DEFAULTS[name]);
   return `${location.origin}/#${fields.map(([name, value]) => `${name}=${value}`).join('&')}`;
 }
 
-export const linkToNumber = number => linkTo({number, ring: null});
+/** Built from the known fields alone, so a token cannot get into it. */
+export const linkTo = changes => link({...currentView(), ...changes});
+
+export const linkToNumber = number => linkTo({page: 'explore', number, ring: null, alert: null, folder: null});
+
+/** It names no moment and no folder, so it works for anybody for as long as the alert is kept. */
+export const linkToAlert = alert => link({alert});
 
 /** Returns the token that the address carried, if any, and takes it out of the address and the history. */
 export function takeToken() {

@@ -5,7 +5,12 @@ export const brief = value => d3.format(value < 1000 ? '.3~r' : '.3~s')(value);
 export const percent = d3.format('.0%');
 export const clock = stamp => d3.utcFormat('%H:%M:%S')(stamp);
 export const instant = stamp => d3.utcFormat('%Y-%m-%d %H:%M:%S.%L UTC')(stamp);
+export const dateTime = stamp => d3.utcFormat('%-d %b %Y, %H:%M:%S UTC')(stamp);
+export const minute = stamp => d3.utcFormat('%-d %b %H:%M')(stamp);
+export const plural = (count, noun) => `${whole(count)} ${noun}${count === 1 ? '' : 's'}`;
+export const bytes = value => `${d3.format('.3~s')(value).replace(/([a-zA-Z]?)$/, ' $1')}B`;
 export const phone = number => `+${number}`;
+export const lastDigits = number => `…${String(number).slice(-4)}`;
 export const span = seconds => (seconds % 60 ? `${seconds} s` : `${seconds / 60} min`);
 
 export function age(millis) {
@@ -15,11 +20,21 @@ export function age(millis) {
   return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${whole(seconds / 3600)} h`;
 }
 
+export const STATES = {new: 'New', open: 'In progress', fraud: 'Fraud', benign: 'Benign'};
+
 export const cause = ({kind, name, detail}) => `${kind} ${name}: ${detail}`;
 
 export function explain(problem) {
-  if (problem.code === 'overloaded') return 'The cluster is too busy to answer just now. No site is lost.';
-  return problem.code === 'history_gone'
-    ? `This reaches too far back: ${problem.message}. Choose a shorter window, or go live.`
-    : `No answer: ${problem.message}.`;
+  switch (problem.code) {
+    case 'overloaded': return 'The cluster is too busy to answer just now. No site is lost.';
+    case 'site_unreachable': return 'This needs a site that is out of reach. Operations says which.';
+    case 'history_gone': return 'That moment is no longer kept. Alerts are, with their evidence.';
+    case 'forbidden': return 'Your token does not allow this.';
+    default: return `No answer: ${problem.message}.`;
+  }
 }
+
+/** Without a clear refusal, a change may have been saved after all. */
+export const explainChange = problem => (problem.code === 'no_reply' || problem.code === 'in_doubt'
+  ? 'There was no reply, so this may or may not be saved. Check before you try again.'
+  : `Not saved: ${problem.message}.`);

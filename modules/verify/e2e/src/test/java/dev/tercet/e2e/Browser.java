@@ -21,6 +21,7 @@ import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -74,8 +75,33 @@ final class Browser implements AutoCloseable {
         return driver.getCurrentUrl();
     }
 
-    String title() {
-        return driver.getTitle();
+    void awaitTitle(String part) {
+        eventually(() -> assertThat(driver.getTitle()).contains(part));
+    }
+
+    /** Lays pages out as on a screen of this size. A window cannot be made as narrow as a phone. */
+    void resize(int width, int height) {
+        driver.executeCdpCommand(
+                "Emulation.setDeviceMetricsOverride",
+                Map.of("width", width, "height", height, "deviceScaleFactor", 1, "mobile", false));
+    }
+
+    /** Nothing else runs in the page meanwhile. */
+    Object run(String script, Object... arguments) {
+        return driver.executeScript(script, arguments);
+    }
+
+    void openTab(String url) {
+        driver.switchTo().newWindow(WindowType.TAB).get(url);
+    }
+
+    void closeTab() {
+        driver.close();
+        driver.switchTo().window(driver.getWindowHandles().iterator().next());
+    }
+
+    void type(String selector, CharSequence keys) {
+        eventually(() -> find(selector).sendKeys(keys));
     }
 
     void click(String selector) {

@@ -2,6 +2,10 @@ package dev.tercet.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Moment;
+import dev.tercet.api.Role;
+import dev.tercet.client.TercetClient;
+import dev.tercet.http.TokenIssuer;
 import dev.tercet.local.ClusterOptions;
 import dev.tercet.local.LocalCluster;
 import dev.tercet.model.Edges;
@@ -9,19 +13,32 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
 
-/** One analyst's sitting, in a real browser, at a real cluster. */
+/** An analyst's day, in a real browser, at a real cluster. */
 @EnabledIf(value = "dev.tercet.e2e.Browser#isInstalled", disabledReason = "chromium or chromedriver is not on the PATH")
 class ConsoleTest {
+    private static final Clique CORE = new Clique(5);
     private static final Clique RING = new Clique(9);
     /** The ring with more members, each of whom has more triangles than one page draws. */
     private static final Clique GROWN = new Clique(24);
+
+    /** Knows the ring's last two members, which makes one more triangle. It is allowed, so it joins no alert. */
+    private static final long OUTSIDER = 47_555_000_000L;
+
+    private static final long LAST = RING.member(8);
+    private static final long LAST_BUT_ONE = RING.member(7);
+    private static final int ORDINARY_CALLS = 100_000;
+    private static final String NOTE = "Bought at one shop <script>alert(1)</script>";
 
     @TempDir
     Path folder;
@@ -29,18 +46,34 @@ class ConsoleTest {
     private LocalCluster cluster;
     private Browser browser;
     private String node;
+    private String kari;
+    private String nils;
+    private String alert;
+    private long sequence;
 
     @Test
-    void anAnalystCatchesARingAndIsToldWhenTheFiguresStandStill() throws IOException {
+    void anAnalystWorksAnAlertAndIsToldWhenTheFiguresStandStill() throws IOException {
         try (LocalCluster started = LocalCluster.up(
                         folder.resolve("cluster"), Clique.threeSites(), ClusterOptions.OWNED.withNodesPerSite(2));
                 Browser opened = new Browser(folder)) {
             cluster = started;
             browser = opened;
             node = cluster.describe().node("oslo-1").url();
+            TokenIssuer issuer = TokenIssuer.load(cluster.directory().resolve("secrets"));
+            kari = issuer.issue("kari", Role.ANALYST).token();
+            nils = issuer.issue("nils", Role.ANALYST).token();
 
             onlyAGoodTokenSignsIn();
-            aPlantedRingIsCountedListedAndDrawn();
+            aRingThatNobodyAskedAboutReachesTheInbox();
+            anAlertIsNotTakenFromAColleagueUnawares();
+            theRingIsSeenForming();
+            membersExpandToTheContactThatTheyShare();
+            numbersAreWatchedAndAllowed();
+            notesAndTheVerdictAreKept();
+            theEvidenceIsExported();
+            aPhoneShowsTheListAndThenTheAlert();
+
+            theRingIsCountedListedAndDrawn();
             aSearchDrawsTheNumbersTriangles();
             aPinnedLinkShowsThePastAndExportsIt();
             aBusyNumberIsDrawnInPages();
@@ -52,12 +85,14 @@ class ConsoleTest {
             assertThat(requests)
                     .allSatisfy(request -> assertThat(request.toString())
                             .startsWith(node + "/")
-                            .doesNotContain(cluster.describe().token()));
+                            .doesNotContain(kari));
             assertThat(requests.stream()
                             .filter(request -> request.getPath().equals("/v1/count"))
                             .map(ConsoleTest::minWatermark))
                     .isSorted()
                     .anyMatch(stamp -> stamp > 0);
+
+            theAlertsLinkWorksForAColleagueAtAnotherSite();
         }
     }
 
@@ -66,17 +101,161 @@ class ConsoleTest {
         browser.enter("#token", "guess");
         browser.awaitText("#sign-in-problem", "refused");
 
-        browser.open(node + "/#window=300&token=" + cluster.describe().token());
-        browser.awaitExactly("#triangles", "0");
-        browser.awaitText("#rings", "No ring closed in the 5 min");
-        assertThat(browser.address()).isEqualTo(node + "/#window=300");
+        browser.enter("#token", kari);
+        browser.awaitText("#alerts", "Nothing is waiting");
+        browser.openTab(node + "/");
+        browser.awaitExactly("#me", "kari");
+        browser.closeTab();
     }
 
-    private void aPlantedRingIsCountedListedAndDrawn() {
+    private void aRingThatNobodyAskedAboutReachesTheInbox() {
+        browser.click("#pages [data-page=lists]");
+        browser.type("#allow-list [name=why]", "Voicemail");
+        browser.enter("#allow-list [name=number]", "+47 555 000 000");
+        browser.awaitText("#allow-list li", "+" + OUTSIDER, "Voicemail", "kari");
+        // A ring stands out only against other traffic.
+        send(LongStream.range(34_100_000_000L, 34_100_000_000L + 2 * ORDINARY_CALLS));
+        send(LongStream.of(OUTSIDER, LAST, OUTSIDER, LAST_BUT_ONE, LAST, OUTSIDER + 1));
+        send(CORE);
         send(RING);
-        browser.awaitExactly("#triangles", "" + RING.triangles());
+        browser.awaitTitle("(1) Tercet");
+
+        browser.click("#to-inbox");
+        browser.awaitText("#alerts .row", "Ring of 9");
+        browser.awaitExactly("#alert h1", "Ring of 9");
+        browser.awaitCount("#picture .pair", RING.edges());
+        assertThat(browser.address()).startsWith(node + "/#alert=");
+        alert = browser.address().substring((node + "/#alert=").length());
+    }
+
+    private void anAlertIsNotTakenFromAColleagueUnawares() {
+        // One script does both, so that the page cannot learn in between that Nils was first.
+        browser.run("""
+                const request = new XMLHttpRequest();
+                request.open('PATCH', `/v1/alerts/${arguments[0]}`, false);
+                request.setRequestHeader('Authorization', `Bearer ${arguments[1]}`);
+                request.setRequestHeader('Content-Type', 'application/json');
+                request.send(JSON.stringify({state: 'open', owner: 'nils'}));
+                document.querySelector('#take').click();
+                """, alert, nils);
+        browser.awaitText("#toast", "Not saved", "nils");
+        browser.click("#folders .team");
+        browser.awaitText("#alerts h3", "nils", "1 alert");
+        browser.awaitText("#alert .title", "In progress", "nils");
+
+        browser.click("#take-over");
+        browser.awaitText("#alerts h3", "kari");
+        browser.click("#release");
+        browser.awaitText("#alerts", "Nobody has an alert");
+        browser.click("#take");
+        browser.awaitText("#alert .title", "In progress", "kari");
+        browser.click("#folders .mine");
+        browser.awaitText("#alerts .row", "Ring of 9", "kari");
+    }
+
+    private void theRingIsSeenForming() {
+        browser.awaitText("#readout", "36 of 36 pairs · 84 triangles");
+        browser.type("#moment", Keys.ARROW_LEFT);
+        browser.awaitText("#readout", "10 of 36 pairs · 10 triangles");
+        browser.awaitCount("#picture .pair:not(.later)", CORE.edges());
+        browser.awaitCount("#picture .member:not(.later)", CORE.size());
+        browser.type("#moment", Keys.HOME);
+        browser.awaitCount("#picture .pair:not(.later)", 0);
+        browser.click("#play");
+        browser.awaitCount("#picture .pair:not(.later)", RING.edges());
+    }
+
+    private void membersExpandToTheContactThatTheyShare() {
+        browser.awaitText("#expand-" + LAST, "8 in the ring · 10 contacts");
+        browser.click("#expand-" + LAST);
+        browser.awaitText("#members .outside", "2 contacts outside the ring", "+" + OUTSIDER, "+" + (OUTSIDER + 1));
+        browser.click("#expand-" + LAST_BUT_ONE);
+        browser.awaitExactly("#picture .contact.shared", "+" + OUTSIDER);
+        browser.awaitCount("#picture .contact", 2);
+        browser.awaitCount("#picture .pair", RING.edges());
+
+        browser.type("#note", NOTE);
+        browser.click("#members .outside .shared");
+        browser.awaitExactly("#detail h1", "+" + OUTSIDER);
+        browser.awaitText("#detail .below", "+" + LAST, "+" + LAST_BUT_ONE);
+    }
+
+    private void numbersAreWatchedAndAllowed() {
+        browser.awaitCount("#detail .toggle.allow[aria-pressed=true]", 1);
+        browser.click("#detail .toggle.watch");
+        browser.awaitCount("#detail .toggle.watch[aria-pressed=true]", 1);
+        browser.click("#to-inbox");
+        browser.awaitText("#expand-" + LAST, "10 contacts");
+        browser.click("#members .toggle.watch[value='" + LAST + "']");
+        browser.awaitText("#alerts .row", "Watched");
+
+        browser.click("#pages [data-page=lists]");
+        browser.awaitText("#watch-list", "+" + OUTSIDER, "+" + LAST, "kari");
+        browser.click("#watch-list [aria-label='Remove +" + OUTSIDER + "']");
+        browser.awaitCount("#watch-list .number", 1);
+        browser.click("#to-inbox");
+    }
+
+    private void notesAndTheVerdictAreKept() {
+        // This note was typed before the detour through other pages.
+        browser.click("#add-note");
+        browser.awaitText("#notes li:not(.event)", "kari", NOTE);
+        browser.click("#benign");
+        browser.awaitText("#alert .title", "Benign");
+        browser.click("#reopen");
+        browser.awaitText("#alert .title", "In progress");
+        browser.type("#note", "The shop is gone.");
+        browser.click("#fraud");
+        browser.awaitText("#notes", "kari: Marked as benign", "The shop is gone.", "kari: Marked as fraud");
+        browser.awaitText("#alerts", "You have no alerts");
+        browser.click("#folders .fraud");
+        browser.awaitText("#alerts .row", "Ring of 9", "kari");
+    }
+
+    private void theEvidenceIsExported() throws IOException {
+        browser.click("#save-pairs");
+        List<String> csv = browser.awaitDownload("alert-" + alert + ".csv");
+        assertThat(csv.getFirst()).isEqualTo("alert,a,b,first_in_touch,state,exported_by,exported");
+        List<String[]> rows = csv.stream().skip(1).map(line -> line.split(",")).toList();
+        assertThat(rows.stream().map(row -> Set.of(row[1], row[2])))
+                .containsExactlyInAnyOrderElementsOf(RING.lines().stream()
+                        .map(line -> Set.of(line.split(",")))
+                        .toList());
+        assertThat(rows.stream().map(row -> Instant.parse(row[3])).distinct())
+                .hasSize(2)
+                .isSorted();
+
+        browser.click("#save-report");
+        assertThat(String.join("\n", browser.awaitDownload("alert-" + alert + ".html")))
+                .contains("<svg", "+" + LAST, "Marked as fraud", "by kari", "&lt;script&gt;", "/#alert=" + alert)
+                .doesNotContain("<script", kari);
+    }
+
+    private void aPhoneShowsTheListAndThenTheAlert() {
+        browser.resize(390, 800);
+        browser.click("#alert .back");
+        browser.awaitExactly("#alert", "");
+        browser.click("#alerts .row");
+        browser.awaitExactly("#alert h1", "Ring of 9");
+        browser.awaitExactly("#queue", "");
+        browser.click("#picture .member .place");
+        browser.awaitText("#members .outside", "0 contacts outside the ring");
+        for (String page : List.of("explore", "lists", "operations", "inbox")) {
+            browser.click("#pages [data-page=" + page + "]");
+            browser.awaitCount("#" + page + ":not([hidden])", 1);
+            assertThat(browser.run("return [...document.querySelectorAll('html, main')]"
+                            + ".some(box => box.scrollWidth > box.clientWidth)"))
+                    .as("%s scrolls sideways", page)
+                    .isEqualTo(false);
+        }
+        browser.resize(1500, 900);
+    }
+
+    private void theRingIsCountedListedAndDrawn() {
+        browser.open(node + "/#page=explore&window=900");
+        browser.awaitExactly("#triangles", "" + (RING.triangles() + 1));
         browser.awaitText("#rings", "and 8 more", "" + RING.triangles());
-        browser.awaitCount("#surges tbody tr", RING.size());
+        browser.awaitCount("#surges tbody tr", RING.size() + 1);
         browser.click("#rings td a");
         browser.awaitExactly("#detail h1", "Ring of 9");
         browser.awaitCount("#detail .edge", RING.edges());
@@ -95,25 +274,26 @@ class ConsoleTest {
 
     private void aPinnedLinkShowsThePastAndExportsIt() throws IOException {
         browser.click("#pin");
-        browser.awaitText("#pinned", "Pinned to");
+        browser.awaitText("#pinned", "Held at");
         String link = browser.address();
         String at = link.substring(link.indexOf("at=") + "at=".length());
         browser.click("#pin");
         send(GROWN);
-        browser.awaitExactly("#triangles", "2,024");
+        browser.awaitExactly("#triangles", "2,025");
 
         browser.open(link);
-        browser.awaitExactly("#triangles", "" + RING.triangles());
+        browser.awaitExactly("#triangles", "" + (RING.triangles() + 1));
         browser.awaitCount("#detail .faces path", RING.trianglesOfMember());
-        browser.awaitCount("#surges tbody tr", RING.size());
+        browser.awaitCount("#surges tbody tr", RING.size() + 1);
         browser.click("#surges button");
-        String since = "" + (Long.parseLong(at) - 300_000);
+        String moments = "," + (Long.parseLong(at) - 900_000) + "," + at;
         List<String> csv = browser.awaitDownload("surges-" + at + ".csv");
         assertThat(csv.getFirst()).isEqualTo("subscriber,closed,since,watermark");
-        assertThat(csv.stream().skip(1))
-                .containsExactlyInAnyOrderElementsOf(IntStream.range(0, RING.size())
-                        .mapToObj(i -> RING.member(i) + "," + RING.trianglesOfMember() + "," + since + "," + at)
-                        .toList());
+        List<String> rows = new ArrayList<>(List.of(OUTSIDER + ",1" + moments));
+        for (int i = 0; i < RING.size(); i++) {
+            rows.add(RING.member(i) + "," + (RING.trianglesOfMember() + (i < 7 ? 0 : 1)) + moments);
+        }
+        assertThat(csv.stream().skip(1)).containsExactlyInAnyOrderElementsOf(rows);
     }
 
     private void aBusyNumberIsDrawnInPages() {
@@ -126,14 +306,16 @@ class ConsoleTest {
 
     private void aCutFreezesTheWatermarkAndAnswersTurnLocal() {
         cluster.cut("virginia");
-        browser.awaitText("#alarm", "T is frozen", "virginia");
+        browser.awaitText("#alarm", "Counting is frozen", "virginia");
+        browser.awaitTitle("FROZEN");
+        browser.click("#pages [data-page=operations]");
         browser.awaitText("#map .site.down", "virginia");
-        assertThat(browser.title()).contains("FROZEN");
+        browser.awaitCount("#nodes .dot.down", 2);
 
         cluster.cut("oslo");
         browser.awaitText("#local", "Local answers");
-        browser.open(node + "/");
-        browser.awaitExactly("#triangles", "2,024");
+        browser.open(node + "/#page=explore");
+        browser.awaitExactly("#triangles", "2,025");
 
         cluster.heal();
         browser.awaitExactly("#alarm", "");
@@ -145,12 +327,27 @@ class ConsoleTest {
         browser.awaitText("#alarm", "Nothing here is current");
     }
 
+    /** The link needs nothing from the node that made it, and nothing from the graph's short past. */
+    private void theAlertsLinkWorksForAColleagueAtAnotherSite() {
+        String link = cluster.describe().node("madrid-2").url() + "/#alert=" + alert;
+        browser.open(link + "&token=" + nils);
+        browser.awaitText("#notes", NOTE, "Marked as fraud");
+        browser.awaitExactly("#me", "nils");
+        assertThat(browser.address()).isEqualTo(link);
+        browser.click("#sign-out");
+        browser.awaitText("#sign-in", "Paste your token");
+        assertThat(browser.errors()).isEmpty();
+    }
+
     private void send(Clique clique) {
-        long[] ends = clique.lines().stream()
-                .flatMap(line -> Stream.of(line.split(",")))
-                .mapToLong(Long::parseLong)
-                .toArray();
-        cluster.client().withPatience(Duration.ofMinutes(1)).save("console-test", clique.size(), Edges.wrap(ends));
+        send(clique.lines().stream().flatMap(line -> Stream.of(line.split(","))).mapToLong(Long::parseLong));
+    }
+
+    /** Returns once it is counted, so that the next batch has a later stamp. */
+    private void send(LongStream ends) {
+        TercetClient client = cluster.client().withPatience(Duration.ofMinutes(1));
+        client.count(Moment.atLeast(client.save("console-test", sequence++, Edges.wrap(ends.toArray()))
+                .stamp()));
     }
 
     private static long minWatermark(URI request) {

@@ -1,21 +1,43 @@
-// The map of sites and links, and what holds T back.
+// The operators' page: sites, links, nodes, and what holds T back. All of it comes from /v1/status.
 
 import {byId, element} from './dom.js';
 import {Table} from './table.js';
-import {age, cause} from './words.js';
+import {age, bytes, cause, percent} from './words.js';
 
 const RADIUS = 108;
 
 const lag = millis => (millis === null ? '–' : age(millis));
 
-const table = new Table(byId('sites'), [
+const siteTable = new Table(byId('sites'), [
   {title: 'Site', cell: row => element('span', {className: `dot ${row.health}`}, row.site)},
   {title: 'Nodes', numeric: true, cell: row => `${row.nodes_up} of ${row.nodes}`},
   {title: 'Ingest lag', numeric: true, cell: row => lag(row.ingest_lag_ms)},
   {title: 'Count lag', numeric: true, cell: row => lag(row.count_lag_ms)},
 ]);
 
-export function showNetwork(status) {
+const nodeTable = new Table(byId('nodes'), [
+  {title: 'Node', cell: row => element('span', {className: `dot ${row.up ? 'healthy' : 'down'}`}, row.name)},
+  {title: 'Lag', numeric: true, cell: row => (row.up ? lag(row.lag_ms) : '–')},
+  {title: 'Memory', numeric: true, cell: row => (row.up ? percent(row.memory_bytes / row.memory_budget_bytes) : '–')},
+  {title: 'Disk free', numeric: true, cell: row => (row.up ? bytes(row.disk_free_bytes) : '–')},
+  {title: 'Roles', cell: row => element('span', {className: 'quiet'}, row.roles.join(', '))},
+]);
+
+const moveTable = new Table(byId('moves'), [
+  {title: 'Part', cell: row => row.part},
+  {title: 'From', cell: row => row.from ?? '–'},
+  {title: 'To', cell: row => row.to ?? '–'},
+  {title: 'Copied', cell: row => (row.started ? element('progress', {max: row.bytes || 1, value: row.bytes - row.bytes_left}) : 'waiting')},
+  {title: 'Left', numeric: true, cell: row => bytes(row.bytes_left)},
+  {title: 'Time left', numeric: true, cell: row => (row.seconds_left == null ? '–' : age(1000 * row.seconds_left))},
+]);
+
+export function showOperations(status) {
+  const context = {watermark: status.watermark};
+  byId('served-by').textContent = `as ${status.node} sees them`;
+  nodeTable.show({rows: status.nodes.map(({scrubs, ...node}) => node), name: 'nodes', context});
+  byId('moves').hidden = !status.moves?.length;
+  moveTable.show({rows: status.moves ?? [], name: 'moves', context, empty: ''});
   const rows = status.sites.map(site => {
     const nodes = status.nodes.filter(node => node.site === site.name);
     const lagMs = stamp => (site.reachable && stamp > 0 ? status.now - stamp : null);
@@ -28,7 +50,7 @@ export function showNetwork(status) {
       count_lag_ms: lagMs(site.counted),
     };
   });
-  table.show({rows, name: 'sites', context: {watermark: status.watermark}});
+  siteTable.show({rows, name: 'sites', context});
   drawMap(rows, status);
 
   const item = (health, text) => element('li', {className: `dot ${health}`}, text);

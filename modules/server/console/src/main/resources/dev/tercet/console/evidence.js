@@ -1,0 +1,74 @@
+// Files that show what an alert held, to somebody who has no access to the cluster.
+
+import {diary} from './diary.js';
+import {download, downloadCsv, element} from './dom.js';
+import {Formation} from './formation.js';
+import {now} from './freshness.js';
+import {drawAlert} from './picture.js';
+import {me} from './session.js';
+import {linkToAlert} from './view.js';
+import {STATES, instant, phone, whole} from './words.js';
+
+const STYLE = `
+  body { max-width: 760px; margin: 40px auto; padding: 0 16px; color: #17202e; font: 14px/1.5 system-ui, sans-serif; }
+  h2 { margin-top: 28px; font-size: 16px; }
+  table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums; }
+  th, td { padding: 4px 12px 4px 0; border-bottom: 1px solid #dde3ec; text-align: left; vertical-align: top; }
+  td { white-space: pre-wrap; }
+  svg { width: 100%; margin-top: 16px; }
+  .pair { stroke: #0d8578; stroke-opacity: var(--ink); }
+  .pair.old { stroke: #6b778a; stroke-dasharray: 4 4; }
+  .member circle { fill: #0d8578; }
+  .member text { font-size: 12px; }
+  .member .place { fill: #fff; }
+  .unlabelled .label { display: none; }`;
+
+const EARLIER = 'long before the ring formed';
+
+/** One row for each pair. Every row says where it came from, since rows get copied out of files. */
+export function savePairs(alert) {
+  const exported = new Date(now());
+  downloadCsv(`alert-${alert.id}.csv`, new Formation(alert).edges.map(({a, b, stamp}) => ({
+    alert: alert.id,
+    a,
+    b,
+    first_in_touch: stamp ? new Date(stamp).toISOString() : '',
+    state: alert.state,
+    exported_by: me(),
+    exported: exported.toISOString(),
+  })));
+}
+
+/** A page that needs no other file and no script, and prints to PDF. Built from elements, so no note can become markup. */
+export function saveReport(alert) {
+  const formation = new Formation(alert);
+  const title = `Alert ${alert.id}: a ring of ${alert.members.length}`;
+  const facts = {
+    State: STATES[alert.state],
+    Owner: alert.owner ?? 'nobody',
+    Formed: instant(alert.formed),
+    Score: String(alert.score),
+    Exported: `${instant(now())} by ${me()}`,
+    Source: linkToAlert(alert.id),
+  };
+  const page = element('html', {lang: 'en'},
+    element('head', {}, element('title', {}, title), element('style', {}, STYLE)),
+    element('body', {},
+      element('h1', {}, title),
+      element('p', {}, alert.reason),
+      element('table', {}, ...Object.entries(facts).map(([name, value]) =>
+        element('tr', {}, element('th', {}, name), element('td', {}, value)))),
+      drawAlert({formation, width: 760, height: 440}).node(),
+      element('p', {}, 'A line joins two numbers that have been in touch, in either direction. A dashed line is older than the ring.'),
+      ...section('Notes and history', ['Time', 'By', 'What'], diary(alert).map(({stamp, author, text}) => [instant(stamp), author, text])),
+      ...section('Members', ['', 'Number', 'Contacts in the ring', 'First new contact in it'],
+        formation.members.map(({place, number, ties, joined}) => [place, phone(number), whole(ties), joined ? instant(joined) : 'none'])),
+      ...section('Pairs', ['First in touch', 'Number', 'Number', 'Triangles by then'],
+        formation.edges.map(({a, b, stamp, triangles}) => [stamp ? instant(stamp) : EARLIER, phone(a), phone(b), whole(triangles)]))));
+  download(`alert-${alert.id}.html`, 'text/html', `<!doctype html>\n<meta charset="utf-8">\n${page.outerHTML}\n`);
+}
+
+function section(title, columns, rows) {
+  const line = (tag, cells) => element('tr', {}, ...cells.map(cell => element(tag, {}, cell)));
+  return rows.length ? [element('h2', {}, title), element('table', {}, line('th', columns), ...rows.map(row => line('td', row)))] : [];
+}

@@ -1,0 +1,74 @@
+// How far to trust that the screen is current, said in the header, a banner and the tab's title.
+
+import {isLocal} from './api.js';
+import {byId} from './dom.js';
+import {currentView} from './view.js';
+import {age, clock, explain} from './words.js';
+
+/** The promise is that T is within this of now. Older figures get a warning, even if the node reports that it is fresh. */
+const FRESH_MS = 15_000;
+
+let count = null;
+let status = null;
+let statusProblem = null;
+let newAlerts = 0;
+let clockOffsetMs = 0;
+
+/** The cluster's time, since the browser's may be wrong. */
+export const now = () => Date.now() + clockOffsetMs;
+
+export function noteCount(answer) {
+  count = answer;
+  show();
+}
+
+export function noteStatus(answer) {
+  status = answer;
+  statusProblem = null;
+  clockOffsetMs = status.now - Date.now();
+  show();
+}
+
+export function noteStatusProblem(problem) {
+  statusProblem = problem;
+  show();
+}
+
+export function noteNewAlerts(number) {
+  newAlerts = number;
+  show();
+}
+
+function show() {
+  const pinned = currentView().at !== null;
+  const {state, headline, detail} = judge(pinned);
+  document.body.dataset.state = state;
+  document.body.classList.toggle('pinned', pinned);
+  document.title = `${newAlerts ? `(${newAlerts}) ` : ''}${headline ? `⚠ ${state.toUpperCase()} · ` : ''}Tercet`;
+  byId('state').textContent = pinned ? 'held' : state;
+  byId('age').textContent = count ? `UTC · ${age(now() - count.watermark)} old` : '';
+  byId('local').hidden = !isLocal();
+  byId('alarm').hidden = !headline;
+  byId('alarm').querySelector('strong').textContent = headline;
+  byId('alarm').querySelector('span').textContent = detail;
+}
+
+function judge(pinned) {
+  if (statusProblem) {
+    return {state: 'offline', headline: 'Nothing here is current', detail: `${explain(statusProblem)} Still trying; every other node serves this console too.`};
+  }
+  if (!status) return {state: 'connecting'};
+  const causes = status.held_back_by.slice(0, 2).map(({kind, name}) => `${kind} ${name}`).join(' and ');
+  const why = causes ? ` Waiting for ${causes}.` : '';
+  if (status.state === 'frozen') {
+    return {
+      state: 'frozen',
+      headline: `Counting is frozen at ${clock(status.watermark)} UTC, ${age(now() - status.watermark)} ago`,
+      detail: `Later calls are not counted yet, and raise no alerts yet.${why}`,
+    };
+  }
+  const behindMs = now() - (pinned || !count ? status.watermark : count.watermark);
+  return status.state === 'lagging' || (behindMs > FRESH_MS && !document.hidden)
+    ? {state: 'lagging', headline: `Counting is ${age(behindMs)} behind`, detail: `Figures are exact, but late.${why}`}
+    : {state: 'live'};
+}

@@ -1,0 +1,30 @@
+// Who is signed in. The token lasts as long as the tab, unless the analyst chose to stay signed in on this device.
+
+export const token = () => sessionStorage.getItem('token') ?? localStorage.getItem('token');
+
+export function keepToken(value, {onDevice = false} = {}) {
+  sessionStorage.removeItem('token');
+  (onDevice ? localStorage : sessionStorage).setItem('token', value);
+}
+
+/** The name in the token, which is a JWT. Only the node checks its signature. */
+export function me() {
+  try {
+    return JSON.parse(atob(token().split('.')[1].replaceAll('-', '+').replaceAll('_', '/'))).sub;
+  } catch {
+    return '';
+  }
+}
+
+/** The reload clears every subscriber's number from the screen. */
+export function signOut(reason = '') {
+  sessionStorage.removeItem('token');
+  localStorage.removeItem('token');
+  sessionStorage.setItem('reason', reason);
+  location.reload();
+}
+
+export const whySignedOut = () => sessionStorage.getItem('reason');
+
+// Signing in or out in one tab does the same in those that share its token.
+addEventListener('storage', ({key}) => key === 'token' && !sessionStorage.getItem('token') && location.reload());
