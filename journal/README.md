@@ -58,6 +58,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Ten seconds without file descriptors stopped a TLS cluster for good](bugs/descriptors-stopped-a-tls-cluster.md)
 - [ZooKeeper's election did not settle behind a proxy](bugs/election-behind-a-proxy.md)
 - [An empty voter was taken as a witness at a cold start](bugs/empty-voter-as-a-witness.md)
+- [The overload test failed on a machine that was too fast to be overloaded](bugs/flood-that-was-absorbed.md)
 - [One wrong data folder destroyed the registry](bugs/foreign-voter-won-the-election.md)
 - [A full disk made a bookie drop acknowledged entries](bugs/full-disk-flush.md)
 - [While catching up, gateways fetched the same feeds again and again](bugs/gateway-fetched-again.md)
