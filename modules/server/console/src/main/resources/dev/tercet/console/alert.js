@@ -102,9 +102,9 @@ export class AlertPanel {
 
   #layOut() {
     const exports = element('div', {className: 'exports'},
-      button('Copy link', () => copyLink(linkToAlert(this.id))),
-      button('Report', () => saveReport(this.#alert), {id: 'save-report', title: 'One file with the picture, every pair, and the notes'}),
-      button('CSV', () => savePairs(this.#alert), {id: 'save-pairs', title: 'Every pair, and when it was first in touch'}));
+      button('Share', () => copyLink(linkToAlert(this.id)), {title: 'Copy this alert’s address. It holds no token.'}),
+      button('Report', () => saveReport(this.#alert), {id: 'save-report', title: 'One file with the picture, every link, and the notes'}),
+      button('CSV', () => savePairs(this.#alert), {id: 'save-pairs', title: 'Every link, and the time of its first call'}));
     const form = element('form', {onsubmit: event => (event.preventDefault(), this.#addNote())},
       this.#draft, element('button', {id: 'add-note'}, 'Add'));
     this.#box.replaceChildren(

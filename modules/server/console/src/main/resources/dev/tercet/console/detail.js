@@ -2,7 +2,7 @@
 
 import {ask} from './api.js';
 import {Chart} from './chart.js';
-import {button, byId, element, placeholder} from './dom.js';
+import {button, byId, element, placeholder, toast} from './dom.js';
 import {drawAround, drawRing} from './drawing.js';
 import {listToggles} from './lists.js';
 import {numberLink} from './parts.js';
@@ -51,13 +51,13 @@ async function open(title, fill) {
   const refresh = button('Refresh', () => open(title, fill), {hidden: currentView().at !== null});
   const head = element('div', {className: 'head'}, element('h1', {}, title), parts.note, parts.actions, refresh);
   const panel = Object.assign(replace(head, parts.facts, parts.drawing, parts.caption, parts.below), parts);
-  await fill(panel).catch(problem => panel.drawing.replaceChildren(failure(problem)));
-}
-
-function failure(problem) {
-  const message = placeholder('problem', explain(problem));
-  if (problem.code === 'history_gone') message.append(element('a', {href: linkTo({at: null})}, 'Show it as it is now'));
-  return message;
+  await fill(panel).catch(problem => {
+    panel.drawing.replaceChildren(placeholder('problem', explain(problem)));
+    if (problem.code === 'history_gone' && panel === shown && currentView().at) {
+      toast('That moment is no longer kept, so this shows the same numbers as they are now.');
+      location.replace(linkTo({at: null}));
+    }
+  });
 }
 
 function fixWatermark(panel, watermark) {

@@ -56,9 +56,9 @@ export function toast(text, className = '') {
 export async function copyLink(link) {
   try {
     await navigator.clipboard.writeText(link);
-    toast('The link is copied.');
+    toast('The address is copied.');
   } catch {
     // Browsers keep the clipboard from pages that came over plain HTTP.
-    prompt('Copy this link', link);
+    prompt('Copy this address', link);
   }
 }

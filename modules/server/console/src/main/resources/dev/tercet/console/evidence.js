@@ -14,7 +14,8 @@ const STYLE = `
   h2 { margin-top: 28px; font-size: 16px; }
   table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums; }
   th, td { padding: 4px 12px 4px 0; border-bottom: 1px solid #dde3ec; text-align: left; vertical-align: top; }
-  td { white-space: pre-wrap; }
+  td { white-space: nowrap; }
+  td:last-child { white-space: pre-wrap; overflow-wrap: anywhere; }
   svg { width: 100%; margin-top: 16px; }
   .pair { stroke: #0d8578; stroke-opacity: var(--ink); }
   .pair.old { stroke: #6b778a; stroke-dasharray: 4 4; }
@@ -59,11 +60,11 @@ export function saveReport(alert) {
       element('table', {}, ...Object.entries(facts).map(([name, value]) =>
         element('tr', {}, element('th', {}, name), element('td', {}, value)))),
       drawAlert({formation, width: 760, height: 440}).node(),
-      element('p', {}, 'A line joins two numbers that have been in touch, in either direction. A dashed line is older than the ring.'),
+      element('p', {}, 'A link joins two numbers that have been in touch, in either direction. A dashed one is older than the ring.'),
       ...section('Notes and history', ['Time', 'By', 'What'], diary(alert).map(({stamp, author, text}) => [instant(stamp), author, text])),
-      ...section('Members', ['', 'Number', 'Contacts in the ring', 'First new contact in it'],
+      ...section('Members', ['', 'Number', 'Links in the ring', 'First new link'],
         formation.members.map(({place, number, ties, joined}) => [place, phone(number), whole(ties), joined ? instant(joined) : 'none'])),
-      ...section('Pairs', ['First in touch', 'Number', 'Number', 'Triangles by then'],
+      ...section('Links', ['First in touch', 'Number', 'Number', 'Triangles by then'],
         formation.edges.map(({a, b, stamp, triangles}) => [stamp ? instant(stamp) : EARLIER, phone(a), phone(b), whole(triangles)]))));
   download(`alert-${alert.id}.html`, 'text/html', `<!doctype html>\n<meta charset="utf-8">\n${page.outerHTML}\n`);
 }

@@ -72,10 +72,12 @@ function refresh() {
 }
 
 async function fetchFolder({state, onlyMine, byOwner}) {
+  const hours = byId('period').value;
+  const since = hours ? Math.round(now()) - hours * 3_600_000 : null;
   const alerts = [];
   let page;
   for (let i = 0; i < pages && (!page || page.next); i++) {
-    page = await get('/v1/alerts', {state, owner: onlyMine ? me() : null, limit: ROWS_A_PAGE, cursor: page?.next});
+    page = await get('/v1/alerts', {state, since, owner: onlyMine ? me() : null, limit: ROWS_A_PAGE, cursor: page?.next});
     alerts.push(...page.alerts);
   }
   return {...page, alerts: byOwner ? d3.sort(alerts, alert => alert.owner ?? '') : alerts};
@@ -111,7 +113,7 @@ function render() {
 
 function rows({alerts, next}) {
   const {byOwner, empty} = FOLDERS[folder];
-  if (alerts.length === 0) return [placeholder('empty', empty)];
+  if (alerts.length === 0) return [placeholder('empty', byId('period').value ? 'None of these formed in that time.' : empty)];
   const listed = !byOwner ? alerts.map(row) : d3.groups(alerts, alert => alert.owner).flatMap(([owner, own]) =>
     [element('h3', {}, owner ? person(owner) : 'Nobody', element('span', {className: 'quiet'}, plural(own.length, 'alert'))), ...own.map(row)]);
   return next ? [...listed, button('Show more', showMore, {className: 'more'})] : listed;
@@ -127,9 +129,11 @@ function row({id, members, score, formed, owner, watched}) {
   return element('a', {href: linkTo({alert: id}), className: 'row', ariaCurrent: id === panel?.id},
     element('span', {className: 'score', title: 'Score: higher is more surprising', style: `--heat: ${heat(score)}`}, whole(score)),
     element('strong', {}, `Ring of ${members.length}`, watched.length ? element('span', {className: 'badge watch'}, 'Watched') : ''),
-    element('time', {title: dateTime(formed)}, ageMs < 60_000 ? 'just now' : `${age(ageMs)} ago`),
+    element('time', {title: dateTime(formed)}, ageMs < 120_000 ? 'just now' : `${age(ageMs)} ago`),
     element('span', {className: 'numbers'}, `${phone(members[0])} and ${members.length - 1} more`),
     owner && !FOLDERS[folder].byOwner ? person(owner) : '');
 }
 
 const heat = d3.scaleLog([3, 150], [0, 1]).clamp(true);
+
+byId('period').onchange = refresh;

@@ -77,7 +77,7 @@ byId('sign-in').onsubmit = event => {
   start();
 };
 addEventListener('keydown', event => {
-  if (event.target.matches('input:not([type=range]), textarea') || event.ctrlKey || event.metaKey || event.altKey) return;
+  if (event.target.matches('input:not([type=range]), textarea, select') || event.ctrlKey || event.metaKey || event.altKey) return;
   const action = {'/': () => byId('number').select(), j: () => inbox.step(1), k: () => inbox.step(-1)}[event.key];
   if (action) {
     event.preventDefault();

@@ -8,6 +8,7 @@ import {lastDigits, phone} from './words.js';
 const WIDE_PX = 560;
 const MAX_LABELLED_MEMBERS = 32;
 const MAX_LABELLED_CONTACTS = 14;
+const LABEL_HEIGHT_PX = 12;
 const LAYOUT_STEPS = 120;
 
 export class Picture {
@@ -23,7 +24,7 @@ export class Picture {
   }
 
   static legend() {
-    const keys = {fresh: 'New pair', old: 'In touch before', shared: 'Shared contact'};
+    const keys = {fresh: 'New link', old: 'Older link', shared: 'Shared contact'};
     return element('ul', {className: 'legend'}, ...Object.entries(keys).map(([className, text]) => element('li', {className}, text)));
   }
 
@@ -71,13 +72,18 @@ export function drawAlert({formation, contacts = new Map(), width, height}) {
   const outsiders = placeOutsiders(members, contacts, reach, radius);
   const place = d3.index([...members, ...outsiders], each => each.number);
   const line = ({a, b}) => `M${place.get(a).x} ${place.get(a).y}L${place.get(b).x} ${place.get(b).y}`;
+  // A straight line to a shared contact could pass behind another member, and seem to come from there.
+  const arc = ({a, b}) => {
+    const [from, to] = [place.get(a), place.get(b)];
+    return `M${from.x} ${from.y}Q${(from.x + to.x) * 0.4 + from.x * 0.65} ${(from.y + to.y) * 0.4 + from.y * 0.65} ${to.x} ${to.y}`;
+  };
   const dotPx = Math.max(3, Math.min(13, (2.4 * radius) / members.length));
 
   const svg = d3.create('svg').attr('viewBox', [-width / 2, -height / 2, width, height]).attr('role', 'img')
     .attr('aria-label', `${formation.edges.length} pairs in touch among ${members.length} members`)
     .style('--ink', Math.min(0.8, Math.max(0.15, 3.6 / Math.sqrt(formation.edges.length))));
   svg.append('g').selectAll().data(outsiders.flatMap(({number, of}) => of.map(({number: a}) => ({a, b: number, shared: of.length > 1}))))
-    .join('path').attr('class', tie => (tie.shared ? 'tie shared' : 'tie')).attr('d', line);
+    .join('path').attr('class', tie => (tie.shared ? 'tie shared' : 'tie')).attr('d', tie => (tie.shared ? arc : line)(tie));
   svg.append('g').selectAll().data(formation.edges).join('path').attr('class', edge => (edge.stamp ? 'pair' : 'pair old')).attr('d', line);
 
   const addDots = (people, kind, px) => {
@@ -89,8 +95,9 @@ export function drawAlert({formation, contacts = new Map(), width, height}) {
       .attr('y', ({x, y}) => 4 + ((px + 9) * y) / Math.hypot(x, y));
     return dots;
   };
+  const labelled = withRoomForLabels(outsiders, wide ? 105 : 50);
   addDots(outsiders, 'contact', 5).classed('shared', ({of}) => of.length > 1)
-    .classed('unlabelled', ({of}) => outsiders.length > MAX_LABELLED_CONTACTS && of.length === 1);
+    .classed('unlabelled', outsider => !labelled.includes(outsider));
   addDots(members, 'member', dotPx).classed('expanded', ({number}) => contacts.has(number))
     .classed('unlabelled', members.length > MAX_LABELLED_MEMBERS || (contacts.size > 0 && dotPx >= 8))
     .filter(() => dotPx >= 8).append('text').attr('class', 'place').attr('y', 4).attr('text-anchor', 'middle').text(member => member.place);
@@ -117,4 +124,15 @@ function placeOutsiders(members, contacts, reach, radius) {
   d3.forceSimulation(outsiders).force('apart', d3.forceCollide(roomPx))
     .force('x', d3.forceX(({x}) => x)).force('y', d3.forceY(({y}) => y)).stop().tick(LAYOUT_STEPS);
   return outsiders;
+}
+
+/** Shared contacts come first. The others get a label if they are few, and it would cover no other. */
+function withRoomForLabels(outsiders, widthPx) {
+  const covers = (a, b) => a.x * b.x > 0 && Math.abs(a.x - b.x) < widthPx && Math.abs(a.y - b.y) < LABEL_HEIGHT_PX;
+  const labelled = [];
+  for (const outsider of d3.sort(outsiders, ({of}) => -of.length)) {
+    const wanted = outsider.of.length > 1 || outsiders.length <= MAX_LABELLED_CONTACTS;
+    if (wanted && !labelled.some(other => covers(outsider, other))) labelled.push(outsider);
+  }
+  return labelled;
 }

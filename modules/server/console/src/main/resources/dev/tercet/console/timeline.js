@@ -1,7 +1,7 @@
 // A slider over the time in which a ring formed, above bars that show when its pairs were first in touch.
 
 import {button, element} from './dom.js';
-import {clock, plural, whole} from './words.js';
+import {clock, plural} from './words.js';
 
 const STEPS = 100;
 const BARS = 50;
@@ -45,7 +45,7 @@ export class Timeline {
     const tallest = d3.max(heights.values());
     this.#bars.replaceChildren(...d3.range(BARS).map(bar =>
       element('i', {style: `--share: ${(heights.get(bar) ?? 0) / tallest || 0}`})));
-    this.#ends.replaceChildren(element('span', {}, clock(start)), element('span', {}, 'new pairs'), element('span', {}, clock(last)));
+    this.#ends.replaceChildren(element('span', {}, clock(start)), element('span', {}, 'new links'), element('span', {}, clock(last)));
     this.#move();
   }
 
@@ -72,7 +72,7 @@ export class Timeline {
     [...this.#bars.children].forEach((bar, i) => bar.classList.toggle('later', i >= (step * BARS) / STEPS));
     this.#readout.replaceChildren(
       element('strong', {}, `${clock(stamp)} UTC`),
-      element('span', {}, `${whole(pairs)} of ${plural(this.#formation.edges.length, 'pair')} · ${plural(triangles, 'triangle')}`));
+      element('span', {}, `${plural(pairs, 'link')} · ${plural(triangles, 'triangle')}`));
     this.#slider.ariaValueText = clock(stamp);
     this.#onMove({stamp, litSince: step === STEPS ? stamp : this.#stampAt(step - LIT_STEPS)});
   }

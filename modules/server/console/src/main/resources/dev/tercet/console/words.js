@@ -17,7 +17,8 @@ export function age(millis) {
   const seconds = Math.max(0, millis) / 1000;
   if (seconds < 10) return `${seconds.toFixed(1)} s`;
   if (seconds < 120) return `${Math.floor(seconds)} s`;
-  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${whole(seconds / 3600)} h`;
+  if (seconds < 7200) return `${Math.floor(seconds / 60)} min`;
+  return seconds < 172_800 ? `${Math.floor(seconds / 3600)} h` : `${Math.floor(seconds / 86_400)} days`;
 }
 
 export const STATES = {new: 'New', open: 'In progress', fraud: 'Fraud', benign: 'Benign'};
@@ -28,7 +29,7 @@ export function explain(problem) {
   switch (problem.code) {
     case 'overloaded': return 'The cluster is too busy to answer just now. No site is lost.';
     case 'site_unreachable': return 'This needs a site that is out of reach. Operations says which.';
-    case 'history_gone': return 'That moment is no longer kept. Alerts are, with their evidence.';
+    case 'history_gone': return 'This reaches further back than the graph remembers. Older rings are in the inbox.';
     case 'forbidden': return 'Your token does not allow this.';
     default: return `No answer: ${problem.message}.`;
   }

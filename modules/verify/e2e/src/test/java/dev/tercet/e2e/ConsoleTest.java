@@ -154,9 +154,9 @@ class ConsoleTest {
     }
 
     private void theRingIsSeenForming() {
-        browser.awaitText("#readout", "36 of 36 pairs · 84 triangles");
+        browser.awaitText("#readout", "36 links · 84 triangles");
         browser.type("#moment", Keys.ARROW_LEFT);
-        browser.awaitText("#readout", "10 of 36 pairs · 10 triangles");
+        browser.awaitText("#readout", "10 links · 10 triangles");
         browser.awaitCount("#picture .pair:not(.later)", CORE.edges());
         browser.awaitCount("#picture .member:not(.later)", CORE.size());
         browser.type("#moment", Keys.HOME);
@@ -208,6 +208,7 @@ class ConsoleTest {
         browser.click("#fraud");
         browser.awaitText("#notes", "kari: Marked as benign", "The shop is gone.", "kari: Marked as fraud");
         browser.awaitText("#alerts", "You have no alerts");
+        browser.type("#period", "Last hour");
         browser.click("#folders .fraud");
         browser.awaitText("#alerts .row", "Ring of 9", "kari");
     }
@@ -252,7 +253,7 @@ class ConsoleTest {
     }
 
     private void theRingIsCountedListedAndDrawn() {
-        browser.open(node + "/#page=explore&window=900");
+        browser.open(node + "/#page=explore&window=600");
         browser.awaitExactly("#triangles", "" + (RING.triangles() + 1));
         browser.awaitText("#rings", "and 8 more", "" + RING.triangles());
         browser.awaitCount("#surges tbody tr", RING.size() + 1);
@@ -286,7 +287,7 @@ class ConsoleTest {
         browser.awaitCount("#detail .faces path", RING.trianglesOfMember());
         browser.awaitCount("#surges tbody tr", RING.size() + 1);
         browser.click("#surges button");
-        String moments = "," + (Long.parseLong(at) - 900_000) + "," + at;
+        String moments = "," + (Long.parseLong(at) - 600_000) + "," + at;
         List<String> csv = browser.awaitDownload("surges-" + at + ".csv");
         assertThat(csv.getFirst()).isEqualTo("subscriber,closed,since,watermark");
         List<String> rows = new ArrayList<>(List.of(OUTSIDER + ",1" + moments));
