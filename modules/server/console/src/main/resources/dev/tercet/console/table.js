@@ -12,6 +12,8 @@ export class Table {
   constructor(section, columns) {
     this.#columns = columns;
     this.#body = section.querySelector('.rows');
+    // So that it can be scrolled from the keyboard.
+    this.#body.tabIndex = 0;
     this.#note = section.querySelector('.note');
     this.#export = section.querySelector('.head button');
     this.loading();

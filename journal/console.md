@@ -1,0 +1,48 @@
+# A console built round the inbox
+
+The first console showed the present: rings and surges of the last minutes, beside a map of the sites. It could not support a day's work.
+A ring that nobody was looking at was gone in 15 minutes, and a shared address died with it. Everybody saw the same rows, and nobody
+could tell who had which. Clicking a member replaced the drawing, the export had neither edges nor times, and on a phone a tap on a ring
+changed nothing in view. Alerts gave rings an identity, and [the console](../docs/analysts.md) now starts from them.
+
+## Decisions
+
+**Taking an alert is a compare-and-set.** Every change names the owner that the screen showed (`if_owner`), so the slower of two analysts is
+told who was first. If the last write won, both would believe for a while that the alert was theirs. A lock that expires would take an alert
+from somebody who had gone to lunch.
+
+**The inbox is polled every 3 s.** A stream of events would be quicker, but needs resuming across nodes, and a stale list does no harm once
+taking is safe. We tried 40 tokens on the five sites of `tercet demo`, each polling a list and an alert, and all going for the top
+alert until they had one. In 30 s, at a load average of 58 on 32 cores:
+
+| | Requests | Median | Slowest | Outcome |
+|---|--:|--:|--:|---|
+| List | 342 | 195 ms | 528 ms | All answered |
+| One alert | 342 | 194 ms | 366 ms | All answered |
+| Take | 183 | 356 ms | 1,866 ms | 19 alerts got one owner each, and 164 tries were told that they were late |
+
+Rings and surges, which cost far more, are now asked for only while Explore is open.
+
+**An alert's address holds only its id.** The picture and the replay come from the edges that are stored with it, and need nothing from the graph's short
+past. With every site's clock set 25 hours ahead, an alert opened whole at another site. A held view of Explore was gone by then, as it must be,
+so the console now shows the same numbers as they are, and says so.
+
+**Members sit on a circle, in the order in which they joined.** A force layout of a near-clique is a heap that moves whenever an edge is added. On a circle
+nothing moves during the replay, and stages show as arcs. The picture is drawn in pixels and not scaled, which is what keeps labels readable on a phone.
+
+**Evidence is one HTML file.** It holds the picture, notes and edges, needs no script, and any browser prints it. A PDF library would have been
+larger than the console. The file is not signed, so it proves no more than its sender's word.
+
+**The token may stay in the browser.** Otherwise every alert opened from a chat message asks for it again. Local storage can be read by any script of
+the page, so the page runs only its own (`Content-Security-Policy`), and builds everything from text nodes. An `HttpOnly` cookie
+would be safer against scripts, but every route would then need a defence against forged requests.
+
+## What went wrong
+
+- The note field took no typing: its handler for Ctrl+Enter returned `false` for every other key. Screenshots could not show that, and `ConsoleTest` did.
+- A refresh replaced the rows that had changed, which loses a click that it falls in the middle of. `update` in `dom.js` now changes them in place.
+- Straight lines to a shared contact passed behind other members, and seemed to come from them. They are now curves.
+
+## What is missing
+
+Looking up a number does not list the alerts that it is in, and there is no single sign-on. Only Chromium was tried, and phones only as a narrow window in it.
