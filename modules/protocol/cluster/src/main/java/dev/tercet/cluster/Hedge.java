@@ -25,7 +25,7 @@ import dev.tercet.model.Topology;
  * whenever those before it have failed, died or been slow. The first reply wins.
  */
 public final class Hedge {
-    public record Target(String node, Part part) {}
+    public record Target(String node, int site, Part part) {}
 
     /** @param slowMillis a replica that takes this much longer than the round trip is backed up by the next */
     public record Patience(long slowMillis, long timeoutMillis) {}
@@ -65,7 +65,7 @@ public final class Hedge {
                 if (!next.equals(targets.getFirst())) {
                     counters.increment(Counter.QUERY_FAILOVERS);
                 }
-                pending.put(next, crossSite.call(next.node, rpc, request.apply(next.part), patience.timeoutMillis));
+                pending.put(next, send(next, rpc, request.apply(next.part), patience.timeoutMillis));
                 waitMillis += roundTripMillis(next);
                 nextMillis = scheduler.monotonicMillis() + waitMillis - checkMillis + patience.slowMillis;
             }
@@ -84,6 +84,13 @@ public final class Hedge {
         throw explain(targets, failures, scheduler.monotonicMillis() - startMillis >= patience.timeoutMillis);
     }
 
+    private <Q, R> CompletableFuture<R> send(Target target, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
+        return state.record().topology().node(target.node).isPresent()
+                ? crossSite.call(target.node, rpc, request, timeoutMillis)
+                : CompletableFuture.failedFuture(
+                        new TercetException(ErrorCode.NOT_READY, target.node + " has left the cluster"));
+    }
+
     private boolean isAnyAlive(Set<Target> targets) {
         return targets.stream().anyMatch(target -> !peers.isSettled() || peers.isAlive(target.node));
     }
@@ -98,7 +105,7 @@ public final class Hedge {
 
     private long roundTripMillis(Target target) {
         Topology topology = state.record().topology();
-        int site = topology.siteOf(target.node);
+        int site = target.site;
         return Math.max((long) topology.roundTripMs(state.site(), site), links.roundTripMillis(state.site(), site));
     }
 
@@ -128,6 +135,6 @@ public final class Hedge {
 
     private String siteOf(Target target) {
         Topology topology = state.record().topology();
-        return "site " + topology.siteName(topology.siteOf(target.node));
+        return "site " + topology.siteName(target.site);
     }
 }

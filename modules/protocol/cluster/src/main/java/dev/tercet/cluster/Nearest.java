@@ -52,11 +52,13 @@ public final class Nearest {
 
     private Stream<Ranked> rank(Part part, List<String> nodes, List<String> reached) {
         Topology topology = state.record().topology();
-        return nodes.stream()
-                .map(node -> new Ranked(
-                        new Hedge.Target(node, part),
-                        reached.contains(node) ? 0 : peers.isAlive(node) ? 1 : 2,
-                        topology.roundTripMs(state.site(), topology.siteOf(node))));
+        return nodes.stream().map(node -> {
+            int site = topology.siteOf(node);
+            return new Ranked(
+                    new Hedge.Target(node, site, part),
+                    reached.contains(node) ? 0 : peers.isAlive(node) ? 1 : 2,
+                    topology.roundTripMs(state.site(), site));
+        });
     }
 
     private static List<Hedge.Target> sorted(Stream<Ranked> ranked) {

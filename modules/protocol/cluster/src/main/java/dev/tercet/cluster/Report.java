@@ -66,6 +66,7 @@ public record Report(
                 bytesSentBySite,
                 brokenSites,
                 slowSites,
-                siteSummary);
+                siteSummary,
+ version);
     }
 }

@@ -8,7 +8,7 @@ import java.util.function.IntFunction;
 import java.util.List;
 import java.util.stream.LongStream;
 import dev.tercet.model.Plan;
-import dev.tercet.tally.Shard;
+import dev.tercet.graph.Shard;
 
 /**
  * The excerpts that make one page of a part's edges. An edge is listed where its smaller end has the entry, by the duty

@@ -15,7 +15,7 @@ import dev.tercet.store.PartStore;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.QueryTuning;
 import dev.tercet.platform.Scheduler;
-import dev.tercet.tally.Shard;
+import dev.tercet.graph.Shard;
 import dev.tercet.model.TercetException;
 
 /**

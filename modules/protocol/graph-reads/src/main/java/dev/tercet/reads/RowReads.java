@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.Set;
-import dev.tercet.tally.Shard;
+import dev.tercet.graph.Shard;
 
 /** The excerpts that answer one {@link RowQuestion} at one part. */
 final class RowReads {

@@ -6,7 +6,6 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphClient;
 import java.util.List;
-import dev.tercet.graph.Page;
 import dev.tercet.model.Part;
 import dev.tercet.tally.TallyCalls;
 

@@ -101,6 +101,6 @@ final class TallyClient {
                 .flatMap(report -> report.tallies().stream())
                 .max(Comparator.comparingLong(TallyReport::applied))
                 .filter(tally -> tally.applied() >= epochs.lastRequired() - record.epochs(behindMillis))
-                .map(tally -> new Hedge.Target(state.self(), tally.part()));
+                .map(tally -> new Hedge.Target(state.self(), state.site(), tally.part()));
     }
 }
