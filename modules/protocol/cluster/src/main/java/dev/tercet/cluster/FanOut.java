@@ -1,15 +1,15 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.concurrent.CompletableFuture;
-import dev.tercet.model.ErrorCode;
-import java.util.function.Function;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.tercet.platform.Platform;
 import java.util.Set;
-import dev.tercet.model.TercetException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Collects the shares of an answer side by side. If any is missing, it fails. */
 public record FanOut(Platform platform) {

@@ -1,24 +1,24 @@
 package dev.tercet.cluster;
 
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
-import dev.tercet.model.ErrorCode;
-import java.util.function.Function;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
+import dev.tercet.platform.Scheduler;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import dev.tercet.model.Part;
-import dev.tercet.platform.Platform;
-import dev.tercet.platform.Rpc;
-import dev.tercet.platform.Scheduler;
 import java.util.Set;
-import dev.tercet.model.TercetException;
-import dev.tercet.model.Topology;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Sends hedged requests to replicas that would all give the same answer. The first is asked at once, and the next

@@ -1,11 +1,11 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.Part;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Platform;
 import java.util.Comparator;
 import java.util.List;
-import dev.tercet.model.Part;
-import dev.tercet.platform.Platform;
 import java.util.stream.Stream;
-import dev.tercet.model.Topology;
 
 /**
  * Puts a part's replicas in the order in which to ask them about an epoch: those that seem to have reached it, then the

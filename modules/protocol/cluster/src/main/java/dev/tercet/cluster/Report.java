@@ -67,6 +67,6 @@ public record Report(
                 brokenSites,
                 slowSites,
                 siteSummary,
- version);
+                version);
     }
 }

@@ -33,7 +33,7 @@ class GossipBytesTest {
                 8,
                 List.of(1),
                 new Report.SiteSummary(List.of("a-2"), List.of(0, 40)),
-"1.2");
+                "1.2");
         PackedReport packed = PackedReport.of(report, 6);
         assertThat(packed.unpack()).usingRecursiveComparison().isEqualTo(report);
         Progress progress = new Progress(1, 2, 4, true);

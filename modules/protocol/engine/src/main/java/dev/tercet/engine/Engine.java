@@ -1,7 +1,5 @@
 package dev.tercet.engine;
 
-import dev.tercet.reads.GraphReads;
-
 import dev.tercet.alerts.Alerting;
 import dev.tercet.alerts.Poster;
 import dev.tercet.api.Alerts;
@@ -20,6 +18,7 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.RetryingDisk;
 import dev.tercet.platform.Scrubber;
 import dev.tercet.query.Answerer;
+import dev.tercet.reads.GraphReads;
 import dev.tercet.store.Stores;
 import dev.tercet.tally.Tallies;
 import java.util.concurrent.CompletableFuture;

@@ -1,16 +1,16 @@
 package dev.tercet.reads;
 
-import java.util.Arrays;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.model.Homes;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
 import dev.tercet.model.Plan;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Finds the next contacts of some subscribers, as far as one duty is the one to count them. The duty holds other

@@ -1,18 +1,18 @@
 package dev.tercet.reads;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.Collectors;
 import dev.tercet.cluster.FanOut;
 import dev.tercet.graph.Grouping;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
-import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads subscribers' rows from the parts of one duty: each from its own part, and a hub's from all the others too. */
 final class DutyRows {
@@ -63,11 +63,10 @@ final class DutyRows {
         Map<Integer, List<Integer>> own = IntStream.range(0, numbers.length)
                 .boxed()
                 .collect(Collectors.groupingBy(i -> grouping.groupOf(numbers[i]), TreeMap::new, Collectors.toList()));
-        List<Integer> hubs = fanOut
-                .each(own.entrySet(), part -> ask(part.getKey(), question, part.getValue(), slices))
-                .stream()
-                .flatMap(List::stream)
-                .toList();
+        List<Integer> hubs =
+                fanOut.each(own.entrySet(), part -> ask(part.getKey(), question, part.getValue(), slices)).stream()
+                        .flatMap(List::stream)
+                        .toList();
         if (hubs.isEmpty()) {
             return slices.stream().map(List::getFirst).toList();
         }

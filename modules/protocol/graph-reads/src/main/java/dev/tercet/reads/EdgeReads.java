@@ -1,14 +1,14 @@
 package dev.tercet.reads;
 
-import java.util.ArrayList;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Grouping;
-import dev.tercet.model.Homes;
-import java.util.function.IntFunction;
-import java.util.List;
-import java.util.stream.LongStream;
-import dev.tercet.model.Plan;
 import dev.tercet.graph.Shard;
+import dev.tercet.model.Homes;
+import dev.tercet.model.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
 
 /**
  * The excerpts that make one page of a part's edges. An edge is listed where its smaller end has the entry, by the duty

@@ -1,10 +1,10 @@
 package dev.tercet.reads;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Rpc;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a duty's graph can be asked, exactly at an epoch. A node near the duty's replicas puts each answer together. */
 public final class GraphCalls {
@@ -54,7 +54,8 @@ public final class GraphCalls {
     public static final Rpc<ListEdges, EdgeList> EDGES = new Rpc<>("duty.edges", ListEdges.class, EdgeList.class);
     public static final Rpc<ListContacts, ContactLists> CONTACTS =
             new Rpc<>("duty.contacts", ListContacts.class, ContactLists.class);
-    public static final Rpc<ScanEdges, ScannedEdges> SCAN = new Rpc<>("graph.scan", ScanEdges.class, ScannedEdges.class);
+    public static final Rpc<ScanEdges, ScannedEdges> SCAN =
+            new Rpc<>("graph.scan", ScanEdges.class, ScannedEdges.class);
 
     private GraphCalls() {}
 }

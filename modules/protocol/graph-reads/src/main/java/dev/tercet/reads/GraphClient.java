@@ -2,15 +2,15 @@ package dev.tercet.reads;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
-import dev.tercet.graph.Grouping;
 import dev.tercet.cluster.Hedge;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Nearest;
+import dev.tercet.graph.Grouping;
+import dev.tercet.graph.Sharding;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
-import dev.tercet.platform.tuning.QueryTuning;
 import dev.tercet.platform.Rpc;
-import dev.tercet.graph.Sharding;
+import dev.tercet.platform.tuning.QueryTuning;
 
 /** Sends {@link GraphCalls} to the nearest replicas that have reached the epoch. */
 public final class GraphClient {

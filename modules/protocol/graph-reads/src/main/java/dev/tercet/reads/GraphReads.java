@@ -1,20 +1,20 @@
 package dev.tercet.reads;
 
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Membership;
+import dev.tercet.model.Homes;
+import dev.tercet.model.Part;
+import dev.tercet.model.Plan;
+import dev.tercet.platform.Network;
+import dev.tercet.platform.Platform;
+import dev.tercet.store.PartStore;
 import java.util.ArrayList;
 import java.util.Arrays;
-import dev.tercet.cluster.ClusterState;
-import java.util.function.Function;
 import java.util.HashMap;
-import dev.tercet.model.Homes;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import dev.tercet.cluster.Membership;
-import dev.tercet.platform.Network;
-import dev.tercet.model.Part;
-import dev.tercet.store.PartStore;
-import dev.tercet.model.Plan;
-import dev.tercet.platform.Platform;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Serves {@link GraphCalls} on one node: for a whole duty by asking its parts, and for a part from the replica here. */
 public final class GraphReads {

@@ -1,17 +1,17 @@
 package dev.tercet.reads;
 
-import java.util.ArrayList;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
 import dev.tercet.model.ErrorCode;
-import java.util.List;
-import java.util.Map;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Mutex;
-import dev.tercet.store.PartStore;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
-import dev.tercet.model.TercetException;
+import dev.tercet.store.PartStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * Shows one replica's logged changes to the {@link Visit}s that need them. A short way back is in memory, and is gone at

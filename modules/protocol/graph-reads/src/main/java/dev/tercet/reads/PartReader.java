@@ -1,22 +1,22 @@
 package dev.tercet.reads;
 
-import java.util.ArrayList;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.graph.Excerpt;
+import dev.tercet.graph.Shard;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
-import dev.tercet.model.ErrorCode;
-import dev.tercet.graph.Excerpt;
+import dev.tercet.platform.Mutex;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.QueryTuning;
+import dev.tercet.store.PartStore;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.List;
-import dev.tercet.platform.Mutex;
-import dev.tercet.model.Part;
-import dev.tercet.store.PartStore;
-import dev.tercet.platform.Platform;
-import dev.tercet.platform.tuning.QueryTuning;
-import dev.tercet.platform.Scheduler;
-import dev.tercet.graph.Shard;
-import dev.tercet.model.TercetException;
 
 /**
  * Reads one replica of a part at an epoch. It takes {@link Excerpt}s while the shards are locked, and moves them to the

@@ -1,9 +1,9 @@
 package dev.tercet.reads;
 
-import java.util.Arrays;
-import dev.tercet.graph.Excerpt;
-import java.util.HashMap;
 import com.fasterxml.jackson.annotation.JsonFormat;
+import dev.tercet.graph.Excerpt;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 

@@ -1,11 +1,11 @@
 package dev.tercet.reads;
 
+import dev.tercet.model.Part;
+import dev.tercet.platform.Rpc;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
-import dev.tercet.model.Part;
-import dev.tercet.platform.Rpc;
 
 /**
  * Asks for a stretch of each of some subscribers' rows, at an epoch.

@@ -1,18 +1,18 @@
 package dev.tercet.reads;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Grouping;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.function.Predicate;
-import java.util.Set;
 import dev.tercet.graph.Shard;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The excerpts that answer one {@link RowQuestion} at one part. */
 final class RowReads {
@@ -78,7 +78,6 @@ final class RowReads {
     }
 
     private Excerpt.Place placeOf(int index) {
-        return new Excerpt.Place(
-                grouping.sharding().key(question.numbers()[index]), question.afters()[index]);
+        return new Excerpt.Place(grouping.sharding().key(question.numbers()[index]), question.afters()[index]);
     }
 }

@@ -1,19 +1,18 @@
 package dev.tercet.reads;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.model.Homes;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.stream.LongStream;
 import dev.tercet.model.Plan;
 import dev.tercet.platform.Platform;
-import dev.tercet.platform.tuning.QueryTuning;
 import dev.tercet.platform.Scheduler;
-
+import dev.tercet.platform.tuning.QueryTuning;
 import dev.tercet.reads.GraphCalls.Corners;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Finds the next triangles of one subscriber that one duty owns. It takes the subscriber's neighbours in order, and
@@ -63,8 +62,8 @@ final class TriangleSearch {
 
     /** Finds all triangles from a place through a later one, which it returns. */
     private Corners step(Corners place, int count) {
-        Row own = rows.next(
-                ask.number(), place.high() == Excerpt.END ? place.low() : place.low() - 1, tuning.rowWindow);
+        Row own =
+                rows.next(ask.number(), place.high() == Excerpt.END ? place.low() : place.low() - 1, tuning.rowWindow);
         long[] lows = Arrays.copyOf(own.neighbours(), Math.min(count, own.neighbours().length));
         Corners end = endOf(lows.length < own.neighbours().length ? lows[lows.length - 1] : own.through());
         if (lows.length == 0) {
@@ -101,7 +100,9 @@ final class TriangleSearch {
         long[] both = {ask.number(), low};
         List<Row> windows = rows.next(both, new long[] {after, after}, tuning.entriesPerTurn);
         int sparser = windows.get(0).through() >= windows.get(1).through() ? 0 : 1;
-        add(low, Arrays.stream(rows.among(both[1 - sparser], windows.get(sparser).neighbours())));
+        add(
+                low,
+                Arrays.stream(rows.among(both[1 - sparser], windows.get(sparser).neighbours())));
         return new Corners(low, windows.get(sparser).through());
     }
 

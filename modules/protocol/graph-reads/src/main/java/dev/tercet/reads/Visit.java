@@ -2,9 +2,9 @@ package dev.tercet.reads;
 
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
-import java.util.stream.LongStream;
 import dev.tercet.store.PartStore;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** One {@link Excerpt}, on its way from the moment at which it was taken to the epoch that was asked about. */
 final class Visit {

@@ -1,30 +1,25 @@
 package dev.tercet.query;
 
-import dev.tercet.cluster.FanOut;
-import dev.tercet.reads.GraphClient;
-import java.util.TreeMap;
-
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.FanOut;
 import dev.tercet.cluster.Membership;
-import dev.tercet.cluster.Peers;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Layout;
 import dev.tercet.model.Numbers;
-import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.query.Watermarks.Mark;
+import dev.tercet.reads.GraphClient;
 import dev.tercet.tally.Counts;
 import dev.tercet.tally.Rank;
 import dev.tercet.tally.Retention;
 import dev.tercet.tally.TallyCalls.Epochs;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -111,7 +106,8 @@ public final class Answerer implements Answers {
         Gather.Result<List<Rank>> result = gather.at(
                 moment,
                 IntStream.range(0, state.record().layout().duties())
-                        .<Gather.Share<List<Rank>>>mapToObj(duty -> epochs -> duties.surges(duty, epochs, length, limit))
+                        .<Gather.Share<List<Rank>>>mapToObj(
+                                duty -> epochs -> duties.surges(duty, epochs, length, limit))
                         .toList());
         List<Surge> top = result.shares().stream()
                 .flatMap(List::stream)

@@ -1,20 +1,20 @@
 package dev.tercet.query;
 
-import java.util.ArrayList;
 import dev.tercet.cluster.ClusterState;
-import java.util.Comparator;
 import dev.tercet.cluster.FanOut;
-import dev.tercet.reads.GraphCalls;
-import dev.tercet.reads.GraphClient;
-import java.util.stream.IntStream;
-import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
 import dev.tercet.model.Plan;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
-import java.util.stream.Stream;
+import dev.tercet.reads.GraphCalls;
+import dev.tercet.reads.GraphClient;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Reads the contacts of many subscribers at one epoch. */
 public final class Contacts {

@@ -1,8 +1,7 @@
 package dev.tercet.query;
 
-import dev.tercet.reads.GraphCalls;
-
 import dev.tercet.api.Answers;
+import dev.tercet.reads.GraphCalls;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,23 +1,22 @@
 package dev.tercet.query;
 
-import java.util.Arrays;
 import dev.tercet.cluster.ClusterState;
-import java.util.stream.Collectors;
-import dev.tercet.tally.Counts;
 import dev.tercet.cluster.FanOut;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import dev.tercet.cluster.Membership;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
-import dev.tercet.tally.Rank;
 import dev.tercet.platform.Rpc;
-import java.util.stream.Stream;
+import dev.tercet.tally.Counts;
+import dev.tercet.tally.Rank;
 import dev.tercet.tally.TallyCalls;
-
 import dev.tercet.tally.TallyCalls.Epochs;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Asks several tallies of one duty at once. The question goes to a node that has one of them, which asks the rest within
@@ -60,7 +59,9 @@ final class DutyTallies {
 
     /** By epoch. */
     List<List<Rank>> surges(int duty, Epochs epochs, long length, int limit) {
-        Part any = new Part(duty, Math.floorMod(state.self().hashCode(), state.record().layout().parts()));
+        Part any = new Part(
+                duty,
+                Math.floorMod(state.self().hashCode(), state.record().layout().parts()));
         return tallies.rank(any, epochs, SURGES, new AskSurges(duty, epochs, length, limit))
                 .byEpoch();
     }
@@ -99,6 +100,8 @@ final class DutyTallies {
     }
 
     private Part tallyOf(long number) {
-        return state.record().layout().tallyOf(number, state.homes(), state.record().seed());
+        return state.record()
+                .layout()
+                .tallyOf(number, state.homes(), state.record().seed());
     }
 }

@@ -1,23 +1,15 @@
 package dev.tercet.query;
 
-import dev.tercet.cluster.FanOut;
-
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
-import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Layout;
-import dev.tercet.model.TercetException;
+import dev.tercet.cluster.FanOut;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.query.Watermarks.Mark;
 import dev.tercet.tally.TallyCalls.Epochs;
-import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 

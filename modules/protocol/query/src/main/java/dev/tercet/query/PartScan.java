@@ -1,13 +1,13 @@
 package dev.tercet.query;
 
-import java.util.Arrays;
-import java.util.function.BiFunction;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.model.Part;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphClient;
-import java.util.List;
-import dev.tercet.model.Part;
 import dev.tercet.tally.TallyCalls;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiFunction;
 
 /**
  * Exports one part after another: subscribers from its tally, and edges from its shards. Parts are fixed, and their

@@ -1,17 +1,17 @@
 package dev.tercet.query;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
-import java.util.concurrent.CompletableFuture;
 import dev.tercet.cluster.FanOut;
+import dev.tercet.platform.Platform;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphClient;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.tercet.api.Moment;
-import dev.tercet.platform.Platform;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Looks for rings among the subscribers who surged: the edges among the {@link Suspects} are searched for {@link DenseGroups}. */
 final class RingFinder {
@@ -68,10 +68,13 @@ final class RingFinder {
         List<Integer> duties =
                 IntStream.range(0, state.record().layout().duties()).boxed().toList();
         List<GraphCalls.Edge> edges = new FanOut(platform)
-                .each(duties, duty -> graphs.edges(new GraphCalls.ListEdges(duty, window.since, window.epoch, numbers)))
-                .stream()
-                .flatMap(list -> list.edges().stream())
-                .toList();
+                        .each(
+                                duties,
+                                duty -> graphs.edges(
+                                        new GraphCalls.ListEdges(duty, window.since, window.epoch, numbers)))
+                        .stream()
+                        .flatMap(list -> list.edges().stream())
+                        .toList();
         return platform.scheduler().offload(() -> new DenseGroups(numbers, contacts, edges).rings());
     }
 

@@ -1,22 +1,22 @@
 package dev.tercet.query;
 
-import dev.tercet.cluster.ClusterState;
-import java.util.Comparator;
-import dev.tercet.tally.Counts;
-import dev.tercet.cluster.FanOut;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.annotation.JsonFormat;
-import java.util.List;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.FanOut;
 import dev.tercet.cluster.Membership;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
-import dev.tercet.tally.Rank;
 import dev.tercet.platform.Rpc;
-import java.util.SortedMap;
-import java.util.stream.Stream;
+import dev.tercet.tally.Counts;
+import dev.tercet.tally.Rank;
 import dev.tercet.tally.TallyCalls;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Picks the subscribers among whom rings are looked for. Each tally supplies two lists: those who closed the most
@@ -47,8 +47,12 @@ final class Suspects {
         this.state = membership.state();
         this.tallies = tallies;
         this.fanOut = new FanOut(platform);
-        membership.network().serve(RPC, ask -> best(
-                fanOut.each(state.record().layout().partsOf(ask.duty), part -> candidatesOf(part, ask))));
+        membership
+                .network()
+                .serve(
+                        RPC,
+                        ask -> best(fanOut.each(
+                                state.record().layout().partsOf(ask.duty), part -> candidatesOf(part, ask))));
     }
 
     /** For the window of this many epochs, in the order of their numbers. */

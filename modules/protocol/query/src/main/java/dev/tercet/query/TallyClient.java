@@ -2,25 +2,24 @@ package dev.tercet.query;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
-import java.util.Comparator;
-import dev.tercet.tally.Counts;
 import dev.tercet.cluster.Hedge;
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Nearest;
-import java.util.Optional;
-import dev.tercet.model.Part;
 import dev.tercet.cluster.Peers;
-import dev.tercet.platform.Platform;
-import dev.tercet.platform.tuning.QueryTuning;
-import dev.tercet.tally.Rank;
-import dev.tercet.platform.Rpc;
-import java.util.stream.Stream;
-import dev.tercet.tally.TallyCalls;
 import dev.tercet.cluster.TallyReport;
-
+import dev.tercet.model.Part;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
+import dev.tercet.platform.tuning.QueryTuning;
+import dev.tercet.tally.Counts;
+import dev.tercet.tally.Rank;
+import dev.tercet.tally.TallyCalls;
 import dev.tercet.tally.TallyCalls.Epochs;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Sends one query to the nearest tally that has reached the epoch. Each reply has an item for each epoch, as
@@ -93,7 +92,8 @@ final class TallyClient {
 
     private Optional<Hedge.Target> ownTally(Epochs epochs) {
         ClusterRecord record = state.record();
-        long oldest = state.progress().watermark() - record.epochs(record.settings().historyS() * 1000L);
+        long oldest =
+                state.progress().watermark() - record.epochs(record.settings().historyS() * 1000L);
         if (epochs.ascending().getFirst() < oldest) {
             return Optional.empty();
         }

@@ -1,17 +1,16 @@
 package dev.tercet.query;
 
-import dev.tercet.cluster.FanOut;
-import dev.tercet.reads.GraphCalls;
-import dev.tercet.reads.GraphClient;
-
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.FanOut;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
+import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphCalls.Corners;
+import dev.tercet.reads.GraphClient;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -4,7 +4,6 @@ import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Progress;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Layout;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;

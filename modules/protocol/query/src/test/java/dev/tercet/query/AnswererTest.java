@@ -1,7 +1,5 @@
 package dev.tercet.query;
 
-import dev.tercet.reads.GraphCalls;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -10,6 +8,7 @@ import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.reads.GraphCalls;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;

@@ -1,10 +1,9 @@
 package dev.tercet.query;
 
-import dev.tercet.reads.GraphCalls;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Answers;
+import dev.tercet.reads.GraphCalls;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

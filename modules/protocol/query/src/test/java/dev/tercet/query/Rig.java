@@ -1,7 +1,5 @@
 package dev.tercet.query;
 
-import dev.tercet.reads.GraphCalls;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Answers;
@@ -29,6 +27,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.reads.GraphCalls;
 import dev.tercet.tally.Tallies;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,9 @@
 package dev.tercet.tally;
 
-import dev.tercet.platform.Mutex;
-
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
+import dev.tercet.platform.Mutex;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;

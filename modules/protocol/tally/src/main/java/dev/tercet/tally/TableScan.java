@@ -1,8 +1,8 @@
 package dev.tercet.tally;
 
+import dev.tercet.platform.Scheduler;
 import java.util.Arrays;
 import java.util.stream.LongStream;
-import dev.tercet.platform.Scheduler;
 
 /**
  * Pages through all of a tally's subscribers at an epoch, by shard and id. An id's counts are zero whenever it changes
@@ -72,7 +72,9 @@ final class TableScan {
         Shard shard = store.table().shard(copy.shard);
         for (int i = 0; i < copy.contacts.length; i++) {
             if (copy.contacts[i] > 0) {
-                rows.add(shard.owner(copy.firstId + i, epoch)).add(copy.triangles[i]).add(copy.contacts[i]);
+                rows.add(shard.owner(copy.firstId + i, epoch))
+                        .add(copy.triangles[i])
+                        .add(copy.contacts[i]);
             }
         }
     }
