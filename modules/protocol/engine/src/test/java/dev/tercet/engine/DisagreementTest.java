@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.api.Operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,22 +30,22 @@ class DisagreementTest {
     /** The files come from a second run of the same cluster, which was sent more edges. That spoils the totals. */
     @Test
     void aWrongGraphGivesNoWrongAnswer() {
-        assertNoWrongAnswerUntilARecount(() -> {
+        assertNoWrongAnswerUntilItIsReplaced(() -> {
             try (Cluster other = new Cluster().startAll()) {
                 other.grow(55);
                 other.world.runFor(world.elapsedMillis() - other.world.elapsedMillis() - 2_000);
-                forge(other.world.machine(victim.name()), "slices/");
+                forge(other.world.machine(victim.name()), "graphs/");
             }
         });
     }
 
-    /** Another site's tally has the right totals, but other subscribers' counts. */
+    /** Another site's tallies have the right totals, but other subscribers' counts. */
     @Test
     void aWrongTallyGivesNoWrongAnswer() {
-        assertNoWrongAnswerUntilARecount(() -> forge(world.machine("d-1"), "tallies/"));
+        assertNoWrongAnswerUntilItIsReplaced(() -> forge(world.machine("d-1"), "tallies/"));
     }
 
-    private void assertNoWrongAnswerUntilARecount(Runnable forgery) {
+    private void assertNoWrongAnswerUntilItIsReplaced(Runnable forgery) {
         cluster.grow(40);
         world.runFor(60_000);
         Moment past = Moment.asOf(cluster.lastStamp());
@@ -68,7 +69,8 @@ class DisagreementTest {
         assertDisputed();
 
         cluster.start(victim);
-        cluster.operate(operations -> operations.replan(null));
+        world.runFor(10_000);
+        cluster.operate(Operations::endDispute);
         cluster.awaitWhole();
         cluster.grow(5);
         cluster.assertExact();
@@ -81,7 +83,7 @@ class DisagreementTest {
         assertThat(status.state()).isEqualTo(Status.State.FROZEN);
         assertThat(status.heldBackBy())
                 .anyMatch(
-                        cause -> cause.kind().equals("alarm") && cause.remedy().contains("tercet replan"));
+                        cause -> cause.kind().equals("alarm") && cause.remedy().contains("tercet end-dispute"));
         assertThat(cluster.answersExactlyIfAtAll("c-1", Moment.LATEST)).isFalse();
     }
 

@@ -1,5 +1,7 @@
 package dev.tercet.simulation;
 
+import dev.tercet.model.Json;
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.api.Operations;
 import dev.tercet.engine.Engine;
 import dev.tercet.fakes.Machine;
@@ -156,6 +158,11 @@ final class Cluster {
 
     boolean isLeaving(Machine machine) {
         return topology.node(machine.name()).isEmpty();
+    }
+
+    boolean hasLetGo(Machine machine) {
+        return isLeaving(machine)
+                && Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class).topology().node(machine.name()).isEmpty();
     }
 
     boolean hasUnorderedChanges() {

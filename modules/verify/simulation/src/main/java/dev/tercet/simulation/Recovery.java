@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.model.ErrorCode;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import java.util.Optional;
@@ -41,6 +42,12 @@ final class Recovery {
         for (Machine machine : cluster.liveMachines()) {
             Cluster.Reply<Status> reply =
                     cluster.ask(machine, engine -> engine.operations().status());
+            if (reply.error() == ErrorCode.NOT_READY && cluster.hasLetGo(machine)) {
+                // It started after it was removed, and so takes itself for a new node. The operator switches it off.
+                cluster.giveUp(machine);
+                machine.kill();
+                continue;
+            }
             if (!reply.isOk()) {
                 return Optional.of(machine.name() + " gives no status: " + reply.detail());
             }
