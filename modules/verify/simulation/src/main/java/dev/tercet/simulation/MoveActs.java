@@ -72,15 +72,15 @@ final class MoveActs {
 
     /** Nothing is destroyed, so these faults may strike at every site. */
     void faultsInMidWrite() {
+        if (!cluster.oneIn(3)) {
+            changes.orderAny();
+        }
         int rarity = cluster.pick(List.of(1, 3, 10));
         cluster.world.onOpen((machine, path) -> {
             if (StoredFiles.isDraft(path) && cluster.oneIn(rarity)) {
                 announce(ambush(machine) + " as it opens " + path);
             }
         });
-        if (!cluster.oneIn(3)) {
-            changes.orderAny();
-        }
         for (long end = cluster.now() + MID_WRITE_MILLIS; cluster.now() < end; cluster.heal()) {
             cluster.sleep(2_000 + cluster.random.nextLong(5_000));
         }
