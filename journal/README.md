@@ -46,6 +46,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 ## Bugs
 
+- [A follower stopped copying credits, and never caught up](bugs/follower-without-credits.md)
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
 - [An empty replica passed for a verified copy](bugs/empty-replica-verified.md)
 - [A node with a full disk told analysts that they were asking too much](bugs/audit-log-on-a-full-disk.md)
@@ -98,6 +99,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A swapped disk gave wrong answers, and the alarm did not stop them](bugs/swapped-disk.md)
 - [Two limits that a tally would have reached with age](bugs/tally-limits.md)
 - ["Token nils is revoked", and it still worked](bugs/tokens-that-could-not-be-revoked.md)
+- [A crash during its very first write kept a new node out for good](bugs/torn-identity.md)
 - [After a cold start, two sites believed the wrong one of their two clocks](bugs/two-clocks-after-a-cold-start.md)
 - [Local clusters that started together could choose the same ports](bugs/two-clusters-one-block.md)
 - [Files and Kafka counted the wrong person](bugs/two-parsers.md)

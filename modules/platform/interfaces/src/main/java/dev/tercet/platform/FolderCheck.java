@@ -6,6 +6,9 @@ import java.util.Optional;
 
 /** Reads the label of every file before a node uses its data folder. It changes nothing. */
 public final class FolderCheck {
+    /** The file that gives a folder its first label. It holds no data, so a crash may tear it anywhere. */
+    public static final String IDENTITY = "identity";
+
     private static final String ADVICE = ". Nothing was changed. Start the node on its own data folder or an empty one";
 
     private FolderCheck() {}
@@ -31,7 +34,7 @@ public final class FolderCheck {
                     Owner expected = owner.orElse(new Owner(label.get().owner().cluster(), node));
                     objection(path, label.get(), expected).ifPresent(FolderCheck::refuse);
                     owner = Optional.of(expected);
-                } else if (isLongerThanALabel(file, path, node)) {
+                } else if (!path.equals(IDENTITY) && isLongerThanALabel(file, path, node)) {
                     unlabelledData = Optional.of(path);
                 }
             }

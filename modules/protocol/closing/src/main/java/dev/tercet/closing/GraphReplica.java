@@ -130,6 +130,8 @@ final class GraphReplica implements HostedParts.Replica {
         scope.spawn("follow credits of " + folder, () -> {
             try {
                 new CreditFollower(node, part, scope, credits).run(goOn);
+                // The role may have changed back before the store has looked. Both end together all the same.
+                failed.complete(null);
             } catch (TercetException e) {
                 failed.completeExceptionally(e);
             }

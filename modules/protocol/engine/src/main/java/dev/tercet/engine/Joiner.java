@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 /** Finds the cluster's record, or founds the cluster, and makes sure that this node's disk belongs to it. */
 final class Joiner {
     private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
-    private static final String IDENTITY = "identity";
 
     /** @param platform with a disk that labels its files for this node */
     record Joined(Platform platform, Membership membership) {}
@@ -133,7 +132,7 @@ final class Joiner {
 
     /** Gives the folder a label even if the node never stores anything else. */
     private static void claim(Disk disk) {
-        try (Disk.File file = disk.open(IDENTITY)) {
+        try (Disk.File file = disk.open(FolderCheck.IDENTITY)) {
             if (file.size() == 0) {
                 byte[] text = "Every file in this folder starts with such a label.\n".getBytes(StandardCharsets.UTF_8);
                 file.append(text, 0, text.length);

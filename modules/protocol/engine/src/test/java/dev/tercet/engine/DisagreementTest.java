@@ -1,10 +1,10 @@
 package dev.tercet.engine;
 
-import dev.tercet.api.Operations;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Moment;
+import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;

@@ -70,6 +70,18 @@ class WrongDiskTest {
     }
 
     @Test
+    void aFolderWithNothingButATornIdentityCountsAsEmpty() {
+        int length = disk.read("identity").length;
+        victim.wipe();
+        disk.write("identity", new byte[length]);
+
+        cluster.start(victim);
+
+        world.runFor(5_000);
+        cluster.awaitWhole();
+    }
+
+    @Test
     void filesThatHaveChangedPlacesAreSetAsideAndRebuilt() {
         victim.kill();
         List<String> paths = disk.files();
