@@ -42,6 +42,15 @@ class LabelledDiskTest {
     }
 
     @Test
+    void theContentOfAFileOfBlocksStartsAtABlock() {
+        write(disk, "graphs/0-0/shards/3-7", "some data");
+        byte[] stored = raw.read("graphs/0-0/shards/3-7");
+        assertThat(new String(stored, UTF_8)).matches("(tercet [ -~]+\n){2}\0+some data");
+        assertThat(stored).hasSize(Disk.BLOCK_BYTES + "some data".length());
+        assertThat(read("graphs/0-0/shards/3-7")).isEqualTo("some data");
+    }
+
+    @Test
     void noDamagedByteOfALabelCostsTheFileOrChangesItsOwner() {
         write(disk, "parts/0/log", "some data");
         byte[] intact = raw.read("parts/0/log");

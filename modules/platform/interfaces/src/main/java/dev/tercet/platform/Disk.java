@@ -1,5 +1,7 @@
 package dev.tercet.platform;
 
+import java.lang.foreign.MemorySegment;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -11,6 +13,11 @@ import java.util.List;
  * sees, because it is given a {@link LabelledDisk} on top of a {@link RetryingDisk}.
  */
 public interface Disk {
+    int BLOCK_BYTES = 4096;
+
+    /** The offset, and the address and size of the native memory, are multiples of {@link #BLOCK_BYTES}. */
+    record Block(File file, long offset, MemorySegment into) {}
+
     /** A power cut may lose or tear whatever was appended after the last {@link #sync}. */
     interface File extends AutoCloseable {
         long size();
@@ -48,6 +55,19 @@ public interface Disk {
     void delete(String path);
 
     long freeBytes();
+
+    /**
+     * Tries to read many blocks at once, past the operating system's cache, and returns the places in the list of those
+     * that it has read. It never fails. The caller gets the others from {@link File#read}, so errors have one path.
+     */
+    default BitSet tryRead(List<Block> blocks) {
+        return new BitSet();
+    }
+
+    /** Only such files are laid out and opened for {@link #tryRead}, since that costs a block and a descriptor. */
+    static boolean holdsBlocks(String path) {
+        return path.contains("/shards/");
+    }
 
     /** The whole of a small file; nothing if it did not exist. */
     default byte[] readAll(String path) {

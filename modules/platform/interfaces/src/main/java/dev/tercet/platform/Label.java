@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tercet.model.Build;
 import dev.tercet.model.Crc;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.MatchResult;
@@ -11,7 +12,8 @@ import java.util.regex.Pattern;
 
 /**
  * The start of every file. It is a line of text, so that {@code head -1} tells an operator what a file is. The line is
- * stored twice, so that a damaged byte does not cost the whole file.
+ * stored twice, so that a damaged byte does not cost the whole file. In a file that {@link Disk#holdsBlocks}, zeros fill
+ * the rest of the first block.
  *
  * <pre>
  * tercet FORMAT CLUSTER NODE PATH CRC-32C
@@ -45,7 +47,8 @@ record Label(int format, Owner owner, String path) {
     byte[] encode() {
         String text = "tercet " + format + " " + HexFormat.of().toHexDigits(owner.cluster()) + " " + owner.node() + " "
                 + path;
-        return (text + " " + checksum(text) + "\n").repeat(2).getBytes(ISO_8859_1);
+        byte[] lines = (text + " " + checksum(text) + "\n").repeat(2).getBytes(ISO_8859_1);
+        return Disk.holdsBlocks(path) ? Arrays.copyOf(lines, Disk.BLOCK_BYTES) : lines;
     }
 
     private static Label parse(MatchResult line) {

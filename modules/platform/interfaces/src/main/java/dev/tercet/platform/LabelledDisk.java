@@ -2,6 +2,7 @@ package dev.tercet.platform;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -82,6 +83,15 @@ public final class LabelledDisk implements Disk {
     @Override
     public long freeBytes() {
         return disk.freeBytes();
+    }
+
+    @Override
+    public BitSet tryRead(List<Block> blocks) {
+        return disk.tryRead(blocks.stream()
+                .map(block -> block.file() instanceof LabelledFile labelled
+                        ? new Block(labelled.file, labelled.label.length + block.offset(), block.into())
+                        : block)
+                .toList());
     }
 
     /** A file that holds nothing beyond a label belongs anywhere, since the next append writes the label anew. */

@@ -2,6 +2,7 @@ package dev.tercet.platform;
 
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.tuning.DiskTuning;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -67,6 +68,15 @@ public final class RetryingDisk implements Disk {
     @Override
     public long freeBytes() {
         return get(disk::freeBytes);
+    }
+
+    @Override
+    public BitSet tryRead(List<Block> blocks) {
+        return disk.tryRead(blocks.stream()
+                .map(block -> block.file() instanceof RetryingFile retrying
+                        ? new Block(retrying.file, block.offset(), block.into())
+                        : block)
+                .toList());
     }
 
     private void run(Runnable call) {

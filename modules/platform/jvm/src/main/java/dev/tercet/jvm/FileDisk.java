@@ -16,6 +16,7 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -59,7 +60,7 @@ public final class FileDisk implements Disk {
         return attempt(path, () -> {
             try {
                 createFolder(parent(path));
-                return new OpenFile(path);
+                return new OpenFile(path, Disk.holdsBlocks(name) && Rings.ARE_ALLOWED);
             } catch (IOException e) {
                 throw Files.notExists(path) ? failedWrite(path, e) : failed(path, e);
             }
@@ -149,6 +150,11 @@ public final class FileDisk implements Disk {
             throw DiskError.failed(root + ": the file system does not report its size");
         }
         return free;
+    }
+
+    @Override
+    public BitSet tryRead(List<Block> blocks) {
+        return Rings.read(blocks, file -> file instanceof OpenFile open ? open.direct : Rings.NO_DESCRIPTOR);
     }
 
     private Path resolve(String name) {
@@ -272,10 +278,13 @@ public final class FileDisk implements Disk {
         private final Object syncing = new Object();
         private volatile boolean nameIsDurable;
         private volatile boolean closed;
+        /** Opened at once, because the file may be renamed or deleted before its first use. */
+        private volatile int direct;
 
-        OpenFile(Path path) throws IOException {
+        OpenFile(Path path, boolean readsDirectly) throws IOException {
             this.path = path;
             this.file = new RandomAccessFile(path.toFile(), "rw");
+            this.direct = readsDirectly ? Linux.openDirect(path) : Rings.NO_DESCRIPTOR;
         }
 
         @Override
@@ -340,6 +349,11 @@ public final class FileDisk implements Disk {
         @Override
         public synchronized void close() {
             closed = true;
+            int descriptor = direct;
+            direct = Rings.NO_DESCRIPTOR;
+            if (descriptor != Rings.NO_DESCRIPTOR) {
+                Linux.close(descriptor);
+            }
             change(path, file::close);
         }
 

@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.fakes.Machine;
 import dev.tercet.model.Part;
+import dev.tercet.platform.Disk;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -56,7 +57,8 @@ record PermanentRecord(Machine machine, Part part, Kind kind) {
     /** @param where from 0, the start of the main file, to 1, its end */
     void flipBit(double where) {
         String path = mainFile();
-        machine.disk().flipBit(path, (int) (where * machine.disk().read(path).length));
+        int padded = Disk.holdsBlocks(path) ? Disk.BLOCK_BYTES : 0;
+        machine.disk().flipBit(path, padded + (int) (where * (machine.disk().read(path).length - padded)));
     }
 
     /** Wide enough damage hits the same edges at every replica, although their files differ. */

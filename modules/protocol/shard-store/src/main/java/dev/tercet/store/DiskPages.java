@@ -5,11 +5,13 @@ import dev.tercet.platform.Disk;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /** A replica's open shard files, by handle. Thread-safe; its calls block, so they belong in an offload. */
 final class DiskPages implements PageReader, AutoCloseable {
@@ -48,9 +50,32 @@ final class DiskPages implements PageReader, AutoCloseable {
         return present == length ? bytes : Arrays.copyOf(bytes, length);
     }
 
-    /** Reads each run of consecutive pages with one call. */
+    /** Scattered pages are read all at once where the disk can do that. The rest take the path that handles errors. */
     @Override
     public void read(List<Read> batch) {
+        if (batch.isEmpty() || isOneRun(batch)) {
+            readRuns(batch);
+            return;
+        }
+        BitSet done = disk.tryRead(batch.stream()
+                .map(read -> new Disk.Block(file(read.file()), (long) read.page() * PAGE_BYTES, read.into()))
+                .toList());
+        readRuns(IntStream.range(0, batch.size())
+                .filter(i -> !done.get(i))
+                .mapToObj(batch::get)
+                .toList());
+    }
+
+    private static boolean isOneRun(List<Read> batch) {
+        Read first = batch.getFirst();
+        return batch.size() > 1
+                && IntStream.range(0, batch.size())
+                        .allMatch(i -> batch.get(i).file() == first.file()
+                                && batch.get(i).page() == first.page() + i);
+    }
+
+    /** Reads each run of consecutive pages with one call. */
+    private void readRuns(List<Read> batch) {
         for (int from = 0, to; from < batch.size(); from = to) {
             Read first = batch.get(from);
             to = from + 1;

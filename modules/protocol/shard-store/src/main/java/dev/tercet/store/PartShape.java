@@ -6,6 +6,7 @@ import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Part;
+import dev.tercet.platform.tuning.StoreTuning;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,13 +17,13 @@ import java.util.stream.IntStream;
  * @param origin the epoch after which the cluster's history begins
  */
 record PartShape(Part part, Grouping grouping, long classes, long origin) {
-    static PartShape of(ClusterRecord record, Part part) {
+    static PartShape of(ClusterRecord record, Part part, StoreTuning tuning) {
         int parts = record.layout().parts();
         Sharding sharding =
                 new Sharding(record.seed(), parts * record.settings().shardsPerPart());
         return new PartShape(
                 part,
-                Grouping.ofParts(sharding, parts),
+                new Grouping(sharding, parts, tuning.longRow, tuning.hubRow, tuning.roundBytes),
                 record.layout().plan().counted(part.duty()),
                 record.firstEpoch());
     }

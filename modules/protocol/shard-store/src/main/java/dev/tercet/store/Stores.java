@@ -56,7 +56,7 @@ public final class Stores {
 
     /** Does not wait. */
     public PartStore create(Part part, Scope scope, String folder) {
-        PartStore store = new PartStore(this, PartShape.of(membership.state().record(), part), scope, folder);
+        PartStore store = new PartStore(this, PartShape.of(membership.state().record(), part, tuning), scope, folder);
         stores.values().removeIf(PartStore::isClosed);
         stores.put(part, store);
         return store;

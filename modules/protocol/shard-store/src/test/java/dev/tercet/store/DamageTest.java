@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Damaged, lost and wrong files. */
 class DamageTest {
     private static final int PAGE = 4_096;
-    /** Further into a file than its label reaches. */
+    /** Further into a file than its label reaches. A shard file's label is padded to a page. */
     private static final int PAST_LABEL = 500;
 
     @Test
@@ -24,7 +24,7 @@ class DamageTest {
         try (Rig rig = quietAfter(100_000)) {
             String file = rig.shardFiles("a-1").getFirst();
             for (int i = 0; i < 3; i++) {
-                rig.machine(Rig.REPLICAS.get(i)).disk().flipBitBehindCache(file, PAST_LABEL + i * PAGE);
+                rig.machine(Rig.REPLICAS.get(i)).disk().flipBitBehindCache(file, PAST_LABEL + (1 + i) * PAGE);
             }
             rig.await(
                     "each has found and mended its page",
@@ -39,7 +39,7 @@ class DamageTest {
         try (Rig rig = quietAfter(60_000)) {
             String file = rig.shardFiles("a-1").getFirst();
             rig.machine("a-1").isolate();
-            rig.machine("a-1").disk().flipBit(file, PAST_LABEL);
+            rig.machine("a-1").disk().flipBit(file, PAST_LABEL + PAGE);
             byte[] damaged = rig.machine("a-1").disk().read(file);
             rig.await("the scrubber finds it", () -> !rig.isVerified("a-1"));
             rig.world.runFor(60_000);
@@ -190,13 +190,12 @@ class DamageTest {
     }
 
     private static byte[] content(byte[] file) {
-        return Arrays.copyOfRange(file, file.length % PAGE, file.length);
+        return Arrays.copyOfRange(file, PAGE, file.length);
     }
 
     private static byte[] withLabelOf(byte[] file, byte[] content) {
-        int labelBytes = file.length % PAGE;
-        byte[] joined = Arrays.copyOf(file, labelBytes + content.length);
-        System.arraycopy(content, 0, joined, labelBytes, content.length);
+        byte[] joined = Arrays.copyOf(file, PAGE + content.length);
+        System.arraycopy(content, 0, joined, PAGE, content.length);
         return joined;
     }
 }

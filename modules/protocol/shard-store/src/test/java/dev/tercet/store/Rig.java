@@ -111,7 +111,7 @@ final class Rig implements AutoCloseable {
     }
 
     PartShape shape() {
-        return PartShape.of(record, PART);
+        return PartShape.of(record, PART, tuning.store());
     }
 
     PartStore store(String name) {

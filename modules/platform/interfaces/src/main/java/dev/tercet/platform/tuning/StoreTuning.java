@@ -83,6 +83,15 @@ public final class StoreTuning extends DerivedSection {
     /** A replica remembers its checksum at this many epochs, for replicas that are behind it. */
     public final int rememberedChecksums = 600;
 
+    /** A longer row is not shipped unasked. Up to about a page, shipping costs less than reading it again later. */
+    public final int longRow = shrink(1_024, 6);
+
+    /** A longer row is sliced over all parts. Shipping a shorter one takes well under a millisecond. */
+    public final int hubRow = shrink(1 << 16, 24);
+
+    /** How much one part ships in a round, which bounds its heap: the rows of about 10,000 new edges at degree 200. */
+    public final int roundBytes = shrink(8 << 20, 2_000);
+
     StoreTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder("a larger shard waits for more changes", leastRewriteEntries, replayEntries);

@@ -1,0 +1,56 @@
+package dev.tercet.jvm;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.tercet.platform.Disk;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BlockReadTest {
+    private static final int BLOCK = Disk.BLOCK_BYTES;
+    private static final int BLOCKS = 50;
+
+    @Test
+    void aBatchReadsWhatWasAppendedAndLeavesOutWhatItCannotRead(@TempDir Path folder) {
+        assumeTrue(Rings.ARE_ALLOWED, "this system does not allow io_uring");
+        Disk disk = new FileDisk(folder);
+        Random random = new Random(1);
+        byte[] content = new byte[BLOCKS * BLOCK];
+        random.nextBytes(content);
+        try (Disk.File file = disk.open("graph/shards/1.new");
+                Disk.File plain = disk.open("graph/log");
+                Arena arena = Arena.ofConfined()) {
+            int direct = Linux.openDirect(folder.resolve("graph/log"));
+            assumeTrue(direct >= 0, "this file system has no direct reads");
+            Linux.close(direct);
+            file.append(content, 0, content.length);
+            plain.append(content, 0, content.length);
+            disk.rename("graph/shards/1.new", "graph/shards/1");
+            // More than a ring holds, and often enough for its queues to wrap round.
+            List<Disk.Block> blocks = new ArrayList<>();
+            for (int i = 0; i < 3 * Ring.DEPTH + 7; i++) {
+                long offset = (long) BLOCK * random.nextInt(BLOCKS + 2);
+                blocks.add(new Disk.Block(i % 10 == 0 ? plain : file, offset, arena.allocate(BLOCK, BLOCK)));
+            }
+            BitSet done = disk.tryRead(blocks);
+            for (int i = 0; i < blocks.size(); i++) {
+                Disk.Block block = blocks.get(i);
+                assertThat(done.get(i)).isEqualTo(i % 10 != 0 && block.offset() < content.length);
+                if (done.get(i)) {
+                    MemorySegment expected = MemorySegment.ofArray(content).asSlice(block.offset(), BLOCK);
+                    assertThat(block.into().toArray(ValueLayout.JAVA_BYTE))
+                            .isEqualTo(expected.toArray(ValueLayout.JAVA_BYTE));
+                }
+            }
+        }
+    }
+}
