@@ -53,7 +53,7 @@ public record Status(
     }
 
     /**
-     * @param part such as oslo/1; or "lanes", for all else that a node that is leaving has to hand over
+     * @param part such as oslo/1; or {@link #LANES}, for all else that a node that is leaving has to hand over
      * @param from the node whose replica the new one replaces, or null if it replaces none
      * @param to the node that gets a new replica, or null if nothing is left to copy
      * @param started false while it waits for its turn
@@ -66,7 +66,9 @@ public record Status(
             boolean started,
             long bytes,
             long bytesLeft,
-            @Nullable Long secondsLeft) {}
+            @Nullable Long secondsLeft) {
+        public static final String LANES = "lanes";
+    }
 
     public record Site(String name, boolean reachable, boolean retired, long sealed, long counted) {}
 

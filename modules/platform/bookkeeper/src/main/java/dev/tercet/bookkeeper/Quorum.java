@@ -43,7 +43,7 @@ final class Quorum implements AutoCloseable {
     private record Call<T>(
             Function<Session, CompletableFuture<T>> request, boolean repeatable, CompletableFuture<T> result) {}
 
-    private final List<InetSocketAddress> voters;
+    private volatile List<InetSocketAddress> voters;
     private final Optional<Password> password;
     private final Session[] sessions;
     private final long[] redialTick;
@@ -68,6 +68,11 @@ final class Quorum implements AutoCloseable {
                 .map(server -> HostAndPort.fromString(server.strip()).withDefaultPort(2181))
                 .map(server -> InetSocketAddress.createUnresolved(server.getHost(), server.getPort()))
                 .toList();
+    }
+
+    /** For the next time that each voter is dialled. There must be as many as before. */
+    void readdress(List<InetSocketAddress> nearestFirst) {
+        voters = nearestFirst;
     }
 
     /** For a request that may take effect twice: it is sent again if its session is lost. */

@@ -32,6 +32,8 @@ public final class Storage implements AutoCloseable {
 
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<String> failure = new CompletableFuture<>();
+    private final String nodeName;
+    private final Voters voters;
     private final Path voterFolder;
     private final BookieFolders bookieFolders;
     private Optional<Voter> voter = Optional.empty();
@@ -46,7 +48,12 @@ public final class Storage implements AutoCloseable {
     @SuppressWarnings("NullAway.Init")
     private Identity identity;
 
-    private Storage(Path data) {
+    @SuppressWarnings("NullAway.Init")
+    private Quorum quorum;
+
+    private Storage(Topology topology, String nodeName, Path data) {
+        this.nodeName = nodeName;
+        voters = new Voters(topology);
         voterFolder = data.resolve("voter");
         bookieFolders = new BookieFolders(data.resolve("bookie"));
     }
@@ -70,7 +77,7 @@ public final class Storage implements AutoCloseable {
             Network network,
             Addresses addresses,
             Counters counters) {
-        Storage storage = new Storage(data);
+        Storage storage = new Storage(topology, nodeName, data);
         try {
             storage.open(topology, topology.node(nodeName).orElseThrow(), data, secrets, network, addresses, counters);
             return storage;
@@ -107,12 +114,10 @@ public final class Storage implements AutoCloseable {
         ZooKeeperSettings.apply(credentials);
 
         String external = System.getProperty("tercet.zookeeper");
-        Voters voters = new Voters(topology);
-        Optional<Path> ownVoter =
-                external == null && voters.includes(self) ? Optional.of(voterFolder) : Optional.empty();
+        Optional<Path> ownVoter = external == null ? Optional.of(voterFolder) : Optional.empty();
         identity = new Identity(self.name(), ownVoter, bookieFolders);
 
-        Quorum quorum = own(
+        quorum = own(
                 external == null
                         ? new Quorum(voters.nearestFirst(self.name()), credentials.password())
                         : new Quorum(Quorum.addresses(external), Optional.empty()));
@@ -175,9 +180,16 @@ public final class Storage implements AutoCloseable {
         }
     }
 
-    /** Makes the bookies of new nodes reachable. The voters never change. */
-    public void learn(Topology topology) {
+    /** Makes new nodes and new addresses reachable. Returns whether this node has just become a voter. */
+    public boolean learn(Topology topology) {
         ledgers.learn(topology);
+        if (voter.isEmpty()) {
+            return false;
+        }
+        boolean voted = voters.includes(nodeName);
+        voters.learn(topology);
+        quorum.readdress(voters.nearestFirst(nodeName));
+        return !voted && voters.includes(nodeName);
     }
 
     /**

@@ -37,10 +37,14 @@ import org.slf4j.LoggerFactory;
  * <p>It starts once the other voters have committed a write without it, for then a quorum of them holds everything and
  * its own disk is not needed. If they cannot, {@link ColdStart} decides. The system property {@code
  * tercet.trustVoterDisk} lets an operator vouch for the disk when too few voters are left for either.
+ *
+ * <p>Every node has one, which is idle until the node is one of the {@link Voters}. Either way of starting needs a reply
+ * from another voter, and they reply only to the node that they know by that id. So a voter that was replaced while it
+ * was down cannot vote beside its successor.
  */
 final class Voter implements AutoCloseable {
     /** @param incarnation a random number that the asking voter draws at each start, so that others notice a restart */
-    record Question(long voter, long incarnation) {}
+    record Question(String node, long voter, long incarnation) {}
 
     static final Rpc<Question, Report> REPORT = new Rpc<>("storage.voter", Question.class, Report.class);
 
@@ -87,6 +91,9 @@ final class Voter implements AutoCloseable {
 
     /** See {@link VoterServer#scrub}. Fails with NOT_READY until this voter has a copy of the registry. */
     long scrub() throws IOException {
+        if (!voters.includes(self.name())) {
+            return 0;
+        }
         VoterServer server = running;
         if (server == null || server.cluster() == ClusterId.NONE) {
             throw new TercetException(ErrorCode.NOT_READY, "the voter has not caught up yet");
@@ -95,6 +102,9 @@ final class Voter implements AutoCloseable {
     }
 
     private synchronized Report answer(Question question) {
+        if (voters.id(question.node()) != question.voter()) {
+            throw new TercetException(ErrorCode.CONFLICT, question.node() + " is not voter " + question.voter());
+        }
         if (!Objects.equals(incarnations.put(question.voter(), question.incarnation()), question.incarnation())) {
             restartsHeardOf++;
         }
@@ -105,6 +115,9 @@ final class Voter implements AutoCloseable {
     }
 
     private void run() throws IOException, InterruptedException, Supervisor.Fatal {
+        while (!voters.includes(self.name())) {
+            Thread.sleep(POLL_MILLIS);
+        }
         VoterServer server = null;
         try {
             VoterServer loaded = loadWhenSafe();
@@ -126,7 +139,7 @@ final class Voter implements AutoCloseable {
     /** Returns a server that is loaded and may start. Nothing on the disk is moved before that is sure. */
     private VoterServer loadWhenSafe() throws IOException, InterruptedException {
         Optional<Report> stored = inspect();
-        Report own = stored.orElse(new Report(voters.id(self), State.WAITING, 0, 0, 0, identity.cluster()));
+        Report own = stored.orElse(new Report(voters.id(self.name()), State.WAITING, 0, 0, 0, identity.cluster()));
         OptionalLong coldStartPromise =
                 Boolean.getBoolean("tercet.trustVoterDisk") ? OptionalLong.of(0) : awaitPermission(own);
         // With a running quorum, starting from nothing leaves behind any votes and writes that were never committed.
@@ -173,12 +186,16 @@ final class Voter implements AutoCloseable {
     /** Returns the epoch to promise for a cold start, or nothing if a quorum is running without this voter. */
     private OptionalLong awaitPermission(Report own) throws InterruptedException {
         setReport(() -> own);
-        Question question = new Question(own.voter(), new Random().nextLong());
+        Question question = new Question(self.name(), own.voter(), new Random().nextLong());
         CompletableFuture<Long> write = write();
+        CompletableFuture<Void> recognised = new CompletableFuture<>();
         for (int round = 1; ; round++) {
+            if (!voters.includes(self.name())) {
+                throw new TercetException(ErrorCode.CONFLICT, "the registry names another node as this site's voter");
+            }
             long asked = restartsHeardOf();
-            List<Report> others = ask(question, write);
-            if (write.state() == Future.State.SUCCESS && stopWaiting(own, write.resultNow())) {
+            List<Report> others = ask(question, recognised, CompletableFuture.allOf(write, recognised));
+            if (write.state() == Future.State.SUCCESS && recognised.isDone() && stopWaiting(own, write.resultNow())) {
                 LOG.info("Voter {} joins a running quorum", self.name());
                 return OptionalLong.empty();
             }
@@ -209,8 +226,8 @@ final class Voter implements AutoCloseable {
 
     private List<String> silent(List<Report> others) {
         return voters.all().stream()
-                .filter(voter ->
-                        !voter.equals(self) && others.stream().noneMatch(other -> other.voter() == voters.id(voter)))
+                .filter(voter -> !voter.name().equals(self.name())
+                        && others.stream().noneMatch(other -> other.voter() == voters.id(voter.name())))
                 .map(Topology.Node::name)
                 .toList();
     }
@@ -229,10 +246,15 @@ final class Voter implements AutoCloseable {
         });
     }
 
-    private List<Report> ask(Question question, CompletableFuture<?> orUntil) {
+    /** @param recognised is completed by the first reply */
+    private List<Report> ask(Question question, CompletableFuture<Void> recognised, CompletableFuture<?> orUntil) {
         List<CompletableFuture<Report>> calls = voters.all().stream()
-                .filter(voter -> !voter.equals(self))
+                .filter(voter -> !voter.name().equals(self.name()))
                 .map(voter -> network.call(voter.name(), REPORT, question, REPORT_TIMEOUT_MILLIS)
+                        .thenApply(reply -> {
+                            recognised.complete(null);
+                            return reply;
+                        })
                         .exceptionally(silent -> null))
                 .toList();
         CompletableFuture.anyOf(CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)), orUntil)

@@ -10,8 +10,11 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.ServerCnxnFactory;
@@ -53,23 +56,27 @@ final class VoterServer implements AutoCloseable {
 
     private final Voters voters;
     private final Topology.Node self;
+    private final long id;
     private final Path folder;
     private final Credentials credentials;
     private final long fatalErrorsBefore = FATAL_ERRORS.get();
     private final VoterFiles files;
     private final ZKDatabase database;
     private final QuorumPeer peer;
+    private List<Topology.Node> voting;
     private volatile boolean started;
 
     /** Loads the voter's newest state. Fails with CORRUPT if the files do not hold it, and otherwise with IOException. */
     VoterServer(Voters voters, Topology.Node self, Path folder, Credentials credentials) throws IOException {
         this.voters = voters;
         this.self = self;
+        this.id = voters.id(self.name());
         this.folder = folder;
         this.credentials = credentials;
         files = VoterFiles.open(folder);
         database = new ZKDatabase(files);
         peer = new VoterPeer(files);
+        voting = voters.all();
         configure();
         try {
             peer.getLastLoggedZxid(); // This loads the files.
@@ -92,7 +99,7 @@ final class VoterServer implements AutoCloseable {
     private void configure() {
         peer.setZKDatabase(database);
         new PeerGate(credentials.password()).guard(peer);
-        peer.setMyid(voters.id(self));
+        peer.setMyid(id);
         peer.setElectionType(3);
         peer.setTickTime(TICK_MILLIS);
         peer.setSyncLimit(SILENCE_TICKS);
@@ -103,17 +110,18 @@ final class VoterServer implements AutoCloseable {
         peer.setSslQuorum(credentials.usesTls());
         peer.setMultiAddressEnabled(false);
         peer.setMultiAddressReachabilityCheckEnabled(false);
-        peer.setQuorumVerifier(new QuorumMaj(members()), false);
+        peer.setQuorumVerifier(new QuorumMaj(members(voting)), false);
         peer.initConfigInZKDatabase();
     }
 
-    private Map<Long, QuorumPeer.QuorumServer> members() {
+    private static Map<Long, QuorumPeer.QuorumServer> members(List<Topology.Node> nodes) {
         Map<Long, QuorumPeer.QuorumServer> members = new HashMap<>();
-        for (Topology.Node voter : voters.all()) {
+        for (Topology.Node voter : nodes) {
+            long id = members.size() + 1L;
             members.put(
-                    voters.id(voter),
+                    id,
                     new QuorumPeer.QuorumServer(
-                            voters.id(voter),
+                            id,
                             new InetSocketAddress(voter.host(), voter.quorumPort()),
                             new InetSocketAddress(voter.host(), voter.electionPort())));
         }
@@ -146,8 +154,7 @@ final class VoterServer implements AutoCloseable {
             long zxid = database.getDataTreeLastProcessedZxid();
             State state = !started ? State.WAITING : led || isLed() ? State.LED : State.LEADERLESS;
             long cluster = labelled == ClusterId.NONE ? cluster() : labelled;
-            return new Report(
-                    voters.id(self), state, epoch, cluster == cluster() ? zxid : 0, peer.getAcceptedEpoch(), cluster);
+            return new Report(id, state, epoch, cluster == cluster() ? zxid : 0, peer.getAcceptedEpoch(), cluster);
         } catch (IOException e) {
             throw new TercetException(ErrorCode.CORRUPT, "cannot read the voter's epoch: " + e.getMessage());
         }
@@ -157,10 +164,12 @@ final class VoterServer implements AutoCloseable {
         return peer.getPeerState() != QuorumPeer.ServerState.LOOKING;
     }
 
+    /** Also returns if this node turns out to be no voter. */
     void maintainUntilBroken() throws IOException, InterruptedException {
         int leaderlessTicks = 0;
-        for (long tick = 0; !isBroken(); tick++) {
+        for (long tick = 0; !isBroken() && voters.includes(self.name()); tick++) {
             Thread.sleep(TICK_MILLIS);
+            followAddresses();
             leaderlessTicks = isLed() ? 0 : leaderlessTicks + 1;
             if (leaderlessTicks == REDIAL_TICKS) {
                 // Election connections have no timeout, and after an outage TCP may not resend for a minute.
@@ -170,6 +179,22 @@ final class VoterServer implements AutoCloseable {
             if (tick % PURGE_TICKS == 0) {
                 PurgeTxnLog.purge(folder.toFile(), folder.toFile(), SNAPSHOTS_KEPT);
             }
+        }
+    }
+
+    /** ZooKeeper looks an address up whenever it dials. Restarting for a new one would cost the quorum a second voter. */
+    private void followAddresses() {
+        if (!voters.all().equals(voting)) {
+            voting = voters.all();
+            members(voting)
+                    .forEach((voter, member) -> Stream.of(peer.getQuorumVerifier(), peer.getLastSeenQuorumVerifier())
+                            .filter(Objects::nonNull)
+                            .map(view -> view.getAllMembers().get(voter))
+                            .forEach(known -> {
+                                known.addr = member.addr;
+                                known.electionAddr = member.electionAddr;
+                                known.hostname = member.hostname;
+                            }));
         }
     }
 

@@ -3,61 +3,97 @@ package dev.tercet.bookkeeper;
 import dev.tercet.model.Topology;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** Which nodes vote in ZooKeeper: the first of each site, and with two sites a third node if there is one. */
+/**
+ * Which nodes vote in ZooKeeper: the first of each site, and with two sites a third node if there is one. Thread-safe.
+ *
+ * <p>When a site's first node is removed, the next one takes over its id. To ZooKeeper, that is the same voter at
+ * another address and with an empty disk, which {@link Voter} must cope with anyway.
+ */
 final class Voters {
-    private final Topology topology;
-    private final List<Topology.Node> nodes = new ArrayList<>();
+    /** The site's node with this place in its list is a voter. */
+    private record Seat(int site, int place) {
+        Topology.Node holder(Topology topology) {
+            return topology.sites().get(site).nodes().get(place);
+        }
+    }
 
-    Voters(Topology topology) {
-        this.topology = topology;
-        topology.sites().forEach(site -> site.nodes().stream().limit(1).forEach(nodes::add));
-        if (nodes.size() == 2) {
-            topology.sites().stream()
-                    .flatMap(site -> site.nodes().stream().skip(1))
-                    .findFirst()
-                    .ifPresent(nodes::add);
+    /** By id, from 1. */
+    private final List<Seat> seats = new ArrayList<>();
+
+    private Topology configured;
+    private @Nullable Topology learned;
+    private volatile Topology topology;
+
+    Voters(Topology configured) {
+        this.configured = configured;
+        this.topology = configured;
+        seats.addAll(seatsAt(0));
+        if (seats.size() == 2) {
+            seatsAt(1).stream().findFirst().ifPresent(seats::add);
         }
         // Among equally advanced voters the highest id leads, so the most central goes last.
-        List<Topology.Node> unsorted = List.copyOf(nodes);
-        nodes.sort(Comparator.comparingDouble(node -> -unsorted.stream()
-                .mapToDouble(other -> roundTripMs(node.name(), other.name()))
+        List<Seat> unsorted = List.copyOf(seats);
+        seats.sort(Comparator.comparingDouble(seat -> -unsorted.stream()
+                .mapToDouble(other -> configured.roundTripMs(seat.site, other.site))
                 .sum()));
     }
 
+    private List<Seat> seatsAt(int place) {
+        return IntStream.range(0, topology.sites().size())
+                .filter(site -> topology.nodeNames(site).size() > place)
+                .mapToObj(site -> new Seat(site, place))
+                .toList();
+    }
+
+    /**
+     * Takes the names from the registry's topology. Its addresses count only once they change there, since after a
+     * move of all machines it has the old ones, and can be corrected only while the voters reach each other.
+     */
+    synchronized void learn(Topology committed) {
+        for (Topology.Node moved :
+                Objects.requireNonNullElse(learned, committed).nodesMovedIn(committed)) {
+            configured = configured.withoutNode(moved.name());
+        }
+        learned = committed;
+        if (seats.stream().allMatch(seat -> committed.nodeNames(seat.site).size() > seat.place)) {
+            topology = committed.withAddressesOf(configured);
+        }
+    }
+
+    /** In the order of their ids. */
     List<Topology.Node> all() {
-        return Collections.unmodifiableList(nodes);
+        Topology present = topology;
+        return seats.stream().map(seat -> seat.holder(present)).toList();
     }
 
-    boolean includes(Topology.Node node) {
-        return nodes.contains(node);
+    boolean includes(String node) {
+        return id(node) > 0;
     }
 
-    long id(Topology.Node voter) {
-        return nodes.indexOf(voter) + 1L;
+    /** Zero if the node is no voter. */
+    long id(String node) {
+        return all().stream().map(Topology.Node::name).toList().indexOf(node) + 1L;
     }
 
     String name(long id) {
-        return nodes.get((int) id - 1).name();
+        return all().get((int) id - 1).name();
     }
 
     /** The voters' client addresses, to be resolved at each connection. */
     List<InetSocketAddress> nearestFirst(String from) {
-        return nodes.stream()
-                .sorted(Comparator.comparing((Topology.Node voter) -> siteOf(voter.name()) != siteOf(from))
-                        .thenComparingDouble(voter -> roundTripMs(from, voter.name())))
+        Topology present = topology;
+        int site = present.siteOf(from);
+        return seats.stream()
+                .sorted(Comparator.comparing((Seat seat) -> seat.site != site)
+                        .thenComparingDouble(seat -> present.roundTripMs(site, seat.site)))
+                .map(seat -> seat.holder(present))
                 .map(voter -> InetSocketAddress.createUnresolved(voter.host(), voter.registryPort()))
                 .toList();
-    }
-
-    private double roundTripMs(String from, String to) {
-        return topology.roundTripMs(siteOf(from), siteOf(to));
-    }
-
-    private int siteOf(String node) {
-        return topology.siteOf(node);
     }
 }

@@ -132,7 +132,7 @@ final class TestCluster implements AutoCloseable {
 
     /** Waits until the node's voter has read its disk, and answers the others. */
     void awaitVoter(int node) throws InterruptedException {
-        Voter.Question question = new Voter.Question(0, 0);
+        Voter.Question question = new Voter.Question("test", 0, 0);
         Outcomes.await(
                 name(node) + " reports",
                 () -> !new Calls("test")

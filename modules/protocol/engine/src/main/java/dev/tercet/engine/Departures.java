@@ -12,7 +12,7 @@ record Departures(Peers peers) {
     Optional<ClusterRecord> next(ClusterRecord record) {
         ClusterRecord.Pending pending = record.pending();
         return pending.leaving().stream()
-                .filter(node -> record.partsOf(node).isEmpty() && haveLanesMoved(record))
+                .filter(node -> record.partsOf(node).isEmpty() && haveLanesMoved(record) && canSpareVote(record, node))
                 .findFirst()
                 .map(node -> record.with(
                         record.topology().withoutNode(node),
@@ -32,6 +32,31 @@ record Departures(Peers peers) {
                                         && !record.isLeaving(lane.node())
                                         && peers.hasSeenRecord(lane.node(), record.version()))
                                 .isPresent()));
+    }
+
+    /** A site's first node is its voter. The next takes over with an empty disk, so the others must be a quorum meanwhile. */
+    private boolean canSpareVote(ClusterRecord record, String node) {
+        int ownSite = record.topology().siteOf(node);
+        List<String> neighbours = record.topology().nodeNames(ownSite);
+        if (!neighbours.getFirst().equals(node)) {
+            return true;
+        }
+        long otherVoters = IntStream.range(0, record.sites())
+                .filter(site -> site != ownSite
+                        && isVoting(record, record.topology().nodeNames(site).getFirst()))
+                .count();
+        String successor = neighbours.get(1);
+        return 2 * otherVoters > record.sites()
+                && !record.isLeaving(successor)
+                && (peers.isAlive(successor) || record.isRetired(ownSite));
+    }
+
+    private boolean isVoting(ClusterRecord record, String node) {
+        return peers.isAlive(node)
+                && peers.hasSeenRecord(node, record.version())
+                && peers.report(node).stream()
+                        .flatMap(report -> report.scrubbed().stream())
+                        .noneMatch(result -> result.name().equals(Engine.STORAGE) && result.problem() != null);
     }
 
     private static List<String> without(List<String> nodes, String node) {

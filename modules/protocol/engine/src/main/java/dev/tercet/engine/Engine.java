@@ -28,12 +28,15 @@ import org.slf4j.LoggerFactory;
 
 /** One node's whole protocol: its roles, wired along the data's path. All calls come from the platform's tasks. */
 public final class Engine {
+    /** The name under which the node's voter and bookie must be registered with the {@link #scrubber}. */
+    public static final String STORAGE = "storage";
+
     private static final Logger LOG = LoggerFactory.getLogger(Engine.class);
 
     private final Platform unlabelled;
     private final Topology configured;
     private final String name;
-    private final CompletableFuture<Void> retired = new CompletableFuture<>();
+    private final CompletableFuture<String> retired = new CompletableFuture<>();
     private @Nullable Scrubber scrubber;
     private @Nullable Lanes lanes;
     private @Nullable Answerer answerer;
@@ -96,19 +99,19 @@ public final class Engine {
         return onceJoined(scrubber);
     }
 
-    /** Done when this node has been removed, or its site retired. The process should then end. */
-    public CompletableFuture<Void> retired() {
+    /** Done, with the reason, when this node has been removed, or its site retired. The process should then end. */
+    public CompletableFuture<String> retired() {
         return retired;
     }
 
     private void awaitRetirement(ClusterState state) {
         int life = state.record().lives().get(state.site());
         state.changed().await(() -> state.isRemoved() || state.record().lives().get(state.site()) != life);
-        LOG.warn(
-                state.isRemoved()
-                        ? "This node has handed everything over, and has been removed"
-                        : "This site has been retired");
-        retired.complete(null);
+        String reason = state.isRemoved()
+                ? name + " has handed everything over, and has been removed"
+                : "the site of " + name + " has been retired";
+        LOG.warn("Stopping: {}", reason);
+        retired.complete(reason);
     }
 
     private <T> T onceJoined(@Nullable T service) {

@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists what is left to move, and estimates the time from how fast each node has been filling. */
 final class MoveReport {
-    /** The name under which a node that is leaving is listed, until it has handed over its lanes and their ledgers. */
-    private static final String LANES = "lanes";
-
     /** The most that a node has had left to copy since it was last idle, and when. */
     private record Start(long bytesLeft, long atMillis) {}
 
@@ -35,7 +32,9 @@ final class MoveReport {
         List<Status.Move> moves = new ArrayList<>();
         record.pending().moves().forEach(move -> describe(record, move, moves));
         moves.sort(Comparator.comparing(move -> !move.started()));
-        record.pending().leaving().forEach(node -> moves.add(new Status.Move(LANES, node, null, true, 0, 0, null)));
+        record.pending()
+                .leaving()
+                .forEach(node -> moves.add(new Status.Move(Status.Move.LANES, node, null, true, 0, 0, null)));
         return timed(moves);
     }
 

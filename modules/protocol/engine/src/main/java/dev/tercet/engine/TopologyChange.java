@@ -22,6 +22,12 @@ record TopologyChange(Topology topology, List<String> leaving) {
     static TopologyChange of(Topology present, Topology wanted) {
         TopologyFile.validate(wanted);
         refuseIf(present.sites().size() != wanted.sites().size(), "the sites are fixed for the cluster's life");
+        refuseIf(
+                present.sites().size() == 2
+                        && present.sites().stream()
+                                .flatMap(site -> site.nodes().stream().limit(2))
+                                .anyMatch(node -> wanted.node(node.name()).isEmpty()),
+                "with only two sites, the first two nodes of each cannot be removed; start another machine under the same name instead");
         List<Topology.Site> sites = new ArrayList<>();
         for (int site = 0; site < present.sites().size(); site++) {
             sites.add(merged(present.sites().get(site), wanted.sites().get(site)));

@@ -19,6 +19,7 @@ import dev.tercet.model.TopologyFile;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.FolderCheck;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scrubber;
 import dev.tercet.platform.tuning.Tuning;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -33,6 +34,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,6 +55,7 @@ public final class Node {
     private final Topology.Node self;
     private final Secrets secrets;
     private final Bridge bridge;
+    private Scrubber.@Nullable Item storageScrub;
 
     private Node(NodeOptions options) throws IOException {
         this.options = options;
@@ -118,7 +121,7 @@ public final class Node {
             Platform platform = new Platform(
                     scheduler,
                     scheduler.scope(),
-                    new SharedTopology(network, storage::learn),
+                    new SharedTopology(network, learned -> learn(storage, learned)),
                     storage.registry(),
                     storage.ledgers(),
                     new FileDisk(data.files()),
@@ -129,13 +132,13 @@ public final class Node {
                     counters);
             server.expose(platform.counters());
             Engine engine = new Engine(platform, topology, self.name());
-            platform.scope()
+            String reason = platform.scope()
                     .async(() -> {
                         engine.start();
-                        engine.scrubber()
+                        storageScrub = engine.scrubber()
                                 .register(
                                         platform.scope(),
-                                        "storage",
+                                        Engine.STORAGE,
                                         throttle -> throttle.accept(
                                                 scheduler.offload(() -> storage.scrub(PageCache::dropIfPossible))));
                         bridge.open(
@@ -146,11 +149,18 @@ public final class Node {
                         return scheduler.await(engine.retired());
                     })
                     .get();
-            throw new TercetException(ErrorCode.CONFLICT, "the site of " + self.name() + " has been retired");
+            throw new TercetException(ErrorCode.CONFLICT, reason);
         } catch (ExecutionException e) {
             throw e.getCause() instanceof TercetException known
                     ? known
                     : new IllegalStateException("the engine did not start", e.getCause());
+        }
+    }
+
+    /** No other voter is replaced until this one has caught up, so the node's very next report must say that it has not. */
+    private void learn(Storage storage, Topology learned) {
+        if (storage.learn(learned) && storageScrub != null) {
+            storageScrub.checkAgain("the node has just become a voter");
         }
     }
 

@@ -1,5 +1,8 @@
 package dev.tercet.local;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Set;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +20,8 @@ import java.nio.file.StandardCopyOption;
  * </pre>
  */
 record Folder(Path root) {
+    private static final String HOSTS = ".hosts";
+
     Folder {
         root = root.toAbsolutePath().normalize();
     }
@@ -58,8 +63,18 @@ record Folder(Path root) {
         return run().resolve(process + ".pid");
     }
 
+    /** Every node that the cluster has ever had. Their hosts files stay. */
+    Set<String> nodesEver() throws IOException {
+        try (Stream<Path> files = Files.list(run())) {
+            return files.map(file -> file.getFileName().toString())
+                    .filter(name -> name.endsWith(HOSTS))
+                    .map(name -> name.substring(0, name.length() - HOSTS.length()))
+                    .collect(Collectors.toSet());
+        }
+    }
+
     Path hosts(String node) {
-        return run().resolve(node + ".hosts");
+        return run().resolve(node + HOSTS);
     }
 
     Path clockOffset(String site) {

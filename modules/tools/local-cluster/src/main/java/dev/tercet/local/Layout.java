@@ -1,5 +1,6 @@
 package dev.tercet.local;
 
+import java.util.Set;
 import dev.tercet.model.Topology;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -42,16 +43,21 @@ record Layout(Topology topology, boolean isolatable) {
                 .toList());
     }
 
-    String nextName(String site) {
+    /** @param used the names of all nodes that the cluster has ever had, whose folders may still be there */
+    String nextName(String site, Set<String> used) {
         return IntStream.iterate(topology.nodeNames(topology.site(site)).size() + 1, n -> n + 1)
                 .mapToObj(n -> site + "-" + n)
-                .filter(name -> topology.node(name).isEmpty())
+                .filter(name -> !used.contains(name))
                 .findFirst()
                 .orElseThrow();
     }
 
-    Layout withNode(String siteName, String name) {
-        Topology.Node added = block().node(name, nodes().size() + 1);
+    Layout withoutNode(String name) {
+        return new Layout(topology.withoutNode(name), isolatable);
+    }
+
+    Layout withNode(String siteName, String name, int number) {
+        Topology.Node added = block().node(name, number);
         return withNodes(site -> site.name().equals(siteName)
                 ? Stream.concat(site.nodes().stream(), Stream.of(added)).toList()
                 : site.nodes());

@@ -1,5 +1,11 @@
 package dev.tercet.local;
 
+import dev.tercet.api.Status;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.tercet.client.ClusterFile;
@@ -30,6 +36,9 @@ public final class LocalCluster implements AutoCloseable {
     private interface Step {
         void run() throws IOException;
     }
+
+    /** No limit in practice. A removal goes on in the cluster even if nobody waits for it. */
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofDays(365);
 
     private final Folder folder;
 
@@ -165,22 +174,53 @@ public final class LocalCluster implements AutoCloseable {
         act(_ -> Folder.replace(folder.clockOffset(site), Long.toString(offsetMs)));
     }
 
-    /** Starts a new node and a generation that uses it, and returns the node's name. */
+    /** Starts a new node, which then takes its share, and returns its name. */
     public String add(String site) {
         AtomicReference<String> added = new AtomicReference<>();
         act(launcher -> {
             launcher.emulator().requireRunning();
-            String name = launcher.layout().nextName(site);
+            Set<String> used = folder.nodesEver();
+ String name = launcher.layout().nextName(site, used);
             added.set(name);
-            Launcher grown = launcher.with(launcher.layout().withNode(site, name));
+            Launcher grown = launcher.with(launcher.layout().withNode(site, name, used.size() + 1));
             grown.writeConfiguration();
             grown.order(launcher.orders().faults());
             grown.start(List.of(grown.node(name)));
         });
         String node = requireNonNull(added.get());
         unchecked(() -> new Readiness(launcher()).awaitListening(node));
-        client().replan(topology());
+        act(_ -> replan(staying -> staying.add(node)));
         return node;
+    }
+
+    /** Returns once the node has handed everything over and stopped, however long that takes. Its folder stays. */
+    public void remove(String node) {
+        topology().siteOf(node);
+        act(_ -> replan(staying -> staying.remove(node)));
+        unchecked(() -> Waiting.atMost(HANDOVER_TIMEOUT, () -> hasLeft(node)));
+        act(launcher -> {
+            Daemon.kill(List.of(launcher.node(node)));
+            Launcher shrunk = launcher.with(launcher.layout().withoutNode(node));
+            shrunk.writeConfiguration();
+            shrunk.start(List.of());
+        });
+    }
+
+    /** Starts from the nodes that the cluster means to keep, since another node's removal may be under way. */
+    private void replan(Consumer<Set<String>> change) {
+        Status status = client().status();
+        Set<String> staying = status.nodes().stream().map(Status.Node::name).collect(Collectors.toCollection(HashSet::new));
+        status.moves().stream().filter(move -> move.part().equals(Status.Move.LANES)).forEach(move -> staying.remove(move.from()));
+        change.accept(staying);
+        Topology wanted = topology();
+        for (String node : wanted.nodeNames()) {
+            wanted = staying.contains(node) ? wanted : wanted.withoutNode(node);
+        }
+        client().replan(wanted);
+    }
+
+    private boolean hasLeft(String node) {
+        return client().status().nodes().stream().noneMatch(listed -> listed.name().equals(node));
     }
 
     /** Until every node outside retired sites is ready and T is fresh. */

@@ -5,7 +5,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 
-/** Growing and replanning under load, here with TLS on every connection. */
+/** Growing, shrinking and replanning under load, here with TLS on every connection. */
 @Execution(ExecutionMode.CONCURRENT)
 class ChangeTest {
     @Test
@@ -25,6 +25,19 @@ class ChangeTest {
                 scenario.outlast();
                 scenario.cluster.start("madrid-2");
                 scenario.cluster.client().replan(null);
+                scenario.awaitWhole();
+            });
+            scenario.during(Kind.CHANGE, "remove-a-voter", () -> {
+                scenario.cluster.remove("madrid-1");
+                scenario.awaitWhole();
+            });
+            // Of three voters, only oslo's and the new one are left, so T goes on only if that one votes.
+            scenario.during(Kind.CHANGE, "kill-another-voter", () -> {
+                String voter = scenario.cluster.topology().nodeNames(2).getFirst();
+                scenario.cluster.kill(voter);
+                long killed = System.currentTimeMillis();
+                scenario.awaitStatus("T goes on", status -> status.watermark() > killed);
+                scenario.cluster.start(voter);
                 scenario.awaitWhole();
             });
         });
