@@ -33,7 +33,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [rings](rings.md): finding dense groups without searching the whole graph.
 - [console](console.md): a console built round the inbox, and how forty analysts share it.
 - [catching-up](catching-up.md): what the other sites do while one is down, and how it replays.
-- [generations](generations.md): every change to a cluster as a recount beside the old one.
+- [moves](moves.md): adding, removing and replacing nodes without a recount; shadow sites; and the generations that came before.
+- [sizing](sizing.md): the unit costs behind `tercet plan`.
 
 ## Evidence
 

@@ -91,12 +91,11 @@ groups:
         annotations:
           summary: "The link from {{ $labels.from }} to {{ $labels.to }} is down."
 
-      - alert: TercetMemoryNearlyFull
-        expr: tercet_memory_bytes / tercet_memory_budget_bytes > 0.75
-        for: 5m
+      - alert: TercetMovesStandStill
+        expr: max(min_over_time(tercet_moves[1d])) > 0
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has used {{ $value | humanizePercentage }} of its memory budget. Add machines and replan."
+          summary: "Replicas have been moving for a day; `tercet status` shows what they wait for."
 
       - alert: TercetDiskNearlyFull
         expr: tercet_disk_free_bytes < 20e9 or predict_linear(tercet_disk_free_bytes[6h], 2 * 86400) < 0

@@ -13,7 +13,7 @@ were evicted. The recount then ran at 0.05 times the clock, and T stood still fo
 condition needs no list of causes, so it also covers those that nobody has thought of.
 
 `RecountBudget` forecasts growth from the last 20 s of the edge count, over a recount at 1 MB/s for each thread. That is half of the speed in
-[the one large recount that was measured](../generations.md). It is a forecast: if ingest speeds up afterwards, the old graphs are evicted, and T stands still until the recount ends.
+[the one large recount that was measured](../moves.md#what-came-before-generations). It is a forecast: if ingest speeds up afterwards, the old graphs are evicted, and T stands still until the recount ends.
 We did not refuse replans that might never catch up, since that would rest on the same guess and could refuse the very machines that would help.
 
 **Held by** `MemoryTest`. In simulated time, the recount that follows an eviction took 38.1 s before the fix and 1.3 s after it. Our first two versions of that test could not

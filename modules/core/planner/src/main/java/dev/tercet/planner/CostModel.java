@@ -160,8 +160,18 @@ final class CostModel {
                 cost,
                 loads,
                 Arrays.stream(siteLoad).boxed().toList(),
-                Arrays.stream(siteWork).boxed().toList(),
+                Arrays.stream(siteWork).boxed().toList(), tallied(placement),
                 excesses);
+    }
+
+    private List<Long> tallied(Placement placement) {
+        long[] bySite = new long[sites];
+        for (int duty = 0; duty < sites; duty++) {
+            long subscribers = topology.sites().get(duty).subscribers();
+            bySite[placement.homes()[duty]] += 2 * subscribers;
+            bySite[placement.shadows()[duty]] += subscribers;
+        }
+        return Arrays.stream(bySite).boxed().toList();
     }
 
     /** A fuller link costs more, as its queue adds delay; one past its usable bandwidth costs far more. */

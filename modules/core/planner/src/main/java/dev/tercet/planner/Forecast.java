@@ -14,6 +14,7 @@ import java.util.Set;
  * @param mbitS by sender, then receiver
  * @param shares by site: the disk that its duties and shadows take, where 1 is two replicas of the whole graph
  * @param work by site: what it counts, where 1 is the whole graph once. A shadow counts as much as a home.
+ * @param tallied by site: the subscribers in all its tallies' replicas
  * @param excesses the capacities that the plan exceeds
  */
 public record Forecast(
@@ -23,6 +24,7 @@ public record Forecast(
         List<List<Double>> mbitS,
         List<Double> shares,
         List<Double> work,
+        List<Long> tallied,
         List<String> excesses) {
     public static Forecast of(Topology topology, Set<Integer> retired, Traffic traffic, Plan plan) {
         return new CostModel(topology, retired, traffic).forecast(Placement.of(plan));

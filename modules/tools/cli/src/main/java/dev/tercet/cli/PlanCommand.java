@@ -30,6 +30,8 @@ import picocli.CommandLine.Parameters;
         name = "plan",
         description = "Show which site would count what, what that costs on the links, and how many machines it takes.")
 final class PlanCommand implements Runnable {
+    private static final long NEW_EDGES_PER_DAY_OF_A_RECORD_PER_S = 86_400 / 20;
+
     /** @param alternatives by routing, the one in use included */
     record Result(
             Settings.Routing routing,
@@ -68,8 +70,8 @@ final class PlanCommand implements Runnable {
             names = "--new-edges-per-day",
             converter = Amount.class,
             paramLabel = "N",
-            description = "Growth from then on. Default: 100M.")
-    private long newEdgesPerDay = 100_000_000;
+            description = "Growth from then on. Default: 5%% of the records.")
+    private @Nullable Long newEdgesPerDay;
 
     @Option(names = "--machine-cores", paramLabel = "N", description = "Default: 8.")
     private int machineCores = 8;
@@ -77,14 +79,20 @@ final class PlanCommand implements Runnable {
     @Option(names = "--machine-gib", paramLabel = "N", description = "Memory of a machine. Default: 32.")
     private long machineGib = 32;
 
+    @Option(names = "--machine-disk-gib", paramLabel = "N", description = "Local SSD of a machine. Default: 1800.")
+    private long machineDiskGib = 1_800;
+
+    @Option(names = "--machine-reads-per-s", converter = Amount.class, paramLabel = "N", description = "Random reads of 4 KiB that this disk serves. Default: 500K.")
+    private long machineReadsPerS = 500_000;
+
     @Mixin
     private Output output;
 
     @Override
     public void run() {
-        if (machineCores < 1 || machineGib < 1 || locality != null && !(locality >= 0 && locality <= 1)) {
+        if (machineCores < 1 || machineGib < 1 || machineDiskGib < 1 || machineReadsPerS < 1 || locality != null && !(locality >= 0 && locality <= 1)) {
             throw new TercetException(
-                    ErrorCode.BAD_REQUEST, "a machine needs cores and memory, and locality is from 0 to 1");
+                    ErrorCode.BAD_REQUEST, "a machine needs cores, memory and a disk, and locality is from 0 to 1");
         }
         Topology topology = file == null ? Topology.halvard() : TopologyFile.read(file);
         Set<Integer> retired = retiredNames.stream().map(topology::site).collect(Collectors.toSet());
@@ -99,8 +107,10 @@ final class PlanCommand implements Runnable {
         }
         Plan plan = Planner.withoutSites(Planner.plan(topology, traffic), topology, retired, traffic);
         Forecast forecast = Forecast.of(topology, retired, traffic, plan);
-        Deployment deployment = Deployment.of(
-                topology, forecast, new Deployment.Goal(edges, newEdgesPerDay, machineCores, machineGib << 30));
+        long recordsPerS = topology.sites().stream().mapToLong(Topology.Site::recordsPerS).sum();
+        Deployment.Goal goal = new Deployment.Goal(edges, Objects.requireNonNullElse(newEdgesPerDay, recordsPerS * NEW_EDGES_PER_DAY_OF_A_RECORD_PER_S),
+                new Deployment.Machine(machineCores, machineGib << 30, machineDiskGib << 30, machineReadsPerS));
+        Deployment deployment = Deployment.of(topology, forecast, goal);
         output.print(
                 new Result(topology.settings().routing(), plan, forecast, alternatives, deployment),
                 () -> String.join(
@@ -108,7 +118,7 @@ final class PlanCommand implements Runnable {
                         placement(topology, plan, forecast),
                         links(topology, forecast),
                         comparison(alternatives),
-                        sizes(deployment)));
+                        sizes(deployment, goal)));
     }
 
     private static String placement(Topology topology, Plan plan, Forecast forecast) {
@@ -176,35 +186,21 @@ final class PlanCommand implements Runnable {
                 + "Bytes are of edges and count deltas. Cost is bytes x (price + delay_weight x round trip / 100 ms).\n";
     }
 
-    private String sizes(Deployment deployment) {
-        Table table = new Table("SITE", ">MACHINES", "SET BY", ">BUSY CORES", ">MEMORY", ">DISK");
-        deployment
-                .sites()
-                .forEach(site -> table.row(
-                        site.name(),
-                        site.machines(),
-                        site.limit(),
-                        Words.decimal(site.busyCores(), 1),
-                        Words.bytes(site.memoryBytes()),
-                        Words.bytes(site.diskBytes())));
-        table.row(
-                "all",
-                deployment.machines(),
-                "",
-                "",
-                Words.bytes(deployment.memoryBytes()),
-                Words.bytes(deployment.diskBytes()));
+    private String sizes(Deployment deployment, Deployment.Goal goal) {
+        Table table = new Table("SITE", ">MACHINES", "SET BY", ">BUSY CORES", ">LEAST MEMORY", ">DISK", ">READS A SECOND");
+        for (Deployment.Site site : deployment.sites()) {
+            table.row(site.name(), site.machines(), site.limit(), Words.decimal(site.busyCores(), 1),
+                    Words.bytes(site.memoryBytes()), Words.bytes(site.diskBytes()), Words.number(site.readsPerS()));
+        }
+        Double days = deployment.daysUntilFull();
+        String growth = days == null ? "" : ", %s days later at %s new edges a day".formatted(Words.decimal(days, 0), Words.number(goal.newEdgesPerDay()));
         return table
-                + "For %s edges, on machines of %d cores and %d GiB, replicas included. Full at %s edges%s."
-                        .formatted(
-                                Words.number(edges),
-                                machineCores,
-                                machineGib,
-                                Words.number(deployment.edgesWhenFull()),
-                                deployment.daysUntilFull() == null
-                                        ? ""
-                                        : ": " + Words.decimal(deployment.daysUntilFull(), 0) + " days later at "
-                                                + Words.number(newEdgesPerDay) + " new edges a day");
+                + "%d machines of %d cores, %d GiB of memory and %d GiB of disk hold %s edges, replicas included.\n"
+                        .formatted(deployment.machines(), machineCores, machineGib, machineDiskGib, Words.number(edges))
+                + "At most half of their cores, disks and reads are then in use. The disks are full at %s edges%s.\n"
+                        .formatted(Words.number(deployment.edgesWhenFull()), growth)
+                + "Set \"parts\": %d in the settings before the first start, so that the sites can grow to %d machines each."
+                        .formatted(deployment.parts(), deployment.parts());
     }
 
     private static String letter(int region) {

@@ -27,8 +27,8 @@ class PlanAndLoadCommandsTest {
         JsonNode usual = json("plan", "--json").get("deployment");
         JsonNode large = json("plan", "--json", "--edges", "100G").get("deployment");
         assertThat(large.get("machines").asInt())
-                .isGreaterThan(5 * usual.get("machines").asInt());
-        assertThat(large.get("edges_when_full").asLong()).isBetween(100_000_000_000L, 110_000_000_000L);
+                .isGreaterThan(usual.get("machines").asInt());
+        assertThat(large.get("edges_when_full").asLong()).isGreaterThan(150_000_000_000L);
     }
 
     @Test

@@ -1,0 +1,69 @@
+# Changing shape without a recount
+
+**Problem.** Nodes come, go and die, and a site may be lost, all while ingest runs.
+
+## What came before: generations
+
+Every change started a new *generation*, which recounted all history beside the old one and took over when it had caught up. It was about 60 lines, one path served every case,
+and every replan exercised the code that a disaster would need. Growing from 30 to 40 machines under 2M records/s, with 1.07 billion edges, took about 100 s with a p99 of 1.3 s.
+
+But memory went from 65 GB to 139 GB at the peak, so machines had to be added before the present ones were half full. A recount could not be called off, which took
+[an estimate of its growth](bugs/replan-waits-for-a-dead-generation.md) and [evicting old graphs](bugs/recount-past-the-budget.md) to make safe. After a retirement T stood still for the whole recount.
+On a larger graph at full load, a recount did not finish. The time grew with the graph, not with the change.
+
+## Now: one kind of move
+
+The number of parts is fixed, and every replica of a part is the same function of the lanes. So a move needs no agreed epoch and no handover of state. A node is added to the part's list, and fills itself
+exactly as a replica with an empty disk does. The old one is dropped when all that stay are caught up and verified, at two sites. Adding a node, removing one, a dead node, a retired site and a restored one differ only in the goal.
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| Who moves | Every site leader, by compare-and-set on the record | One elected controller | All state is in the record, so there is nothing to fail over, and a race costs one write |
+| A second change midway | A new goal, computed from where the replicas are | A queue of changes | A node that comes back keeps its replicas, and their successors are called off, with no code for that case |
+| Who is given up | Only a neighbour, by its site leader | Any node that is silent | A site that is down has no leader to give up its nodes, so an outage copies nothing across the WAN |
+| Placement | Keep, fill the emptiest, then shift while two nodes differ by more than a part | Rendezvous hashing | With about six replicas to a node, hashing is far from even, and knows nothing of sizes or room |
+| Leaders | Swap the order of two replicas, along a chain if need be | Moving replicas | It copies nothing |
+| When T waits | For each tally's home site, unless that has no replica near T | For the best replica anywhere | A slow link to a home must show in T, or nothing would slow ingest down. A home that is filling must not stop T |
+
+The planner's figures for the reference sites, with the default number of parts and each part's size taken from its duty's share of `carrier`. They are computed, not measured on a cluster.
+
+| Nodes at a site | Parts | Adding a quarter: copied / a fifth of all bytes | Fullest node / its site's mean, afterwards | Removing one at each site: copied / what they held |
+|--:|--:|--:|--:|--:|
+| 4 | 8 | 0.83 | 1.25 | 1.00 |
+| 8 | 16 | 0.83 | 1.25 | 1.00 |
+| 20 | 40 | 0.83 | 1.25 | 1.00 |
+
+**The cost of whole parts.** At worst a quarter more nodes relieves some old node not at all, because a part cannot be split. More parts make that finer, and cost gossip and messages.
+
+## Shadow sites
+
+Each duty is counted at a second site, which is nearly free on the links if that is the lanes' partner. The first search priced a shadow by its disk alone, as half a home.
+It put three of the five shadows at Oslo, which would have counted 98% of the graph. A shadow counts as much as a home does, so machines are now priced by disk and by work.
+
+| Priced by | Shadows at one site, at most | WAN copies on `carrier` | Largest share of the disks |
+|---|--:|--:|--:|
+| Disk | 3 | 1.25 | 0.49 |
+| **Disk and work** | 1 | 1.34 | 0.45 |
+
+These are forecasts of `tercet plan`. **A surprise:** the best plan gives one duty no triples at all, since four duties share fewer classes than five. Its site still works, as a shadow.
+Traffic without locality costs more than before: 2.5 copies under a plan made for it, and 3.1 under this one, against 4 for broadcast.
+
+## Replacing a voter
+
+| Option | Needs | Built |
+|---|---|---|
+| ZooKeeper's dynamic reconfiguration | Our checks for [old disks](old-disks.md) would have to follow a membership that is itself on those disks | No |
+| **The next node of the site takes over the voter's id** | Nothing new: it is the same voter with an empty disk, at another address | Yes |
+
+Two nodes must never vote under one id. A voter therefore starts only after another voter has answered it, and they answer only the node that they know by that id.
+The case that is left is a voter that is paused, replaced and then woken: it votes until it reads the record, about a second later. The runbook says to switch such a machine off.
+
+## When replicas disagree
+
+A recount used to settle it, and nothing can now. A majority vote was rejected, because one wrong graph gives the same wrong credits to every tally that reads it. So answers stop as before,
+nothing moves or is deleted, and an operator empties the replicas that are wrong and says so with `tercet end-dispute`.
+
+## Gossip
+
+A node reports about ten graphs and ten tallies where it had one or two of each. Such a report took 2,317 bytes, and a site leader encoded it again for every receiver.
+It is now packed once, with epochs as differences and only the fingerprints near T, and takes 1,025.

@@ -1,0 +1,103 @@
+package dev.tercet.planner;
+
+import dev.tercet.model.Topology;
+import dev.tercet.planner.Deployment.Goal;
+import dev.tercet.planner.Deployment.Machine;
+import java.util.Optional;
+
+/** Finds the fewest machines that carry one site's share with room to grow. */
+final class SiteNeeds {
+    // The unit costs, for one replica. journal/sizing.md says where each was measured.
+    private static final double DISK_BYTES_PER_EDGE = 6.7;
+    private static final double DISK_BYTES_PER_ROW = 26;
+    private static final double MEMORY_BYTES_PER_EDGE = 0.8;
+    private static final double TALLY_BYTES_PER_SUBSCRIBER = 40;
+    private static final double INGEST_MICROS_PER_RECORD = 1;
+    private static final double LOOKUP_MICROS_PER_RECORD = 1.05;
+    private static final double CLOSING_MICROS_PER_NEW_EDGE = 4.8;
+    private static final double MICROS_PER_READ = 3.3;
+
+    /** The default of {@code --memory-mb} is about this share of a machine. */
+    private static final double USABLE_MEMORY = 0.55;
+    /** The share of the disks, reads and cores that the goal may use. The rest is for growth, failover and catching up. */
+    private static final double USABLE_AT_GOAL = 0.5;
+    /** Disks count as full at this share, since rewrites and moves need some room. */
+    private static final double FULL_DISK = 0.9;
+
+    private static final int REPLICAS_AT_HOME = 2;
+    private static final int MOST_MACHINES = 10_000;
+    private static final double SECONDS_PER_DAY = 86_400;
+
+    private final Topology.Site site;
+    private final Goal goal;
+    private final Machine machine;
+    private final double countedPerS;
+    private final double newShare;
+    private final double diskBytesPerEdge;
+    private final double otherDiskBytes;
+    private final double ledBytes;
+    private final double memoryBytes;
+
+    SiteNeeds(Topology topology, Forecast forecast, Goal goal, int index) {
+        this.site = topology.sites().get(index);
+        this.goal = goal;
+        this.machine = goal.machine();
+        double recordsPerS = topology.sites().stream().mapToLong(Topology.Site::recordsPerS).sum();
+        double subscribers = topology.sites().stream().mapToLong(Topology.Site::subscribers).sum();
+        double fileBytesPerEdge = DISK_BYTES_PER_EDGE + DISK_BYTES_PER_ROW * Math.min(2, subscribers / Math.max(1, goal.edges()));
+        double replicas = REPLICAS_AT_HOME * forecast.shares().get(index);
+        double tallyBytes = forecast.tallied().get(index) * TALLY_BYTES_PER_SUBSCRIBER;
+        // A site keeps its own lanes' backlog and, at worst, that of two sites that it is the partner of.
+        long backlogBytes = 3 * topology.settings().lanesPerSite() * (topology.settings().backlogMb() << 20);
+        countedPerS = forecast.work().get(index) * recordsPerS;
+        newShare = Math.min(1, goal.newEdgesPerDay() / SECONDS_PER_DAY / Math.max(1, recordsPerS));
+        diskBytesPerEdge = replicas * fileBytesPerEdge;
+        // A tally's snapshot is there twice while the next is written.
+        otherDiskBytes = backlogBytes + 2 * tallyBytes;
+        ledBytes = forecast.work().get(index) * goal.edges() * fileBytesPerEdge;
+        memoryBytes = tallyBytes + replicas * goal.edges() * MEMORY_BYTES_PER_EDGE;
+    }
+
+    Deployment.Site size() {
+        int machines = REPLICAS_AT_HOME;
+        String limit = "replicas";
+        while (machines < MOST_MACHINES && shortage(machines).isPresent()) {
+            limit = shortage(machines).orElseThrow();
+            machines++;
+        }
+        long edgesWhenFull = (long) ((FULL_DISK * machines * machine.diskBytes() - otherDiskBytes) / diskBytesPerEdge);
+        return new Deployment.Site(site.name(), machines, limit, cores(machines), (long) memoryBytes, (long) diskBytes(), (long) readsPerS(machines), edgesWhenFull);
+    }
+
+    private Optional<String> shortage(int machines) {
+        if (diskBytes() > USABLE_AT_GOAL * machines * machine.diskBytes()) {
+            return Optional.of("disk");
+        } else if (cacheBytes(machines) < 0) {
+            return Optional.of("memory");
+        } else if (readsPerS(machines) > USABLE_AT_GOAL * machines * machine.readsPerS()) {
+            return Optional.of("reads");
+        }
+        return cores(machines) > USABLE_AT_GOAL * machines * machine.cores() ? Optional.of("cores") : Optional.empty();
+    }
+
+    private double diskBytes() {
+        return otherDiskBytes + diskBytesPerEdge * goal.edges();
+    }
+
+    private double cacheBytes(int machines) {
+        return USABLE_MEMORY * machines * machine.memoryBytes() - memoryBytes;
+    }
+
+    /** Only leaders read: a page for each record, and another for a new edge. No page is taken to be hotter than another. */
+    private double readsPerS(int machines) {
+        double cached = Math.clamp(cacheBytes(machines) / Math.max(1, ledBytes), 0, 1);
+        return countedPerS * (1 + newShare) * (1 - cached);
+    }
+
+    private double cores(int machines) {
+        double micros = site.recordsPerS() * INGEST_MICROS_PER_RECORD
+                + countedPerS * (LOOKUP_MICROS_PER_RECORD + newShare * CLOSING_MICROS_PER_NEW_EDGE)
+                + readsPerS(machines) * MICROS_PER_READ;
+        return micros / 1e6;
+    }
+}

@@ -1,0 +1,35 @@
+package dev.tercet.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.model.Topology;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class DeploymentTest {
+    private static final Topology HALVARD = Topology.halvard();
+    private static final Traffic TRAFFIC = Traffic.expected(HALVARD);
+    private static final Forecast FORECAST = Forecast.of(HALVARD, Set.of(), TRAFFIC, Planner.plan(HALVARD, TRAFFIC));
+    private static final long EDGES = 100_000_000_000L;
+    private static final long GIB = 1L << 30;
+
+    @Test
+    void aHundredBillionEdgesTakeAFewMachinesAndLeaveRoomToGrow() {
+        Deployment deployment = size(EDGES, 1_800, 500_000);
+        assertThat(deployment.machines()).isBetween(10, 40);
+        assertThat(deployment.sites().stream().mapToLong(Deployment.Site::diskBytes).sum() / EDGES).isBetween(24L, 32L);
+        assertThat(deployment.edgesWhenFull()).isGreaterThan(EDGES * 3 / 2);
+    }
+
+    @Test
+    void whateverIsScarcestSetsTheNumberOfMachines() {
+        assertThat(size(EDGES, 100, 500_000).sites()).allMatch(site -> site.limit().equals("disk"));
+        assertThat(size(EDGES, 1_800, 50_000).sites()).allMatch(site -> site.limit().equals("reads"));
+        assertThat(size(EDGES / 100, 1_800, 50_000).sites()).allMatch(site -> site.readsPerS() == 0 && site.machines() == 2);
+    }
+
+    private static Deployment size(long edges, long diskGib, long readsPerS) {
+        Deployment.Machine machine = new Deployment.Machine(8, 32 * GIB, diskGib * GIB, readsPerS);
+        return Deployment.of(HALVARD, FORECAST, new Deployment.Goal(edges, 8_640_000_000L, machine));
+    }
+}
