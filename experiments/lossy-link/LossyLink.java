@@ -41,7 +41,7 @@ public final class LossyLink {
     }
 
     private static Topology.Site site(String name, Topology.Node node) {
-        return new Topology.Site(name, "1", 1, 1, 0, List.of(node));
+        return new Topology.Site(name, "1", 1, 1, List.of(node));
     }
 
     private static void serve(ServerSocket listener) throws IOException {

@@ -108,7 +108,7 @@ public final class SlicesOrCells {
     private static List<Part> cells(int colours) {
         // No number starts with a zero, so every colour comes from the hash.
         List<Topology.Site> unmatched = IntStream.range(0, colours)
-                .mapToObj(colour -> new Topology.Site("c" + colour, "0" + colour, 0, 0, 0, null))
+                .mapToObj(colour -> new Topology.Site("c" + colour, "0" + colour, 0, 0, null))
                 .toList();
         Homes homes = new Homes(new Topology(unmatched, List.of(), null), SEED);
         List<Integer> cells =

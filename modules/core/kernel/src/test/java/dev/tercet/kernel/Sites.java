@@ -46,7 +46,7 @@ final class Sites implements AutoCloseable {
     /** Region r has the prefix 1r. */
     static Homes homes(int regions, long seed) {
         List<Topology.Site> sites = IntStream.range(0, regions)
-                .mapToObj(r -> new Topology.Site("s" + r, "1" + r, 1, 1, 0, null))
+                .mapToObj(r -> new Topology.Site("s" + r, "1" + r, 1, 1, null))
                 .toList();
         return new Homes(new Topology(sites, List.of(), null), seed);
     }

@@ -16,7 +16,7 @@ public final class Numbers {
         return z ^ (z >>> 32);
     }
 
-    /** Which of a site's slices, and which of its tallies, the number belongs to. */
+    /** Which of its home's tallies the number belongs to. */
     public static int part(long number, long seed, int parts) {
         return (int) (((hash(number, seed + 1) >>> 32) * parts) >>> 32);
     }

@@ -18,7 +18,6 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
     }
 
     /**
-     * @param slices how many parts the site's graph is split into; 0 gives as few as use every node evenly
      * @param maxShare the largest share of the whole graph that the site can hold, from 0 to 1; null for no limit
      */
     public record Site(
@@ -26,19 +25,18 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
             String prefix,
             long subscribers,
             long recordsPerS,
-            int slices,
             List<Node> nodes,
             @Nullable Double maxShare) {
         public Site {
             nodes = nodes == null ? List.of() : nodes;
         }
 
-        public Site(String name, String prefix, long subscribers, long recordsPerS, int slices, List<Node> nodes) {
-            this(name, prefix, subscribers, recordsPerS, slices, nodes, null);
+        public Site(String name, String prefix, long subscribers, long recordsPerS, List<Node> nodes) {
+            this(name, prefix, subscribers, recordsPerS, nodes, null);
         }
 
         public Site withNodes(List<Node> others) {
-            return new Site(name, prefix, subscribers, recordsPerS, slices, others, maxShare);
+            return new Site(name, prefix, subscribers, recordsPerS, others, maxShare);
         }
     }
 

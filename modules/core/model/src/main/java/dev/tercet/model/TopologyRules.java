@@ -55,7 +55,6 @@ final class TopologyRules {
         }
         require(site.subscribers() >= 0, "subscribers of site %s is negative", name);
         require(site.recordsPerS() >= 0, "records_per_s of site %s is negative", name);
-        require(site.slices() >= 0 && site.slices() <= 1024, "slices of site %s must be 0 to 1024", name);
         require(
                 site.maxShare() == null || site.maxShare() > 0 && site.maxShare() <= 1,
                 "max_share of site %s must be above 0 and at most 1",

@@ -18,7 +18,7 @@ class HomesTest {
         return new Homes(
                 new Topology(
                         PREFIXES.stream()
-                                .map(prefix -> new Topology.Site(prefix, prefix, 0, 0, 0, null))
+                                .map(prefix -> new Topology.Site(prefix, prefix, 0, 0, null))
                                 .toList(),
                         List.of(),
                         null),

@@ -160,7 +160,8 @@ final class CostModel {
                 cost,
                 loads,
                 Arrays.stream(siteLoad).boxed().toList(),
-                Arrays.stream(siteWork).boxed().toList(), tallied(placement),
+                Arrays.stream(siteWork).boxed().toList(),
+                tallied(placement),
                 excesses);
     }
 

@@ -12,12 +12,25 @@ import org.jspecify.annotations.Nullable;
  * @param parts a good value for the setting of that name
  * @param daysUntilFull until the first site's disks are full, if edges keep coming at the given rate; null if none do
  */
-public record Deployment(List<Site> sites, int machines, int parts, long edgesWhenFull, @Nullable Double daysUntilFull) {
+public record Deployment(
+        List<Site> sites,
+        int machines,
+        int parts,
+        long edgesWhenFull,
+        @Nullable Double daysUntilFull) {
     /**
      * @param limit what decides the number of machines: disk, reads, memory, cores, or replicas, which need two
      * @param memoryBytes what it cannot do without. The rest of the machines' memory caches pages.
      */
-    public record Site(String name, int machines, String limit, double busyCores, long memoryBytes, long diskBytes, long readsPerS, long edgesWhenFull) {}
+    public record Site(
+            String name,
+            int machines,
+            String limit,
+            double busyCores,
+            long memoryBytes,
+            long diskBytes,
+            long readsPerS,
+            long edgesWhenFull) {}
 
     /** @param readsPerS random reads of 4 KiB */
     public record Machine(int cores, long memoryBytes, long diskBytes, long readsPerS) {}
@@ -27,7 +40,8 @@ public record Deployment(List<Site> sites, int machines, int parts, long edgesWh
 
     public static Deployment of(Topology topology, Forecast forecast, Goal goal) {
         List<Site> sites = IntStream.range(0, topology.sites().size())
-                .filter(site -> forecast.tallied().get(site) > 0 || forecast.work().get(site) > 0)
+                .filter(site ->
+                        forecast.tallied().get(site) > 0 || forecast.work().get(site) > 0)
                 .mapToObj(site -> new SiteNeeds(topology, forecast, goal, site).size())
                 .toList();
         long edgesWhenFull = sites.stream().mapToLong(Site::edgesWhenFull).min().orElse(0);

@@ -42,13 +42,17 @@ final class SiteNeeds {
         this.site = topology.sites().get(index);
         this.goal = goal;
         this.machine = goal.machine();
-        double recordsPerS = topology.sites().stream().mapToLong(Topology.Site::recordsPerS).sum();
-        double subscribers = topology.sites().stream().mapToLong(Topology.Site::subscribers).sum();
-        double fileBytesPerEdge = DISK_BYTES_PER_EDGE + DISK_BYTES_PER_ROW * Math.min(2, subscribers / Math.max(1, goal.edges()));
+        double recordsPerS =
+                topology.sites().stream().mapToLong(Topology.Site::recordsPerS).sum();
+        double subscribers =
+                topology.sites().stream().mapToLong(Topology.Site::subscribers).sum();
+        double fileBytesPerEdge =
+                DISK_BYTES_PER_EDGE + DISK_BYTES_PER_ROW * Math.min(2, subscribers / Math.max(1, goal.edges()));
         double replicas = REPLICAS_AT_HOME * forecast.shares().get(index);
         double tallyBytes = forecast.tallied().get(index) * TALLY_BYTES_PER_SUBSCRIBER;
         // A site keeps its own lanes' backlog and, at worst, that of two sites that it is the partner of.
-        long backlogBytes = 3 * topology.settings().lanesPerSite() * (topology.settings().backlogMb() << 20);
+        long backlogBytes =
+                3 * topology.settings().lanesPerSite() * (topology.settings().backlogMb() << 20);
         countedPerS = forecast.work().get(index) * recordsPerS;
         newShare = Math.min(1, goal.newEdgesPerDay() / SECONDS_PER_DAY / Math.max(1, recordsPerS));
         diskBytesPerEdge = replicas * fileBytesPerEdge;
@@ -66,7 +70,15 @@ final class SiteNeeds {
             machines++;
         }
         long edgesWhenFull = (long) ((FULL_DISK * machines * machine.diskBytes() - otherDiskBytes) / diskBytesPerEdge);
-        return new Deployment.Site(site.name(), machines, limit, cores(machines), (long) memoryBytes, (long) diskBytes(), (long) readsPerS(machines), edgesWhenFull);
+        return new Deployment.Site(
+                site.name(),
+                machines,
+                limit,
+                cores(machines),
+                (long) memoryBytes,
+                (long) diskBytes(),
+                (long) readsPerS(machines),
+                edgesWhenFull);
     }
 
     private Optional<String> shortage(int machines) {

@@ -17,15 +17,22 @@ class DeploymentTest {
     void aHundredBillionEdgesTakeAFewMachinesAndLeaveRoomToGrow() {
         Deployment deployment = size(EDGES, 1_800, 500_000);
         assertThat(deployment.machines()).isBetween(10, 40);
-        assertThat(deployment.sites().stream().mapToLong(Deployment.Site::diskBytes).sum() / EDGES).isBetween(24L, 32L);
+        assertThat(deployment.sites().stream()
+                                .mapToLong(Deployment.Site::diskBytes)
+                                .sum()
+                        / EDGES)
+                .isBetween(24L, 32L);
         assertThat(deployment.edgesWhenFull()).isGreaterThan(EDGES * 3 / 2);
     }
 
     @Test
     void whateverIsScarcestSetsTheNumberOfMachines() {
-        assertThat(size(EDGES, 100, 500_000).sites()).allMatch(site -> site.limit().equals("disk"));
-        assertThat(size(EDGES, 1_800, 50_000).sites()).allMatch(site -> site.limit().equals("reads"));
-        assertThat(size(EDGES / 100, 1_800, 50_000).sites()).allMatch(site -> site.readsPerS() == 0 && site.machines() == 2);
+        assertThat(size(EDGES, 100, 500_000).sites())
+                .allMatch(site -> site.limit().equals("disk"));
+        assertThat(size(EDGES, 1_800, 50_000).sites())
+                .allMatch(site -> site.limit().equals("reads"));
+        assertThat(size(EDGES / 100, 1_800, 50_000).sites())
+                .allMatch(site -> site.readsPerS() == 0 && site.machines() == 2);
     }
 
     private static Deployment size(long edges, long diskGib, long readsPerS) {

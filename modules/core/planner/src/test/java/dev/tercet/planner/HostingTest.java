@@ -162,7 +162,6 @@ class HostingTest {
                 "1",
                 0,
                 0,
-                0,
                 nodes.map(node -> new Topology.Node(node, node, 7000, 7100)).toList());
     }
 }

@@ -161,9 +161,7 @@ class PlannerTest {
     private static Topology withMaxShare(int site, double share) {
         List<Topology.Site> sites = new ArrayList<>(HALVARD.sites());
         Topology.Site old = sites.get(site);
-        sites.set(
-                site,
-                new Topology.Site(old.name(), old.prefix(), old.subscribers(), old.recordsPerS(), 0, null, share));
+        sites.set(site, new Topology.Site(old.name(), old.prefix(), old.subscribers(), old.recordsPerS(), null, share));
         return new Topology(sites, HALVARD.links(), null);
     }
 
@@ -177,7 +175,7 @@ class PlannerTest {
                     .toList();
             sites.forEach(other -> links.add(
                     new Topology.Link(List.of(other.name(), name), random.nextInt(300), 1 + random.nextInt(1000))));
-            sites.add(new Topology.Site(name, "1" + site, 0, random.nextInt(3) * 200_000L, 0, nodes));
+            sites.add(new Topology.Site(name, "1" + site, 0, random.nextInt(3) * 200_000L, nodes));
         }
         return TopologyFile.validate(new Topology(sites, links, Settings.DEFAULT.withRouting(routing)));
     }

@@ -58,7 +58,7 @@ final class TestCluster implements AutoCloseable {
         List<Topology.Link> links = new ArrayList<>();
         for (int site = 0; site < size; site++) {
             Topology.Node node = new Topology.Node(name(site), "localhost", freePorts(), 0);
-            sites.add(new Topology.Site("site" + site, "4" + site, 1000, 10, 1, List.of(node)));
+            sites.add(new Topology.Site("site" + site, "4" + site, 1000, 10, List.of(node)));
             for (int other = 0; other < site; other++) {
                 links.add(new Topology.Link(List.of("site" + other, "site" + site), 10, 1000));
             }

@@ -27,7 +27,7 @@ public final class Topologies {
             for (int index = 0; index < nodesBySite.get(site); index++) {
                 nodes.add(node(site, index));
             }
-            sites.add(new Topology.Site(siteName(site), Integer.toString(site + 1), 1_000_000, 10_000, 0, nodes));
+            sites.add(new Topology.Site(siteName(site), Integer.toString(site + 1), 1_000_000, 10_000, nodes));
             for (int other = 0; other < site; other++) {
                 links.add(new Topology.Link(List.of(siteName(other), siteName(site)), 40.0 * (site - other), 1_000));
             }

@@ -43,7 +43,7 @@ record RealNode(HostScheduler scheduler, Tunnels tunnels, GrpcNetwork network, P
     }
 
     private static Topology.Site site(String name, int port) {
-        return new Topology.Site(name, "1", 1, 1, 0, List.of(new Topology.Node(name + "-1", "localhost", port, 0)));
+        return new Topology.Site(name, "1", 1, 1, List.of(new Topology.Node(name + "-1", "localhost", port, 0)));
     }
 
     /** A node's port whose tunnel port is free too, and never the same one twice. */

@@ -35,9 +35,9 @@ class DocumentFormatTest {
                 {"format":2,"version":2,"seed":42,"first_epoch":0,
                  "topology":{
                    "sites":[
-                     {"name":"a","prefix":"1","subscribers":1000000,"records_per_s":10000,"slices":0,
+                     {"name":"a","prefix":"1","subscribers":1000000,"records_per_s":10000,
                       "nodes":[{"name":"a-1","host":"a-1","port":7000,"http_port":7100}]},
-                     {"name":"b","prefix":"2","subscribers":1000000,"records_per_s":10000,"slices":0,
+                     {"name":"b","prefix":"2","subscribers":1000000,"records_per_s":10000,
                       "nodes":[{"name":"b-1","host":"b-1","port":7000,"http_port":7100}]}],
                    "links":[{"between":["a","b"],"round_trip_ms":40.0,"mbit_s":1000.0}],
                    "settings":{"epoch_ms":100,"lanes_per_site":2,"backlog_mb":4096,"history_s":960,

@@ -29,7 +29,7 @@ final class DataFolder implements AutoCloseable {
         return root.resolve("storage");
     }
 
-    /** The slices' and tallies' logs and snapshots. */
+    /** The graphs' and tallies' files. */
     Path files() {
         return root.resolve("files");
     }

@@ -44,7 +44,7 @@ final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
     private static final int SITES = 3;
     private static final int NODES_PER_SITE = 2;
-    private static final int SLICES = 2;
+    private static final int PARTS = 2;
     private static final int ATTEMPTS = 4;
     private static final long MEMORY_BYTES = 512 << 20;
     private static final String HOST = InetAddress.getLoopbackAddress().getHostAddress();
@@ -154,9 +154,9 @@ final class WarmUp implements AutoCloseable {
                 nodes.add(new Topology.Node(name + "-" + node, HOST, freePort(), 0));
             }
             sites.forEach(other -> links.add(new Topology.Link(List.of(other.name(), name), 1, 1_000)));
-            sites.add(new Topology.Site(name, ScratchClients.prefix(site), 1_000_000, 100_000, SLICES, nodes));
+            sites.add(new Topology.Site(name, ScratchClients.prefix(site), 1_000_000, 100_000, nodes));
         }
-        return new Topology(sites, links, Settings.DEFAULT);
+        return new Topology(sites, links, Settings.DEFAULT.withParts(PARTS, Settings.DEFAULT.shardsPerPart()));
     }
 
     /** Another process may be given it before it is used, which costs an attempt. */

@@ -151,7 +151,9 @@ final class ClusterCommand {
                 () -> "Added " + node + ". It takes on its share once it has caught up: see tercet status --wait.");
     }
 
-    @Command(name = "remove", description = "Remove a node while the cluster runs. Returns once it has handed everything over.")
+    @Command(
+            name = "remove",
+            description = "Remove a node while the cluster runs. Returns once it has handed everything over.")
     void remove(@Mixin Place place, @Parameters(index = "1", paramLabel = "NODE") String node) {
         place.output.note("Waiting for " + node + " to hand everything over; tercet status shows how far it is...");
         place.run(cluster -> cluster.remove(node), "Removed " + node + ". Its data folder may be deleted.");

@@ -20,8 +20,11 @@ final class LocalShape {
     @Option(names = "--nodes-per-site", paramLabel = "N", description = "Default: 2.")
     private int nodesPerSite;
 
-    @Option(names = "--slices", paramLabel = "N", description = "How many parts each site's graph is split into.")
-    private int slices;
+    @Option(
+            names = "--parts",
+            paramLabel = "N",
+            description = "How many parts each site's work is split into. Default: twice its nodes, and at least 4.")
+    private int parts;
 
     @Option(
             names = "--memory-mb",
@@ -58,7 +61,7 @@ final class LocalShape {
     }
 
     ClusterOptions options(boolean owned) {
-        return new ClusterOptions(nodesPerSite, slices, memoryMb, tls, isolatable, owned, warmUpS);
+        return new ClusterOptions(nodesPerSite, parts, memoryMb, tls, isolatable, owned, warmUpS);
     }
 
     static String console(ClusterFile cluster) {

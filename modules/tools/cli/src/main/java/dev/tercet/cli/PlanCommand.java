@@ -82,7 +82,11 @@ final class PlanCommand implements Runnable {
     @Option(names = "--machine-disk-gib", paramLabel = "N", description = "Local SSD of a machine. Default: 1800.")
     private long machineDiskGib = 1_800;
 
-    @Option(names = "--machine-reads-per-s", converter = Amount.class, paramLabel = "N", description = "Random reads of 4 KiB that this disk serves. Default: 500K.")
+    @Option(
+            names = "--machine-reads-per-s",
+            converter = Amount.class,
+            paramLabel = "N",
+            description = "Random reads of 4 KiB that this disk serves. Default: 500K.")
     private long machineReadsPerS = 500_000;
 
     @Mixin
@@ -90,7 +94,11 @@ final class PlanCommand implements Runnable {
 
     @Override
     public void run() {
-        if (machineCores < 1 || machineGib < 1 || machineDiskGib < 1 || machineReadsPerS < 1 || locality != null && !(locality >= 0 && locality <= 1)) {
+        if (machineCores < 1
+                || machineGib < 1
+                || machineDiskGib < 1
+                || machineReadsPerS < 1
+                || locality != null && !(locality >= 0 && locality <= 1)) {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST, "a machine needs cores, memory and a disk, and locality is from 0 to 1");
         }
@@ -107,8 +115,11 @@ final class PlanCommand implements Runnable {
         }
         Plan plan = Planner.withoutSites(Planner.plan(topology, traffic), topology, retired, traffic);
         Forecast forecast = Forecast.of(topology, retired, traffic, plan);
-        long recordsPerS = topology.sites().stream().mapToLong(Topology.Site::recordsPerS).sum();
-        Deployment.Goal goal = new Deployment.Goal(edges, Objects.requireNonNullElse(newEdgesPerDay, recordsPerS * NEW_EDGES_PER_DAY_OF_A_RECORD_PER_S),
+        long recordsPerS =
+                topology.sites().stream().mapToLong(Topology.Site::recordsPerS).sum();
+        Deployment.Goal goal = new Deployment.Goal(
+                edges,
+                Objects.requireNonNullElse(newEdgesPerDay, recordsPerS * NEW_EDGES_PER_DAY_OF_A_RECORD_PER_S),
                 new Deployment.Machine(machineCores, machineGib << 30, machineDiskGib << 30, machineReadsPerS));
         Deployment deployment = Deployment.of(topology, forecast, goal);
         output.print(
@@ -187,13 +198,23 @@ final class PlanCommand implements Runnable {
     }
 
     private String sizes(Deployment deployment, Deployment.Goal goal) {
-        Table table = new Table("SITE", ">MACHINES", "SET BY", ">BUSY CORES", ">LEAST MEMORY", ">DISK", ">READS A SECOND");
+        Table table =
+                new Table("SITE", ">MACHINES", "SET BY", ">BUSY CORES", ">LEAST MEMORY", ">DISK", ">READS A SECOND");
         for (Deployment.Site site : deployment.sites()) {
-            table.row(site.name(), site.machines(), site.limit(), Words.decimal(site.busyCores(), 1),
-                    Words.bytes(site.memoryBytes()), Words.bytes(site.diskBytes()), Words.number(site.readsPerS()));
+            table.row(
+                    site.name(),
+                    site.machines(),
+                    site.limit(),
+                    Words.decimal(site.busyCores(), 1),
+                    Words.bytes(site.memoryBytes()),
+                    Words.bytes(site.diskBytes()),
+                    Words.number(site.readsPerS()));
         }
         Double days = deployment.daysUntilFull();
-        String growth = days == null ? "" : ", %s days later at %s new edges a day".formatted(Words.decimal(days, 0), Words.number(goal.newEdgesPerDay()));
+        String growth = days == null
+                ? ""
+                : ", %s days later at %s new edges a day"
+                        .formatted(Words.decimal(days, 0), Words.number(goal.newEdgesPerDay()));
         return table
                 + "%d machines of %d cores, %d GiB of memory and %d GiB of disk hold %s edges, replicas included.\n"
                         .formatted(deployment.machines(), machineCores, machineGib, machineDiskGib, Words.number(edges))

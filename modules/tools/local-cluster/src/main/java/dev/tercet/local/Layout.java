@@ -1,10 +1,11 @@
 package dev.tercet.local;
 
-import java.util.Set;
+import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,6 +19,7 @@ record Layout(Topology topology, boolean isolatable) {
     /** Keeps the names of nodes that the topology lists, unless a number of nodes is asked for. */
     static Layout plan(Topology given, ClusterOptions options, Block block) {
         List<Topology.Site> sites = new ArrayList<>();
+        Settings settings = Sizing.affordable(given.settings());
         int numbered = 0;
         for (Topology.Site site : given.sites()) {
             List<String> names = site.nodes().stream().map(Topology.Node::name).toList();
@@ -31,10 +33,14 @@ record Layout(Topology topology, boolean isolatable) {
             for (String name : names) {
                 nodes.add(block.node(name, ++numbered));
             }
-            sites.add(with(site, options.slices() > 0 ? options.slices() : site.slices(), nodes));
+            sites.add(site.withNodes(nodes));
         }
         return new Layout(
-                new Topology(sites, given.links(), Sizing.affordable(given.settings())), options.isolatable());
+                new Topology(
+                        sites,
+                        given.links(),
+                        options.parts() > 0 ? settings.withParts(options.parts(), settings.shardsPerPart()) : settings),
+                options.isolatable());
     }
 
     Layout movedTo(Block block) {
@@ -65,14 +71,9 @@ record Layout(Topology topology, boolean isolatable) {
 
     private Layout withNodes(Function<Topology.Site, List<Topology.Node>> nodes) {
         List<Topology.Site> sites = topology.sites().stream()
-                .map(site -> with(site, site.slices(), nodes.apply(site)))
+                .map(site -> site.withNodes(nodes.apply(site)))
                 .toList();
         return new Layout(new Topology(sites, topology.links(), topology.settings()), isolatable);
-    }
-
-    private static Topology.Site with(Topology.Site site, int slices, List<Topology.Node> nodes) {
-        return new Topology.Site(
-                site.name(), site.prefix(), site.subscribers(), site.recordsPerS(), slices, nodes, site.maxShare());
     }
 
     Block block() {

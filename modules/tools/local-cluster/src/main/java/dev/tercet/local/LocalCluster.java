@@ -1,13 +1,8 @@
 package dev.tercet.local;
 
-import dev.tercet.api.Status;
-import java.time.Duration;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
+import dev.tercet.api.Status;
 import dev.tercet.client.ClusterFile;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
@@ -17,9 +12,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -180,7 +180,7 @@ public final class LocalCluster implements AutoCloseable {
         act(launcher -> {
             launcher.emulator().requireRunning();
             Set<String> used = folder.nodesEver();
- String name = launcher.layout().nextName(site, used);
+            String name = launcher.layout().nextName(site, used);
             added.set(name);
             Launcher grown = launcher.with(launcher.layout().withNode(site, name, used.size() + 1));
             grown.writeConfiguration();
@@ -209,8 +209,11 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts from the nodes that the cluster means to keep, since another node's removal may be under way. */
     private void replan(Consumer<Set<String>> change) {
         Status status = client().status();
-        Set<String> staying = status.nodes().stream().map(Status.Node::name).collect(Collectors.toCollection(HashSet::new));
-        status.moves().stream().filter(move -> move.part().equals(Status.Move.LANES)).forEach(move -> staying.remove(move.from()));
+        Set<String> staying =
+                status.nodes().stream().map(Status.Node::name).collect(Collectors.toCollection(HashSet::new));
+        status.moves().stream()
+                .filter(move -> move.part().equals(Status.Move.LANES))
+                .forEach(move -> staying.remove(move.from()));
         change.accept(staying);
         Topology wanted = topology();
         for (String node : wanted.nodeNames()) {
@@ -220,7 +223,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private boolean hasLeft(String node) {
-        return client().status().nodes().stream().noneMatch(listed -> listed.name().equals(node));
+        return client().status().nodes().stream()
+                .noneMatch(listed -> listed.name().equals(node));
     }
 
     /** Until every node outside retired sites is ready and T is fresh. */

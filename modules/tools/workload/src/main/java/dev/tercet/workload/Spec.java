@@ -109,7 +109,7 @@ public record Spec(
     /** Numbers without a prefix get other homes than in a cluster, whose seed differs. */
     Homes homes() {
         List<Topology.Site> regions = sites.stream()
-                .map(site -> new Topology.Site(site.name(), site.prefix(), 0, 0, 0, List.of()))
+                .map(site -> new Topology.Site(site.name(), site.prefix(), 0, 0, List.of()))
                 .toList();
         return new Homes(new Topology(regions, List.of(), Settings.DEFAULT), seed);
     }

@@ -1,13 +1,13 @@
 package dev.tercet.simulation;
 
-import dev.tercet.model.Json;
-import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.api.Operations;
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.engine.Engine;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
@@ -162,7 +162,10 @@ final class Cluster {
 
     boolean hasLetGo(Machine machine) {
         return isLeaving(machine)
-                && Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class).topology().node(machine.name()).isEmpty();
+                && Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class)
+                        .topology()
+                        .node(machine.name())
+                        .isEmpty();
     }
 
     boolean hasUnorderedChanges() {

@@ -1,8 +1,8 @@
 package dev.tercet.simulation;
 
-import dev.tercet.model.ErrorCode;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
+import dev.tercet.model.ErrorCode;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
