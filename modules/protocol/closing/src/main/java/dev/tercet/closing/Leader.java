@@ -2,6 +2,7 @@ package dev.tercet.closing;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.RulesInForce;
 import dev.tercet.feed.Chunk;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Feeds;
@@ -20,6 +21,7 @@ import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
 import dev.tercet.store.PartStore;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -135,13 +137,29 @@ final class Leader {
         started.fire();
         try (Merge lanes = readLanes()) {
             while (opened.isOpen()) {
-                compute(opened, lanes.next(Long.MAX_VALUE, platform.tuning().deadlines().pollMillis));
+                awaitNextRules()
+                        .ifPresent(inForce ->
+                                compute(opened, lanes.next(Long.MAX_VALUE, pollMillis(), inForce.through())));
             }
         } catch (Exchange.Abandoned abandoned) {
             // The next seek drops whatever was staged.
         } finally {
             interrupt();
         }
+    }
+
+    /** Empty if they are not known yet. */
+    private Optional<RulesInForce> awaitNextRules() {
+        long epoch = store.position() + 1;
+        if (!state.changed().await(() -> state.rulesAt(epoch).isPresent(), pollMillis())
+                && epoch <= state.progress().archived()) {
+            throw new TercetException(ErrorCode.TRIMMED, "the rules of epoch " + epoch + " are gone");
+        }
+        return state.rulesAt(epoch);
+    }
+
+    private long pollMillis() {
+        return platform.tuning().deadlines().pollMillis;
     }
 
     private void compute(Exchange opened, Merge.Step step) {

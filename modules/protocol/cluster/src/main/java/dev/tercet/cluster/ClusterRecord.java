@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * @param firstEpoch every feed starts after this epoch
  * @param lives by site: how often it has been retired. A node must stop if this has changed since it joined.
  * @param layout where the replicas are now
+ * @param rules oldest first, with consecutive numbers
  */
 public record ClusterRecord(
         int format,
@@ -30,7 +31,8 @@ public record ClusterRecord(
         List<Integer> retired,
         Layout layout,
         Pending pending,
-        List<Revocation> revocations) {
+        List<Revocation> revocations,
+        List<Rules> rules) {
     public static final String KEY = "cluster";
     public static final int FORMAT = Build.FORMAT;
 
@@ -66,7 +68,17 @@ public record ClusterRecord(
         Settings fixed = topology.settings()
                 .withParts(layout.parts(), topology.settings().shardsPerPart());
         return new ClusterRecord(
-                FORMAT, 0, seed, firstEpoch, topology.with(fixed), lives, List.of(), layout, Pending.NONE, List.of());
+                FORMAT,
+                0,
+                seed,
+                firstEpoch,
+                topology.with(fixed),
+                lives,
+                List.of(),
+                layout,
+                Pending.NONE,
+                List.of(),
+                List.of(Rules.FIRST));
     }
 
     /** The next version, like the other changes below. So one write takes one of these calls. */
@@ -84,7 +96,8 @@ public record ClusterRecord(
                 nowRetired,
                 newLayout,
                 nowPending,
-                revocations);
+                revocations,
+                rules);
     }
 
     public ClusterRecord with(Layout newLayout) {
@@ -98,7 +111,27 @@ public record ClusterRecord(
     public ClusterRecord revoking(List<Revocation> more) {
         List<Revocation> all =
                 Stream.concat(revocations.stream(), more.stream()).distinct().toList();
-        return new ClusterRecord(format, version + 1, seed, firstEpoch, topology, lives, retired, layout, pending, all);
+        return new ClusterRecord(
+                format, version + 1, seed, firstEpoch, topology, lives, retired, layout, pending, all, rules);
+    }
+
+    /**
+     * Appends the rules under the next number. The publisher then gives them an epoch.
+     *
+     * @param schedule any that was published: the rules that it has dropped are dropped here too
+     */
+    public ClusterRecord withRules(Rules next, Schedule schedule) {
+        List<Rules> all = Stream.concat(
+                        rules.stream(), Stream.of(next.numbered(newestRules().number() + 1)))
+                .filter(some -> some.number() >= schedule.oldest())
+                .toList();
+        return new ClusterRecord(
+                format, version + 1, seed, firstEpoch, topology, lives, retired, layout, pending, revocations, all);
+    }
+
+    /** They may not be in force yet. */
+    public Rules newestRules() {
+        return rules.getLast();
     }
 
     public Settings settings() {

@@ -5,6 +5,7 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
+import java.util.Optional;
 
 /**
  * This node's place in the cluster, and its cached copies of the two documents that the sites agree on. A copy may be
@@ -55,6 +56,17 @@ public final class ClusterState {
 
     public Progress progress() {
         return progress;
+    }
+
+    /** Empty beyond the horizon, until this node has read the record that has them, and once they have been dropped. */
+    public Optional<RulesInForce> rulesAt(long epoch) {
+        Schedule schedule = progress.schedule();
+        int number = schedule.numberAt(epoch).orElse(-1);
+        int index = number - record.rules().getFirst().number();
+        return index < 0 || index >= record.rules().size()
+                ? Optional.empty()
+                : Optional.of(
+                        new RulesInForce(record.rules().get(index), schedule.startOf(number), schedule.endOf(number)));
     }
 
     /** T as a stamp. {@link Progress#watermark} has it as an epoch. */

@@ -13,12 +13,12 @@ import dev.tercet.platform.Registry;
  * @param disputed two tallies have disagreed. Nobody can tell which was right, so nothing is answered and T stands
  *     still until an operator has stepped in, even if one of the two goes away.
  */
-public record Progress(long version, long watermark, long archived, boolean disputed) {
+public record Progress(long version, long watermark, long archived, boolean disputed, Schedule schedule) {
     public static final String KEY = "progress";
 
     /** What holds before anything was published. */
     public static Progress initial(ClusterRecord record) {
-        return new Progress(Registry.ABSENT, record.firstEpoch(), record.firstEpoch(), false);
+        return new Progress(Registry.ABSENT, record.firstEpoch(), record.firstEpoch(), false, Schedule.FIRST);
     }
 
     public static Progress of(Registry.Document document, ClusterRecord record) {

@@ -15,8 +15,9 @@ import org.junit.jupiter.api.Test;
 class DocumentFormatTest {
     @Test
     void progress() {
-        assertFormat(new Progress(9, 18_000_000_000L, 17_999_999_900L, true), """
-                {"version":9,"watermark":18000000000,"archived":17999999900,"disputed":true}""");
+        assertFormat(
+                new Progress(9, 18_000_000_000L, 17_999_999_900L, true, new Schedule(90, 3, List.of(7L, 80L))), """
+                {"version":9,"watermark":18000000000,"archived":17999999900,"disputed":true,"schedule":[90,3,[7,80]]}""");
     }
 
     @Test
@@ -47,7 +48,8 @@ class DocumentFormatTest {
                            "hosts":[[["a-1"]],[["b-1"]]]},
                  "pending":{"moves":[{"part":[1,0],"goal":["b-1","a-1"],"filling":["b-1"]}],
                             "leaving":["a-2"],"given_up":["b-2"]},
-                 "revocations":[{"id_or_name":"id"},{"id_or_name":"nils","issued_up_to":5}]}""");
+                 "revocations":[{"id_or_name":"id"},{"id_or_name":"nils","issued_up_to":5}],
+                "rules":[{"number":0,"retention_s":0}]}""");
     }
 
     private static void assertFormat(Object document, String json) {

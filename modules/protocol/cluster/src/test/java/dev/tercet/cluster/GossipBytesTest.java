@@ -36,7 +36,7 @@ class GossipBytesTest {
                 "1.2");
         PackedReport packed = PackedReport.of(report, 6);
         assertThat(packed.unpack()).usingRecursiveComparison().isEqualTo(report);
-        Progress progress = new Progress(1, 2, 4, true);
+        Progress progress = new Progress(1, 2, 4, true, Schedule.FIRST);
         assertBytes(new Gossip.News("a-1", 0, 7, progress, List.of(packed)), """
                 9f63612d310007bf6776657273696f6e016977617465726d61726b0268617263686976656404686469737075746564f5
                 ff819f63612d310102065834010203020802020708090a01020303020106040708090a02000a6772617068732f322d33
@@ -48,7 +48,13 @@ class GossipBytesTest {
     @Test
     void reply() {
         ClockSync.Time time = new ClockSync.Time(List.of(1L, 2L), 3, 4L, new ClockReadings.Bounds(5, 6));
-        assertBytes(new Gossip.Reply("b-1", 7, time), "9f63622d31079f82010203049f0506ffffff");
+        assertBytes(
+                new Gossip.Reply("b-1", 7, time),
+                "9f63612d310007bf6776657273696f6e016977617465726d61726b026861726368697665640468646973"
+                        + "7075746564f5687363686564756c659f00008100ffff819f63612d310102065834010203020802020708"
+                        + "090a01020303020106040708090a02000a6772617068732f322d3302020764616d616765640901340000"
+                        + "0058459f63612d310102819f00010203040563622d31f5ff819f01008163622d32f4ff80808003042468"
+                        + "5354455050494e478206070881019f8163612d3282001828ff63312e32ffffff");
     }
 
     private static void assertBytes(Object message, String lines) {

@@ -69,7 +69,7 @@ class GossipTest {
         assertThat(cluster.at("a-2").links().isLinkUp(0, 1)).isFalse();
         assertThat(cluster.greet("a-2", "b-3")).isEqualTo("b-3 greets a-2");
 
-        Progress progress = new Progress(7, 70, 0, false);
+        Progress progress = new Progress(7, 70, 0, false, Schedule.FIRST);
         world.machine("a-3").run(() -> cluster.at("a-3").state().learn(progress));
         world.runFor(1_000);
         assertThat(cluster.running()).allMatch(node -> node.state().progress().equals(progress));

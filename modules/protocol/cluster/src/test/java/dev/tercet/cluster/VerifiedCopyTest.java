@@ -25,7 +25,8 @@ class VerifiedCopyTest {
             Machine machine = world.machine("a-1");
             Layout layout = new Layout(null, List.of(List.of(List.of("a-1")), List.of()));
             ClusterRecord record = ClusterRecord.first(1, 0, world.topology(), layout);
-            Membership node = new Membership(machine.platform(), "a-1", 1, record, new Progress(0, 90, DURABLE, false));
+            Membership node = new Membership(
+                    machine.platform(), "a-1", 1, record, new Progress(0, 90, DURABLE, false, Schedule.FIRST));
             Copies copies = new Copies(node.state(), node.peers());
             boolean isGraph = role.equals(HostedParts.GRAPHS);
             Scrubber.Item item = machine.call(() -> {
@@ -60,9 +61,9 @@ class VerifiedCopyTest {
 
             world.runFor(SCRUB_MILLIS);
             assertThat(copies.verified(PART)).containsExactly("a-1");
-            machine.run(() -> node.state().learn(new Progress(1, 90, DURABLE, true)));
+            machine.run(() -> node.state().learn(new Progress(1, 90, DURABLE, true, Schedule.FIRST)));
             assertThat(copies.verified(PART)).isEmpty();
-            machine.run(() -> node.state().learn(new Progress(2, 90, DURABLE + 1, false)));
+            machine.run(() -> node.state().learn(new Progress(2, 90, DURABLE + 1, false, Schedule.FIRST)));
             assertThat(copies.verified(PART)).isEmpty();
         }
     }

@@ -67,7 +67,7 @@ public final class Engine {
         answerer = new Answerer(platform, membership);
         alerting = new Alerting(platform, membership, answerer);
         control = new ControlPlane(platform, configured, membership, lanes);
-        platform.scope().spawn("publisher", new Publisher(platform, membership.state(), membership.peers())::run);
+        platform.scope().spawn("publisher", new Publisher(platform, membership)::run);
         platform.scope().spawn("retirement watch", () -> awaitRetirement(membership.state()));
         LOG.info("{} has joined the cluster", name);
     }

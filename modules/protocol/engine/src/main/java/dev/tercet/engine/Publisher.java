@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import dev.tercet.cluster.Agreement;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Frontier;
+import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
 import dev.tercet.model.Json;
@@ -34,14 +35,16 @@ final class Publisher {
     private final EngineTuning tuning;
     private final ClusterState state;
     private final Peers peers;
+    private final Horizon horizon;
     private long ownVersion = Long.MIN_VALUE;
 
-    Publisher(Platform platform, ClusterState state, Peers peers) {
+    Publisher(Platform platform, Membership membership) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().engine();
-        this.state = state;
-        this.peers = peers;
+        this.state = membership.state();
+        this.peers = membership.peers();
+        this.horizon = new Horizon(state, peers, membership.clock(), tuning.horizonMillis);
     }
 
     void run() {
@@ -99,9 +102,12 @@ final class Publisher {
                         present.watermark(), frontier.finished(platform.tuning().deadlines().lateMillis));
         long slack = state.record().epochs(tuning.laneSlackMillis);
         long archived = Math.max(present.archived(), Math.min(watermark, frontier.durable()) - slack);
-        return new Progress(present.version(), watermark, archived, disputed).equals(present)
+        boolean isSame =
+                watermark == present.watermark() && archived == present.archived() && disputed == present.disputed();
+        return isSame && !horizon.isDue(present)
                 ? Optional.empty()
-                : Optional.of(new Progress(present.version() + 1, watermark, archived, disputed));
+                : Optional.of(
+                        new Progress(present.version() + 1, watermark, archived, disputed, horizon.next(present)));
     }
 
     /** How many reachable sites are more central than this one. */

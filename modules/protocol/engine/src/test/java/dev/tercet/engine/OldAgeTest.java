@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.Progress;
+import dev.tercet.cluster.Schedule;
 import dev.tercet.fakes.Machine;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Counter;
@@ -21,7 +22,7 @@ class OldAgeTest {
     @ValueSource(longs = {1L << 31, 1L << 32})
     void theWatermarkGoesOnWhenTheRegistrysVersionWraps(long writes) {
         try (Cluster cluster = new Cluster()) {
-            Progress old = new Progress(writes - 150, 0, 0, false);
+            Progress old = new Progress(writes - 150, 0, 0, false, Schedule.FIRST);
             cluster.world.putDocument(Progress.KEY, new Registry.Document(old.registryVersion(), Json.write(old)));
             cluster.startAll().assertExact();
             assertThat(published(cluster)).isLessThan(writes - 2);

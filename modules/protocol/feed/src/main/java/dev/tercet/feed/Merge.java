@@ -74,13 +74,18 @@ public final class Merge implements AutoCloseable {
      * @throws TercetException TRIMMED if a feed no longer has them, or whatever a local source threw
      */
     public Step next(long maxBytes, long timeoutMillis) {
+        return next(maxBytes, timeoutMillis, Long.MAX_VALUE);
+    }
+
+    /** The same, but no further than the given epoch. */
+    public Step next(long maxBytes, long timeoutMillis, long lastEpoch) {
         long limitBytes =
                 Math.min(maxBytes, stepSize.nextBytes(platform.scheduler().monotonicMillis()));
         moved.await(() -> complete() > cursor || failure != null, timeoutMillis);
         if (failure != null) {
             throw failure;
         }
-        long complete = complete();
+        long complete = Math.min(complete(), lastEpoch);
         List<Epoch> epochs = new ArrayList<>();
         long bytes = 0;
         while (bytes < limitBytes && cursor < complete) {

@@ -8,6 +8,7 @@ import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.LaneWait;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.Report;
+import dev.tercet.cluster.Schedule;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -52,7 +53,7 @@ class DecoderFuzzTest {
         List<Object> messages = List.of(
                 new Pull(FeedId.credits(part), 5, new Share(5, 1), 1L << 34, Pull.Role.RELAY, 2, 2, 1_000),
                 new Chunk(9, List.of(new Chunk.Item(8, section(3)), new Chunk.Item(9, section(4)))),
-                new Progress(3, 1L << 34, 77, false),
+                new Progress(3, 1L << 34, 77, false, Schedule.FIRST),
                 new Report(
                         "a-1",
                         1,

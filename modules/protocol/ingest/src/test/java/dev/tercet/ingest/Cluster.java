@@ -9,6 +9,7 @@ import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.LaneReport;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
+import dev.tercet.cluster.Schedule;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
@@ -168,7 +169,8 @@ final class Cluster implements AutoCloseable {
                 retired,
                 record.layout(),
                 record.pending(),
-                List.of()));
+                List.of(),
+                record.rules()));
         nodes.forEach((name, node) -> {
             if (!retired.contains(world.machine(name).site())) {
                 node.membership.state().learn(record);
@@ -258,7 +260,7 @@ final class Cluster implements AutoCloseable {
                     archived = Math.min(archived, cursors[0]);
                 }
             }
-            progress = new Progress(progress.version() + 1, watermark, archived, false);
+            progress = new Progress(progress.version() + 1, watermark, archived, false, Schedule.FIRST);
             worstLagMillis = Math.max(worstLagMillis, lagMillis());
             nodes.values().forEach(node -> node.membership.state().learn(progress));
         }

@@ -3,6 +3,7 @@ package dev.tercet.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.cluster.Progress;
+import dev.tercet.cluster.Schedule;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
@@ -10,9 +11,9 @@ import org.junit.jupiter.api.Test;
 class GoldenBytesTest {
     @Test
     void theSavedLocalProgress() {
-        byte[] bytes = LocalProgress.encode(new Progress(3, 70, 50, false));
+        byte[] bytes = LocalProgress.encode(new Progress(3, 70, 50, false, Schedule.FIRST));
         assertThat(HexFormat.of().formatHex(bytes))
-                .isEqualTo("eca5f70cbf6776657273696f6e036977617465726d61726b18466a67656e65726174696f6e01"
-                        + "68617263686976656418326774616c6c696564bf01183cff6864697370757465648100ff");
+                .isEqualTo("119781febf6776657273696f6e036977617465726d61726b184668617263686976656418326864697370"
+                        + "75746564f4687363686564756c659f00008100ffff");
     }
 }

@@ -8,6 +8,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
+import dev.tercet.cluster.Schedule;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -186,7 +187,7 @@ final class Rig implements AutoCloseable {
                 Progress old = Progress.of(scheduler.await(platform.registry().read(Progress.KEY)), record);
                 long watermark = Math.max(old.watermark(), least(membership, TallyReport::applied));
                 long tallied = Math.max(old.archived(), least(membership, TallyReport::durable));
-                Progress next = new Progress(old.version() + 1, watermark, tallied, false);
+                Progress next = new Progress(old.version() + 1, watermark, tallied, false, Schedule.FIRST);
                 if (scheduler.await(platform.registry().write(Progress.KEY, Json.write(next), old.registryVersion()))) {
                     membership.state().learn(next);
                 }

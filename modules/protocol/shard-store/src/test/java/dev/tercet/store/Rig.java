@@ -6,6 +6,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
+import dev.tercet.cluster.Schedule;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -294,7 +295,7 @@ final class Rig implements AutoCloseable {
             sealed += isFlowing ? 1 : 0;
             long durable = Math.min(Math.max(durable("a-1"), durable("a-2")), durable("b-1"));
             long archived = Math.max(progress.archived(), isArchiving ? durable - 20 : 0);
-            progress = new Progress(progress.version() + 1, sealed, archived, false);
+            progress = new Progress(progress.version() + 1, sealed, archived, false, Schedule.FIRST);
             memberships.forEach((name, membership) -> {
                 if (machine(name).isRunning()) {
                     machine(name).start(() -> {

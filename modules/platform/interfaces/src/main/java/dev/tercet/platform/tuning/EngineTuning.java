@@ -8,6 +8,12 @@ public final class EngineTuning extends DerivedSection {
     /** How often the publisher looks for progress. This adds to the age of every answer, so it is short. */
     public final long publishPollMillis = 20;
 
+    /**
+     * How far ahead the rules of each epoch are settled, and so how long a change of rules takes. It outlasts a failover
+     * of the publisher or an election in the registry, so the graphs do not stop for those.
+     */
+    public final long horizonMillis = shrink(deadlines.freshMillis * 2 / 3, deadlines.lateMillis);
+
     /** Lanes keep this much more than is safely on disk, so that a slower replica can still read it from them. */
     public final long laneSlackMillis = shrink(deadlines.freshMillis * 2 / 3, deadlines.lateMillis);
 
