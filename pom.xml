@@ -12,7 +12,6 @@
     <module>modules/core/model</module>
     <module>modules/core/api</module>
     <module>modules/core/planner</module>
-    <module>modules/core/kernel</module>
     <module>modules/core/graph</module>
     <module>modules/platform/interfaces</module>
     <module>modules/platform/fakes</module>
@@ -128,11 +127,6 @@
       <dependency>
         <groupId>dev.tercet</groupId>
         <artifactId>tercet-planner</artifactId>
-        <version>${project.version}</version>
-      </dependency>
-      <dependency>
-        <groupId>dev.tercet</groupId>
-        <artifactId>tercet-kernel</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -10,6 +10,7 @@
   <modules>
     <module>..</module>
     <module>core</module>
+    <module>by-neighbour</module>
     <module>flink-peer</module>
     <module>colour-cells</module>
   </modules>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tercet</groupId>
-      <artifactId>experiment-core</artifactId>
+      <artifactId>experiment-by-neighbour</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -13,11 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.tercet</groupId>
-      <artifactId>tercet-kernel</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.tercet</groupId>
-      <artifactId>tercet-planner</artifactId>
+      <artifactId>tercet-graph</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.tercet</groupId>

@@ -1,10 +1,8 @@
 #!/usr/bin/env bash
-# run.sh [WORKLOAD:RECORDS]...: the whole cluster's graph memory, one slice's rates on six threads, and its growth.
+# run.sh [WORKLOAD:RECORDS]...: the core's rate and memory, with one part on each core, and how evenly the parts work.
 source "$(dirname "$0")/../common.sh"
 build core
-for stream in ${*:-carrier:40000000}; do
+for stream in ${*:-warm:200000000 carrier:100000000 kronecker:16000000 hubs:100000000}; do
   record "${stream%:*}" "${stream#*:}"
-  pinned -Xms2g -Xmx2g -XX:+AlwaysPreTouch dev.tercet.experiments.core.Footprint "$scratch/records" "${SLICES:-4}" 6
-  pinned -Xms3g -Xmx3g dev.tercet.experiments.core.Reload "$scratch/records" 1 4 2 16
+  pinned dev.tercet.experiments.core.CoreRate "$scratch/records" "${PARTS:-$(taskset -c "$cores" nproc)}"
 done
-pinned -Xms1g -Xmx1g -XX:+AlwaysPreTouch dev.tercet.experiments.core.Growth "${EDGES:-300000000}" 6

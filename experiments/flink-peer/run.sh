@@ -3,7 +3,7 @@
 source "$(dirname "$0")/../common.sh"
 threads=$(taskset -c "$cores" nproc)
 build flink-peer
-for stream in ${*:-carrier:100000000 kronecker:16000000}; do
+for stream in ${*:-warm:200000000 carrier:100000000 kronecker:16000000}; do
   record "${stream%:*}" "${stream#*:}"
   for _ in $(seq "${ROUNDS:-3}"); do
     pinned dev.tercet.experiments.core.CoreRate "$scratch/records" "$threads"

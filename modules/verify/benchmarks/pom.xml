@@ -13,19 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.tercet</groupId>
-      <artifactId>tercet-kernel</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.tercet</groupId>
       <artifactId>tercet-cli</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.tercet</groupId>
       <artifactId>tercet-fakes</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.tercet</groupId>
-      <artifactId>tercet-graph</artifactId>
     </dependency>
     <dependency>
       <groupId>org.openjdk.jmh</groupId>

@@ -1,6 +1,6 @@
 package dev.tercet.experiments.cells;
 
-import dev.tercet.experiments.core.CoreRate;
+import dev.tercet.experiments.neighbour.KernelRate;
 import dev.tercet.experiments.core.Recording;
 import dev.tercet.kernel.SliceGraph;
 import dev.tercet.model.Credits;
@@ -99,8 +99,8 @@ public final class SlicesOrCells {
     private static List<Part> slices(int parts) {
         return IntStream.range(0, parts)
                 .mapToObj(index -> new Part(
-                        CoreRate.wholeSite(index, parts, 1),
-                        (_, v) -> Numbers.part(v, CoreRate.SEED, parts) == index,
+                        KernelRate.wholeSite(index, parts, 1),
+                        (_, v) -> Numbers.part(v, KernelRate.SEED, parts) == index,
                         (_, _) -> true))
                 .toList();
     }

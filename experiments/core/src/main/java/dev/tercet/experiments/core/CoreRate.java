@@ -1,6 +1,19 @@
 package dev.tercet.experiments.core;
 
-import dev.tercet.kernel.SliceGraph;
+import dev.tercet.graph.Changes;
+import dev.tercet.graph.Duty;
+import dev.tercet.graph.FileIdentity;
+import dev.tercet.graph.Grouping;
+import dev.tercet.graph.HalfEpoch;
+import dev.tercet.graph.Message;
+import dev.tercet.graph.PageCache;
+import dev.tercet.graph.PageReader;
+import dev.tercet.graph.Pass;
+import dev.tercet.graph.Shard;
+import dev.tercet.graph.ShardFile;
+import dev.tercet.graph.ShardGroup;
+import dev.tercet.graph.ShardWriter;
+import dev.tercet.graph.Sharding;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
@@ -9,84 +22,151 @@ import dev.tercet.model.Plan;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Locale;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
-/** {@code CoreRate FILE THREADS}: one slice sifts and counts a whole stream, and every subscriber's total is kept. */
+/**
+ * {@code CoreRate FILE THREADS}: each thread is one part of a duty that counts every triple, and keeps its share of the
+ * subscribers' totals. Messages are bytes, as between nodes. The graph stays in deltas: nothing is logged or rewritten.
+ */
 public final class CoreRate {
     public static final long SEED = 1;
+    public static final Homes HOMES = new Homes(Topology.halvard(), SEED);
+    /** Site 0 counts everything. */
+    public static final Plan PLAN = new Plan(
+            Collections.nCopies(Regions.triples(HOMES.regions()), 0),
+            Collections.nCopies(HOMES.regions(), 0),
+            Collections.nCopies(HOMES.regions(), 0),
+            List.of());
 
-    private final Longs[] totals;
-    /** For each part of the totals, an epoch's (subscriber, triangles). */
-    private final long[][] pairs;
+    private static final int SHARDS_PER_PART = 16;
 
-    private CoreRate(int threads) {
-        totals = Stream.generate(Longs::new).limit(threads).toArray(Longs[]::new);
-        pairs = new long[threads][2];
+    private final Recording recording;
+    private final Grouping grouping;
+    private final Shuffle<Edges> records;
+    private final Shuffle<Message> messages;
+    /** Pairs of subscriber and triangles. */
+    private final Shuffle<long[]> credits;
+
+    private final AtomicLongArray trianglesByEpoch;
+
+    private CoreRate(Recording recording, int threads) {
+        this.recording = recording;
+        grouping = Grouping.ofParts(new Sharding(SEED, threads * SHARDS_PER_PART), threads);
+        records = new Shuffle<>(threads);
+        messages = new Shuffle<>(threads);
+        credits = new Shuffle<>(threads);
+        trianglesByEpoch = new AtomicLongArray(recording.epochs());
     }
 
-    public static void main(String[] args) throws IOException {
-        int threads = Integer.parseInt(args[1]);
-        try (SliceGraph graph = wholeSite(0, 1, threads)) {
-            new CoreRate(threads).run(new Recording(args[0]), graph);
-        }
+    public static void main(String[] args) throws IOException, InterruptedException {
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
+            failure.printStackTrace();
+            System.exit(1);
+        });
+        new CoreRate(new Recording(args[0]), Integer.parseInt(args[1])).run();
     }
 
-    /** A slice of a site that counts every triple. */
-    public static SliceGraph wholeSite(int index, int parts, int threads) {
-        Topology topology = Topology.halvard();
-        int regions = topology.sites().size();
-        List<Integer> owners = Collections.nCopies(Regions.triples(regions), 0);
-        Plan plan = new Plan(owners, List.of(), Collections.nCopies(regions, 0), List.of());
-        return new SliceGraph(new Homes(topology, SEED), plan, 0, index, parts, SEED, threads);
-    }
-
-    /**
-     * Reading and totalling overlap the counting, as they do in a node and in the peer. They share its pool, so that
-     * there are no more threads than cores.
-     */
-    private void run(Recording recording, SliceGraph graph) throws IOException {
+    private void run() throws IOException, InterruptedException {
+        List<Part> parts = IntStream.range(0, grouping.groups()).mapToObj(Part::new).toList();
         Result result = new Result();
-        CompletableFuture<Edges> next = CompletableFuture.completedFuture(recording.epoch(0));
-        CompletableFuture<Void> totalled = CompletableFuture.completedFuture(null);
-        long triangles = 0;
-        for (int epoch = 1; epoch <= recording.epochs(); epoch++) {
-            Edges records = next.join();
-            int following = epoch;
-            if (following < recording.epochs()) {
-                next = CompletableFuture.supplyAsync(() -> recording.epoch(following));
-            }
-            Credits credits = graph.apply(graph.sift(records));
-            result.epoch(triangles += credits.triangles());
-            totalled.join();
-            totalled = CompletableFuture.runAsync(() -> total(credits));
+        for (Thread thread : parts.stream().map(Thread.ofPlatform()::start).toList()) {
+            thread.join();
         }
-        totalled.join();
+        long triangles = 0;
+        for (int epoch = 0; epoch < trianglesByEpoch.length(); epoch++) {
+            result.epoch(triangles += trianglesByEpoch.get(epoch));
+        }
         result.print(
                 "tercet",
                 recording.records(),
-                Stream.of(totals).mapToLong(Longs::fingerprint).sum(),
-                graph.bytes());
+                parts.stream().mapToLong(part -> part.totals.fingerprint()).sum(),
+                parts.stream().flatMap(part -> part.shards.stream()).mapToLong(Shard::deltaBytes).sum());
+        var cpu = parts.stream().mapToLong(part -> part.cpuNanos).summaryStatistics();
+        System.err.printf(Locale.ROOT, "       busiest part: %.2f times the mean CPU%n", cpu.getMax() / cpu.getAverage());
     }
 
-    /** In as many parts as the peer has, each on a thread of its own. */
-    private void total(Credits credits) {
-        int[] lengths = new int[totals.length];
-        for (int row = 0; row < credits.size(); row++) {
-            int part = Numbers.part(credits.subscribers()[row], SEED, totals.length);
-            if (lengths[part] == pairs[part].length) {
-                pairs[part] = Arrays.copyOf(pairs[part], 2 * lengths[part]);
+    private final class Part implements Runnable {
+        private final int index;
+        private final List<Shard> shards = new ArrayList<>();
+        private final ShardGroup group;
+        private final Longs totals = new Longs();
+        private long cpuNanos;
+
+        Part(int index) {
+            this.index = index;
+            Duty duty = new Duty(HOMES, PLAN, 0);
+            List<byte[]> files = new ArrayList<>();
+            // An empty file is one page.
+            PageReader reader = batch ->
+                    batch.forEach(read -> read.into().copyFrom(MemorySegment.ofArray(files.get(read.file()))));
+            PageCache cache = new PageCache(reader, 4 * PageReader.PAGE_BYTES);
+            for (int file = 0; file < SHARDS_PER_PART; file++) {
+                int shard = index * SHARDS_PER_PART + file;
+                new ShardWriter(new FileIdentity(grouping.sharding(), shard, duty.classes(), 0), files::add).finish();
+                shards.add(new Shard(ShardFile.open(reader, file, PageReader.PAGE_BYTES, grouping.sharding(), shard), cache));
             }
-            pairs[part][lengths[part]] = credits.subscribers()[row];
-            pairs[part][lengths[part] + 1] = credits.closed()[row];
-            lengths[part] += 2 * Long.signum(credits.closed()[row]);
+            group = new ShardGroup(grouping, index, duty, shards);
         }
-        IntStream.range(0, totals.length)
-                .parallel()
-                .forEach(part -> totals[part].addAll(pairs[part], 0, lengths[part]));
+
+        /** Reading runs an epoch ahead and totalling an epoch behind, so that neither waits for other parts. */
+        @Override
+        public void run() {
+            deal(0);
+            for (int epoch = 0; epoch < recording.epochs(); epoch++) {
+                Edges share = new Edges(Recording.EPOCH_RECORDS / grouping.groups() * 9 / 8);
+                records.receive(index).forEach(share::addAll);
+                Pass pass = group.begin(HalfEpoch.arrivalsOf(epoch + 1));
+                messages.send(index, pass.deduplicate(share));
+                deal(epoch + 1);
+                if (epoch > 0) {
+                    total();
+                }
+                for (List<Message> sent; !(sent = pass.exchange(messages.receive(index))).isEmpty(); ) {
+                    messages.send(index, sent);
+                }
+                Pass.Outcome outcome = pass.finish();
+                for (Changes changes : outcome.changes()) {
+                    shards.get(changes.shard() % SHARDS_PER_PART).apply(changes);
+                }
+                trianglesByEpoch.addAndGet(epoch, outcome.credits().triangles());
+                credits.send(index, split(outcome.credits()));
+            }
+            total();
+            cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        }
+
+        private void deal(int epoch) {
+            if (epoch < recording.epochs()) {
+                records.send(index, grouping.deal(recording.share(epoch, index, grouping.groups())));
+            }
+        }
+
+        private void total() {
+            credits.receive(index).forEach(pairs -> totals.addAll(pairs, 0, pairs.length));
+        }
+
+        private List<long[]> split(Credits all) {
+            int[] lengths = new int[grouping.groups()];
+            for (int row = 0; row < all.size(); row++) {
+                lengths[Numbers.part(all.subscribers()[row], SEED, lengths.length)] += 2 * Long.signum(all.closed()[row]);
+            }
+            long[][] pairs = Arrays.stream(lengths).mapToObj(long[]::new).toArray(long[][]::new);
+            for (int row = 0; row < all.size(); row++) {
+                if (all.closed()[row] > 0) {
+                    int part = Numbers.part(all.subscribers()[row], SEED, lengths.length);
+                    pairs[part][--lengths[part]] = all.closed()[row];
+                    pairs[part][--lengths[part]] = all.subscribers()[row];
+                }
+            }
+            return List.of(pairs);
+        }
     }
 }

@@ -32,11 +32,16 @@ public final class Recording {
 
     /** The epoch's records, smaller number first, without calls to oneself. */
     public Edges epoch(long epoch) {
-        Edges edges = new Edges(EPOCH_RECORDS);
+        return share(epoch, 0, 1);
+    }
+
+    /** One of several equal shares of them. */
+    public Edges share(long epoch, int share, int shares) {
+        Edges edges = new Edges(EPOCH_RECORDS / shares + 1);
         try (FileChannel channel = FileChannel.open(file);
                 Arena arena = Arena.ofConfined()) {
             MemorySegment ends = channel.map(FileChannel.MapMode.READ_ONLY, epoch * EPOCH_BYTES, EPOCH_BYTES, arena);
-            for (int i = 0; i < EPOCH_RECORDS; i++) {
+            for (int i = EPOCH_RECORDS * share / shares; i < EPOCH_RECORDS * (share + 1) / shares; i++) {
                 long caller = ends.getAtIndex(ValueLayout.JAVA_LONG, 2L * i);
                 long callee = ends.getAtIndex(ValueLayout.JAVA_LONG, 2L * i + 1);
                 if (caller != callee) {

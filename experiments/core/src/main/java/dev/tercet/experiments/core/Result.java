@@ -43,7 +43,7 @@ public final class Result {
     }
 
     /** A size from the kernel's account of this process, in bytes. */
-    static long status(String field) throws IOException {
+    public static long status(String field) throws IOException {
         String line = Files.readAllLines(Path.of("/proc/self/status")).stream()
                 .filter(each -> each.startsWith(field))
                 .findFirst()
@@ -51,7 +51,7 @@ public final class Result {
         return 1024 * Long.parseLong(line.replaceAll("\\D", ""));
     }
 
-    static Duration cpu() {
+    public static Duration cpu() {
         return ProcessHandle.current().info().totalCpuDuration().orElseThrow();
     }
 }

@@ -1,5 +1,6 @@
-package dev.tercet.benchmarks;
+package dev.tercet.experiments.neighbour;
 
+import dev.tercet.experiments.core.CoreRate;
 import dev.tercet.graph.Duty;
 import dev.tercet.graph.PageReader;
 import dev.tercet.graph.Shard;
@@ -26,9 +27,10 @@ import java.util.stream.IntStream;
  * and garbage collection. No network, log or tally is timed.
  *
  * <pre>
- * bin/jmh dev.tercet.benchmarks.GraphTrial WORKLOAD EDGES GROUPS CACHE_SHARE EPOCH_RECORDS EPOCHS
- * bin/jmh dev.tercet.benchmarks.GraphTrial warm 20000000 4 1.1 200000 30      in memory
- * bin/jmh dev.tercet.benchmarks.GraphTrial warm 20000000 4 0.02 1000 600      from disk
+ * GraphTrial WORKLOAD EDGES GROUPS CACHE_SHARE EPOCH_RECORDS EPOCHS
+ * GraphTrial warm 20000000 4 1.1 200000 30      in files, all cached
+ * GraphTrial warm 20000000 4 0 200000 30        in deltas
+ * GraphTrial warm 20000000 4 0.02 1000 600      from disk
  * </pre>
  *
  * The kernel gets as many slices as there are groups. The first third of the epochs warm up, and the last ends the
@@ -36,7 +38,7 @@ import java.util.stream.IntStream;
  * page share its read.
  */
 public final class GraphTrial {
-    private static final long SEED = 1;
+    private static final long SEED = CoreRate.SEED;
     private static final int LOAD_RECORDS = 1 << 20;
     private static final int EDGES_PER_PERSON = 11;
     private static final int PEOPLE_PER_BLOCK = 120;
@@ -65,6 +67,7 @@ public final class GraphTrial {
     private long newEdges;
     private long triangles;
     private long filesNanos;
+    private long filesWallNanos;
     private long kernelNanos;
 
     private GraphTrial(Spec spec, List<SliceGraph> slices) {
@@ -77,18 +80,15 @@ public final class GraphTrial {
         int groups = Integer.parseInt(args[2]);
         int epochRecords = Integer.parseInt(args[4]);
         int epochs = Integer.parseInt(args[5]);
-        Homes homes = new Homes(Topology.halvard(), SEED);
-        List<Integer> owners = Collections.nCopies(Regions.triples(homes.regions()), 0);
-        Plan plan = new Plan(owners, List.of(0), Collections.nCopies(homes.regions(), 0), List.of());
         List<SliceGraph> slices = IntStream.range(0, groups)
-                .mapToObj(slice -> new SliceGraph(homes, plan, 0, slice, groups, SEED, 1))
+                .mapToObj(slice -> KernelRate.wholeSite(slice, groups, 1))
                 .toList();
         GraphTrial trial = new GraphTrial(spec, slices);
         long start = spec.records() - (long) epochs * epochRecords;
         double cacheShare = Double.parseDouble(args[3]);
         Edges history = trial.loadHistory(start);
         try (FileSite site = new FileSite(
-                new Duty(homes, plan, 0), SEED, groups, cacheShare > 0 ? history : new Edges(0), cacheShare)) {
+                new Duty(CoreRate.HOMES, CoreRate.PLAN, 0), SEED, groups, cacheShare > 0 ? history : new Edges(0), cacheShare)) {
             for (int from = 0; cacheShare == 0 && from < history.size(); from += LOAD_RECORDS) {
                 Edges piece = new Edges(LOAD_RECORDS);
                 for (int i = from; i < Math.min(history.size(), from + LOAD_RECORDS); i++) {
@@ -142,7 +142,7 @@ public final class GraphTrial {
         long warmUpReads = 0;
         for (int epoch = 0; epoch < epochs; epoch++) {
             if (epoch == epochs / 3) {
-                records = newEdges = triangles = filesNanos = kernelNanos = site.messageBytes = site.changeBytes = 0;
+                records = newEdges = triangles = filesNanos = filesWallNanos = kernelNanos = site.messageBytes = site.changeBytes = 0;
                 warmUpReads = site.cache.reads();
             }
             long from = start + (long) epoch * epochRecords;
@@ -152,7 +152,7 @@ public final class GraphTrial {
         print(
                 "%s: %,.0f edges; %,d records timed, %.1f%% new, closing %,d triangles; both agree",
                 spec.kind(), entries / 2, records, 100.0 * newEdges / records, triangles);
-        print("  CPU a record: files %.2f us, kernel %.2f us", filesNanos / 1e3 / records, kernelNanos / 1e3 / records);
+        print("  CPU a record: by owner %.2f us (%.2f by the clock), by neighbour %.2f us", filesNanos / 1e3 / records, filesWallNanos / 1e3 / records, kernelNanos / 1e3 / records);
         print(
                 "  reads a record %.3f; bytes a new edge: messages %.0f, change log %.1f",
                 (double) (site.cache.reads() - warmUpReads) / records,
@@ -174,9 +174,12 @@ public final class GraphTrial {
     }
 
     private void compare(FileSite site, Edges epoch) {
+        site.files.dropCache();
+        long startWall = System.nanoTime();
         long start = cpuNanos();
         List<Credits> byFiles = site.apply(epoch);
         long middle = cpuNanos();
+        filesWallNanos += System.nanoTime() - startWall;
         Edges fresh = sift(epoch);
         List<Credits> byKernel =
                 slices.stream().map(slice -> slice.apply(fresh)).toList();

@@ -1,4 +1,4 @@
-package dev.tercet.benchmarks;
+package dev.tercet.experiments.neighbour;
 
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Duty;
@@ -35,7 +35,7 @@ final class FileSite implements AutoCloseable {
     long messageBytes;
     long changeBytes;
 
-    private final DirectFiles files = new DirectFiles();
+    final DirectFiles files = new DirectFiles();
     private final Grouping grouping;
     private final List<Shard> shards = new ArrayList<>();
     private final List<ShardGroup> groups;

@@ -1,5 +1,7 @@
-package dev.tercet.experiments.core;
+package dev.tercet.experiments.neighbour;
 
+import dev.tercet.experiments.core.Recording;
+import dev.tercet.experiments.core.Result;
 import dev.tercet.kernel.SliceGraph;
 import dev.tercet.model.Edges;
 import java.io.IOException;
@@ -23,7 +25,7 @@ public final class Growth {
         long edges = Long.parseLong(args[0]);
         SplittableRandom random = new SplittableRandom(1);
         int batches = (int) (edges / REPORTS / Recording.EPOCH_RECORDS);
-        try (SliceGraph graph = CoreRate.wholeSite(0, 1, Integer.parseInt(args[1]))) {
+        try (SliceGraph graph = KernelRate.wholeSite(0, 1, Integer.parseInt(args[1]))) {
             long emptyBytes = Result.status("VmRSS");
             for (int report = 1; report <= REPORTS; report++) {
                 long[] nanos = LongStream.range(0, batches)

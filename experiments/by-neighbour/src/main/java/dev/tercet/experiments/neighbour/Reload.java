@@ -1,5 +1,7 @@
-package dev.tercet.experiments.core;
+package dev.tercet.experiments.neighbour;
 
+import dev.tercet.experiments.core.Recording;
+import dev.tercet.experiments.core.Result;
 import dev.tercet.kernel.SliceGraph;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
@@ -20,9 +22,9 @@ public final class Reload {
         int threads = Integer.parseInt(args[2]);
         List<byte[]> log = firstSights(new Recording(args[0]), threads);
         for (int i = 3; i < args.length; i++) {
-            try (SliceGraph graph = CoreRate.wholeSite(0, Integer.parseInt(args[1]), threads)) {
+            try (SliceGraph graph = KernelRate.wholeSite(0, Integer.parseInt(args[1]), threads)) {
                 load(graph, log, Integer.parseInt(args[i]));
-                try (SliceGraph copy = CoreRate.wholeSite(0, Integer.parseInt(args[1]), threads)) {
+                try (SliceGraph copy = KernelRate.wholeSite(0, Integer.parseInt(args[1]), threads)) {
                     copy(graph, copy);
                 }
             }
@@ -30,9 +32,9 @@ public final class Reload {
     }
 
     private static List<byte[]> firstSights(Recording recording, int threads) {
-        EdgeCodec codec = new EdgeCodec(new Homes(Topology.halvard(), CoreRate.SEED));
+        EdgeCodec codec = new EdgeCodec(new Homes(Topology.halvard(), KernelRate.SEED));
         List<byte[]> log = new ArrayList<>();
-        try (SliceGraph deduplicator = CoreRate.wholeSite(0, 1, threads)) {
+        try (SliceGraph deduplicator = KernelRate.wholeSite(0, 1, threads)) {
             for (int epoch = 0; epoch < recording.epochs(); epoch++) {
                 log.add(codec.encode(deduplicator.sift(recording.epoch(epoch))));
             }
