@@ -1,0 +1,153 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Status;
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.HostedParts;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Layout;
+import dev.tercet.model.Part;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.tuning.Tuning;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Replicas move between the nodes of site b, long after the lanes have dropped their edges. */
+@Tag("slow")
+class MoveTest {
+    private static final long GIVE_UP_MILLIS = Tuning.SHIPPED.engine().giveUpMillis;
+
+    private final Cluster cluster = new Cluster(5, Topologies.of(List.of(2, 3, 2), Settings.DEFAULT.withParts(4, 1)));
+    private final World world = cluster.world;
+
+    @BeforeEach
+    void fill() {
+        cluster.startAll().grow(10);
+        world.runFor(20_000);
+        cluster.awaitWhole();
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aNewNodeFillsAFewReplicasAtATimeAndTheOldFoldersGo() {
+        Layout before = cluster.record().layout();
+        String added = cluster.addNodes(1, 1).getFirst().name();
+        assertThat(cluster.status().moves()).filteredOn(move -> added.equals(move.to())).hasSizeGreaterThan(2);
+        cluster.await(status -> {
+                    assertThat(status.moves().stream().filter(move -> move.started() && move.to() != null)).hasSizeLessThanOrEqualTo(2);
+                    assertThat(status.state()).isEqualTo(Status.State.FRESH);
+                    return status.moves().isEmpty();
+                }, 120_000);
+        world.runFor(5_000);
+
+        ClusterRecord after = cluster.record();
+        for (Part part : before.allParts()) {
+            assertThat(after.replicas(part)).hasSize(3).allMatch(node -> node.equals(added) || before.replicas(part).contains(node));
+            assertThat(world.machines().stream().filter(machine -> hasFiles(machine, part)).map(Machine::name))
+                    .containsExactlyInAnyOrderElementsOf(after.replicas(part));
+        }
+        assertNothingIsLost();
+    }
+
+    @Test
+    void aDeadNodeIsReplacedAndTakesItsShareAgainWhenItReturns() {
+        Machine dead = world.machine("b-1");
+        dead.losePower();
+        world.runFor(GIVE_UP_MILLIS - 5_000);
+        assertThat(cluster.status().moves()).isEmpty();
+        cluster.awaitWhole();
+        assertThat(cluster.record().partsOf(dead.name())).isEmpty();
+        assertThat(cluster.count(Counter.DEAD_NODE_REPLACEMENTS)).isOne();
+
+        cluster.start(dead);
+        world.runFor(5_000);
+        cluster.awaitWhole();
+        assertThat(cluster.record().partsOf(dead.name())).hasSizeGreaterThan(2);
+        assertNothingIsLost();
+    }
+
+    @Test
+    void theNodesOfASiteThatIsOutOfReachAreNotReplaced() {
+        int version = cluster.record().version();
+        world.cutSite(1);
+        world.runFor(2 * GIVE_UP_MILLIS);
+        world.heal();
+        cluster.awaitWhole();
+        assertThat(cluster.record().version()).isEqualTo(version);
+    }
+
+    /** It was away while its replicas moved, and comes back to find that their successors are down. */
+    @Test
+    void aNodeKeepsItsOldFoldersWhileTwoOtherSitesCannotVouchForThem() {
+        Machine away = world.machine("b-3");
+        List<Part> held = cluster.record().partsOf(away.name());
+        away.losePower();
+        cluster.await(_ -> cluster.record().partsOf(away.name()).isEmpty(), 120_000);
+        world.machine("b-1").losePower();
+        world.machine("b-2").losePower();
+        cluster.start(away);
+        world.runFor(20_000);
+        assertThat(held).allMatch(part -> hasFiles(away, part));
+    }
+
+    @Test
+    void aRemovalThatTheOtherDisksCannotHoldIsRefused() {
+        world.machine("b-1").fillDisk(800 << 20);
+        world.machine("b-3").fillDisk(800 << 20);
+        world.runFor(3_000);
+        assertThatThrownBy(() -> cluster.remove(world.machine("b-2"))).hasMessageContaining("has no room");
+        assertThat(cluster.status().moves()).isEmpty();
+    }
+
+    @Test
+    void aRemovalCanBeCalledOff() {
+        Topology before = cluster.record().topology();
+        cluster.remove(world.machine("b-2"));
+        world.runFor(1_500);
+        cluster.operate(operations -> operations.replan(before));
+        cluster.awaitWhole();
+        assertThat(cluster.record().partsOf("b-2")).hasSizeGreaterThan(2);
+        assertNothingIsLost();
+    }
+
+    /** With voter c-1 down, only a-1 would be left to vote while b-2 catches up. */
+    @Test
+    void aVoterStaysUntilTheOthersAreAQuorumWithoutIt() {
+        world.machine("c-1").losePower();
+        cluster.remove(world.machine("b-1"));
+        world.runFor(2 * GIVE_UP_MILLIS);
+        assertThat(cluster.status().moves()).anyMatch(move -> move.part().equals(Status.Move.LANES));
+
+        cluster.start(world.machine("c-1"));
+        cluster.awaitWhole();
+        assertThat(cluster.record().topology().nodeNames(1)).containsExactly("b-2", "b-3");
+        assertThat(cluster.call("b-1", Engine::retired)).isDone();
+        world.machine("b-1").wipe();
+        assertNothingIsLost();
+    }
+
+    private void assertNothingIsLost() {
+        cluster.grow(2);
+        cluster.assertExact();
+        cluster.assertGraphsHoldEveryEdge();
+    }
+
+    private static boolean hasFiles(Machine machine, Part part) {
+        return machine.disk().files().stream()
+                .anyMatch(path -> path.startsWith(HostedParts.folder(HostedParts.GRAPHS, part) + "/")
+                        || path.startsWith(HostedParts.folder(HostedParts.TALLIES, part) + "/"));
+    }
+}
