@@ -109,7 +109,7 @@ final class Paths {
     private void watchSite(int site) {
         List<String> nodes = state.record().topology().nodeNames(site);
         if (watch(nodes.getFirst()).isSilent()
-                && watch(nodes.get(sampledNodes[site])).isSilent()) {
+                && watch(nodes.get(sampledNodes[site] % nodes.size())).isSilent()) {
             sampledNodes[site] = (sampledNodes[site] + 1) % nodes.size();
         }
     }

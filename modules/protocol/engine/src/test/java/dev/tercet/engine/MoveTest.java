@@ -45,18 +45,28 @@ class MoveTest {
     void aNewNodeFillsAFewReplicasAtATimeAndTheOldFoldersGo() {
         Layout before = cluster.record().layout();
         String added = cluster.addNodes(1, 1).getFirst().name();
-        assertThat(cluster.status().moves()).filteredOn(move -> added.equals(move.to())).hasSizeGreaterThan(2);
-        cluster.await(status -> {
-                    assertThat(status.moves().stream().filter(move -> move.started() && move.to() != null)).hasSizeLessThanOrEqualTo(2);
+        assertThat(cluster.status().moves())
+                .filteredOn(move -> added.equals(move.to()))
+                .hasSizeGreaterThan(2);
+        cluster.await(
+                status -> {
+                    assertThat(status.moves().stream().filter(move -> move.started() && move.to() != null))
+                            .hasSizeLessThanOrEqualTo(2);
                     assertThat(status.state()).isEqualTo(Status.State.FRESH);
                     return status.moves().isEmpty();
-                }, 120_000);
+                },
+                120_000);
         world.runFor(5_000);
 
         ClusterRecord after = cluster.record();
         for (Part part : before.allParts()) {
-            assertThat(after.replicas(part)).hasSize(3).allMatch(node -> node.equals(added) || before.replicas(part).contains(node));
-            assertThat(world.machines().stream().filter(machine -> hasFiles(machine, part)).map(Machine::name))
+            assertThat(after.replicas(part))
+                    .hasSize(3)
+                    .allMatch(
+                            node -> node.equals(added) || before.replicas(part).contains(node));
+            assertThat(world.machines().stream()
+                            .filter(machine -> hasFiles(machine, part))
+                            .map(Machine::name))
                     .containsExactlyInAnyOrderElementsOf(after.replicas(part));
         }
         assertNothingIsLost();
