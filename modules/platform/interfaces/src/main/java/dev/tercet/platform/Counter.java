@@ -61,6 +61,7 @@ public enum Counter {
     GRAPH_READS_REFUSED("Reads of the graph that were refused because too many were under way"),
     TALLY_QUERIES_REFUSED("Queries that a tally refused because too many were waiting"),
     TALLY_CATCH_UPS("Times that a tally caught up from another replica's log, because its next credits were gone"),
+    TALLY_SPILLS("Blocks of a tally that went to scratch files, because the tallies had used their share of memory"),
     TALLY_FULL_DISK_WAITS("Writes that a tally put off because the disk was full"),
     TALLY_FILE_REPAIRS("Damaged snapshots and log files of tallies that were written again"),
     TALLY_HISTORY_FETCHES("Pieces of the global history that were fetched from another tally"),

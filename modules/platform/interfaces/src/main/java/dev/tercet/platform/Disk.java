@@ -3,6 +3,7 @@ package dev.tercet.platform;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A node's own files, named by relative paths such as {@code parts/3-0/first-seen/17}. Calls block, so they belong
@@ -39,6 +40,14 @@ public interface Disk {
         void close();
     }
 
+    /** Zeroed memory that the disk backs, and that no restart sees again. */
+    interface Scratch extends AutoCloseable {
+        MemorySegment bytes();
+
+        @Override
+        void close();
+    }
+
     /** Creates the file and its folders if need be. An open file can still be read after it is deleted. */
     File open(String path);
 
@@ -55,6 +64,11 @@ public interface Disk {
     void delete(String path);
 
     long freeBytes();
+
+    /** It never fails, but gives nothing if the disk has no room or cannot be mapped. */
+    default Optional<Scratch> scratch(long bytes) {
+        return Optional.empty();
+    }
 
     /**
      * Tries to read many blocks at once, past the operating system's cache, and returns the places in the list of those

@@ -81,6 +81,11 @@ public final class LabelledDisk implements Disk {
     }
 
     @Override
+    public Optional<Scratch> scratch(long bytes) {
+        return disk.scratch(bytes);
+    }
+
+    @Override
     public long freeBytes() {
         return disk.freeBytes();
     }

@@ -4,6 +4,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.tuning.DiskTuning;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -63,6 +64,11 @@ public final class RetryingDisk implements Disk {
     @Override
     public void delete(String path) {
         run(() -> disk.delete(path));
+    }
+
+    @Override
+    public Optional<Scratch> scratch(long bytes) {
+        return disk.scratch(bytes);
     }
 
     @Override

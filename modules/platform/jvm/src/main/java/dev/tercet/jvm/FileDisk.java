@@ -19,6 +19,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -143,6 +144,11 @@ public final class FileDisk implements Disk {
     }
 
     /** The JDK reports a failure as zero bytes, which must not pass for a full disk. */
+    @Override
+    public Optional<Scratch> scratch(long bytes) {
+        return ScratchFile.create(root, bytes);
+    }
+
     @Override
     public long freeBytes() {
         long free = root.toFile().getUsableSpace();

@@ -124,22 +124,16 @@ class AnswererTest {
     }
 
     @Test
-    void aSiteThatIsCutOffIsNamedAndAnswersLocally() {
+    void whileASiteIsCutOffTheOthersAnswerEverythingAndItAnswersLocally() {
         rig.world.cutSite(2);
         rig.world.runFor(6_000);
         long frozen = rig.watermark();
-        assertThat(rig.ask("b-2", answers -> answers.count(Moment.LATEST)).watermark())
-                .isEqualTo(frozen);
-        assertThat(rig.ask("b-2", answers -> answers.subscribers(List.of(AT_A), Moment.LATEST))
-                        .watermark())
-                .isEqualTo(frozen);
-        List<Function<Answers, ?>> needingC = List.of(
-                answers -> answers.subscribers(List.of(AT_A, AT_C), Moment.LATEST),
-                answers -> answers.surges(5, 5, Moment.LATEST));
-        for (Function<Answers, ?> question : needingC) {
-            assertThat(millisOf(() -> assertThat(fails("b-2", question, ErrorCode.SITE_UNREACHABLE))
-                            .contains("site c")))
-                    .isLessThan(500);
+        for (String node : List.of("a-1", "b-2")) {
+            assertThat(rig.ask(node, answers -> answers.subscribers(List.of(AT_C), Moment.LATEST))
+                            .watermark())
+                    .isEqualTo(frozen);
+            assertThat(millisOf(() -> rig.checkAnswers(node, Moment.LATEST))).isLessThan(500);
+            rig.checkExport(node, Moment.LATEST);
         }
 
         fails("c-2", answers -> answers.count(Moment.LATEST), ErrorCode.NO_QUORUM);
@@ -149,12 +143,27 @@ class AnswererTest {
     }
 
     @Test
+    void aQuestionWhoseSitesAreAllMissingNamesThem() {
+        rig.world.cutSite(1);
+        rig.world.runFor(6_000);
+        List<Function<Answers, ?>> needingC = List.of(
+                answers -> answers.subscribers(List.of(AT_A, AT_C), LOCAL), answers -> answers.surges(5, 5, LOCAL));
+        for (Function<Answers, ?> question : needingC) {
+            assertThat(millisOf(() -> assertThat(fails("b-2", question, ErrorCode.SITE_UNREACHABLE))
+                            .contains("site a or site c")
+                            .doesNotContain("site b")))
+                    .isLessThan(500);
+        }
+    }
+
+    @Test
     void aSiteThatIsTooBusyIsNotReportedAsLost() {
-        rig.serveGraph(0, _ -> new GraphCalls.EdgeList(List.of()));
         rig.serveGraph(1, _ -> new GraphCalls.EdgeList(List.of()));
         rig.serveGraph(2, _ -> {
-            throw new TercetException(ErrorCode.BUFFERS_FULL, "too many listings are under way");
+            throw new TercetException(ErrorCode.OVERLOADED, "too many listings are under way");
         });
+        rig.world.machine("a-2").kill();
+        rig.world.machine("a-3").kill();
         Function<Answers, ?> rings = answers -> answers.rings(5, 5, Moment.LATEST);
         assertThat(fails("a-1", rings, ErrorCode.OVERLOADED)).contains("site c is up");
     }
@@ -180,11 +189,33 @@ class AnswererTest {
     }
 
     @Test
-    void aNewGenerationTakesOverWithItsHistory() {
-        long before = rig.watermark();
-        rig.replan();
-        rig.checkAnswers("c-3", Moment.LATEST);
+    void replicasThatHaveMovedAnswerWithTheirHistory() {
+        rig.world.runFor(4_000L * Rig.HISTORY_S);
+        rig.move("b-2", "b-3", "c-2", "c-3", "b-1", "a-1");
+        rig.world.runFor(5_000);
+        long before = rig.watermark() - 6_000;
+        rig.move("b-1", "a-1");
+        rig.checkAnswers("c-3", Moment.atLeast(rig.world.nowMillis()));
         rig.checkAnswers("c-3", Moment.asOf(before));
+    }
+
+    /** Meanwhile subscribers leave the tallies, others take their ids, and the nodes lose power. */
+    @Test
+    void aFrozenWatermarkIsAnsweredHoweverFarTheTalliesRunAhead() {
+        rig.world.runFor(4_000L * Rig.HISTORY_S);
+        rig.freezeWatermark(true);
+        for (int round = 0; round < 3; round++) {
+            rig.world.runFor(5_000L * Rig.HISTORY_S);
+            rig.checkAnswers("a-1", Moment.LATEST);
+            rig.checkAnswers("c-1", Moment.asOf(rig.watermark() - 1_000L * (Rig.HISTORY_S - 1)));
+            rig.checkExport("b-1", Moment.LATEST);
+            rig.world.machines().forEach(Machine::losePower);
+            rig.world.machines().forEach(machine -> rig.boot(machine.name()));
+        }
+        rig.freezeWatermark(false);
+        rig.world.runFor(6_000);
+        rig.checkAnswers("a-1", Moment.atLeast(rig.world.nowMillis()));
+        rig.checkExport("b-1", Moment.LATEST);
     }
 
     @Test

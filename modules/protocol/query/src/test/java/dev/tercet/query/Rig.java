@@ -3,10 +3,12 @@ package dev.tercet.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.Schedule;
 import dev.tercet.cluster.TallyReport;
@@ -17,7 +19,6 @@ import dev.tercet.feed.FeedId;
 import dev.tercet.feed.FeedSource;
 import dev.tercet.feed.Feeds;
 import dev.tercet.model.CreditCodec;
-import dev.tercet.model.Credits;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.Layout;
@@ -30,6 +31,9 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.tally.Tallies;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,11 +42,11 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
- * Three sites of three nodes with real tallies and answers. The slices are stand-ins that serve {@link Traffic} and
- * keep two seconds of it before what is tallied. Each site's first node hosts no part; a-1 publishes T.
+ * Three sites of three nodes with real tallies and answers. The graphs are stand-ins that serve {@link Traffic} and keep
+ * two seconds of it before what is archived. Each duty has two parts, on its own site's nodes 2 and 3 and on one of those
+ * at the next site. Each site's first node hosts no part; a-1 publishes T.
  */
 final class Rig implements AutoCloseable {
     static final int HISTORY_S = 12;
@@ -55,12 +59,13 @@ final class Rig implements AutoCloseable {
     private final Map<String, Membership> memberships = new TreeMap<>();
     private ClusterRecord record;
     private int boots;
+    private boolean isFrozen;
 
     Rig(long seed) {
-        Topology topology = Topologies.of(3, 3, new Settings(null, null, null, HISTORY_S, null));
+        Topology topology = Topologies.of(3, 3, new Settings(null, null, null, HISTORY_S, null).withParts(2, 1));
         world = new World(seed, topology);
         long firstEpoch = topology.settings().epochAt(world.nowMillis());
-        record = ClusterRecord.first(SEED, firstEpoch, topology, layout(0));
+        record = ClusterRecord.first(SEED, firstEpoch, topology, layout());
         traffic = new Traffic(seed, firstEpoch);
         world.machines().forEach(machine -> boot(machine.name()));
         world.runFor(3_000);
@@ -81,7 +86,7 @@ final class Rig implements AutoCloseable {
         record.layout()
                 .allParts()
                 .forEach(
-                        part -> feeds.offer(platform.scope(), FeedId.credits(part), slice(platform, membership, part)));
+                        part -> feeds.offer(platform.scope(), FeedId.credits(part), graph(platform, membership, part)));
         membership.start();
         new Tallies(platform, membership, feeds).start();
         if (node.equals("a-1")) {
@@ -89,12 +94,18 @@ final class Rig implements AutoCloseable {
         }
     }
 
-    /** Swaps the order of every part's replicas. */
-    void replan() {
-        record = record.with(layout(1));
+    /** Gives each part of duty b these replicas. */
+    void move(String... nodes) {
+        List<List<List<String>>> hosts = new ArrayList<>(record.layout().hosts());
+        hosts.set(1, List.of(List.of(nodes), List.of(nodes)));
+        record = record.with(new Layout(record.layout().plan(), hosts));
         memberships.forEach((node, membership) ->
                 world.machine(node).run(() -> membership.state().learn(record)));
-        world.runFor(3_000);
+    }
+
+    /** The tallies go on, as they do while a site is away. */
+    void freezeWatermark(boolean frozen) {
+        isFrozen = frozen;
     }
 
     /** Makes a site's nodes answer searches of its graph in this way. */
@@ -140,6 +151,28 @@ final class Rig implements AutoCloseable {
                 .isEqualTo(traffic.surges(epochAt(surges.since()), epochAt(surges.watermark()), 7));
     }
 
+    void checkExport(String node, Moment moment) {
+        List<List<Long>> rows = new ArrayList<>();
+        Answers.ExportPage page = ask(node, answers -> answers.export(ExportTable.SUBSCRIBERS, 7, null, moment));
+        long stamp = page.watermark();
+        while (true) {
+            Arrays.stream(page.rows()).forEach(row -> rows.add(List.of(row[0], row[1], row[2])));
+            String cursor = page.next();
+            if (cursor == null) {
+                break;
+            }
+            page = ask(node, answers -> answers.export(ExportTable.SUBSCRIBERS, 7, cursor, moment));
+        }
+        assertThat(rows)
+                .containsExactlyInAnyOrderElementsOf(Traffic.NUMBERS.stream()
+                        .map(number -> List.of(
+                                number,
+                                counts(number, stamp).get(0),
+                                counts(number, stamp).get(1)))
+                        .filter(row -> row.get(2) > 0)
+                        .toList());
+    }
+
     List<Long> counts(long number, long stamp) {
         return traffic.counts(number, epochAt(stamp));
     }
@@ -157,7 +190,7 @@ final class Rig implements AutoCloseable {
         return epochAt(world.nowMillis());
     }
 
-    private FeedSource slice(Platform platform, Membership membership, Part part) {
+    private FeedSource graph(Platform platform, Membership membership, Part part) {
         CreditCodec codec = new CreditCodec(membership.state().homes(), SEED, 2);
         return (after, tags, _) -> {
             if (after >= sealed()) {
@@ -171,7 +204,8 @@ final class Rig implements AutoCloseable {
                             epoch,
                             codec.sum(IntStream.range(0, Traffic.SHARES)
                                     .filter(share -> share % 3 == part.duty())
-                                    .mapToObj(share -> codec.split(traffic.credits(epoch, share), Credits.NONE)
+                                    .mapToObj(share -> codec.split(
+                                                    traffic.arrivals(epoch, share), traffic.departures(epoch, share))
                                             .get(part.index()))
                                     .toList())))
                     .toList();
@@ -185,9 +219,12 @@ final class Rig implements AutoCloseable {
             scheduler.sleep(50);
             try {
                 Progress old = Progress.of(scheduler.await(platform.registry().read(Progress.KEY)), record);
-                long watermark = Math.max(old.watermark(), least(membership, TallyReport::applied));
-                long tallied = Math.max(old.archived(), least(membership, TallyReport::durable));
-                Progress next = new Progress(old.version() + 1, watermark, tallied, false, Schedule.FIRST);
+                Peers peers = membership.peers();
+                long watermark = isFrozen || !peers.missingSites().isEmpty()
+                        ? old.watermark()
+                        : Math.max(old.watermark(), least(peers, TallyReport::applied, 1));
+                long archived = Math.clamp(least(peers, TallyReport::durable, 2), old.archived(), watermark);
+                Progress next = new Progress(old.version() + 1, watermark, archived, false, Schedule.FIRST);
                 if (scheduler.await(platform.registry().write(Progress.KEY, Json.write(next), old.registryVersion()))) {
                     membership.state().learn(next);
                 }
@@ -197,23 +234,27 @@ final class Rig implements AutoCloseable {
         }
     }
 
-    private long least(Membership membership, ToLongFunction<TallyReport> epoch) {
-        return record.layout().allParts().stream()
-                .mapToLong(part -> membership.peers().tallies(part).stream()
-                        .mapToLong(heard -> epoch.applyAsLong(heard.report()))
-                        .max()
-                        .orElse(0))
-                .min()
-                .orElseThrow();
+    /** The epoch that every part has reached at so many sites. */
+    private long least(Peers peers, ToLongFunction<TallyReport> epoch, int sites) {
+        long least = Long.MAX_VALUE;
+        for (Part part : record.layout().allParts()) {
+            Map<Character, Long> bySite = new HashMap<>();
+            peers.tallies(part)
+                    .forEach(heard ->
+                            bySite.merge(heard.node().charAt(0), epoch.applyAsLong(heard.report()), Math::max));
+            List<Long> reached = bySite.values().stream().sorted().toList();
+            least = Math.min(least, reached.size() < sites ? 0 : reached.get(reached.size() - sites));
+        }
+        return least;
     }
 
-    private static Layout layout(int turn) {
+    private static Layout layout() {
         Plan plan = new Plan(List.of(), List.of(0, 1, 2), List.of(1, 2, 0), List.of());
-        return new Layout(
-                plan,
-                Stream.of("a", "b", "c")
-                        .map(site -> List.of(List.of(site + "-2", site + "-3"), List.of(site + "-3", site + "-2")))
-                        .map(parts -> turn == 0 ? parts : parts.reversed())
-                        .toList());
+        return new Layout(plan, List.of(hosts("a", "b"), hosts("b", "c"), hosts("c", "a")));
+    }
+
+    private static List<List<String>> hosts(String home, String shadow) {
+        return List.of(
+                List.of(home + "-2", home + "-3", shadow + "-2"), List.of(home + "-3", home + "-2", shadow + "-3"));
     }
 }

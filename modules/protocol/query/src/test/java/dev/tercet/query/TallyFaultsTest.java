@@ -14,7 +14,7 @@ import net.jqwik.api.ShrinkingMode;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Tallies under faults, judged by the answers. A replica has recovered when it can answer with the other one dead. */
+/** Tallies under faults, judged by the answers. A replica has recovered when it can answer with the others dead. */
 @Tag("slow")
 @net.jqwik.api.Tag("slow")
 class TallyFaultsTest {
@@ -39,7 +39,8 @@ class TallyFaultsTest {
                 inflict(rig, fault);
                 rig.checkAnswers("a-1", Moment.LATEST);
                 rig.world.runFor(5_000);
-                rig.world.machine("b-3").kill();
+                List.of("b-3", "c-2", "c-3")
+                        .forEach(node -> rig.world.machine(node).kill());
                 rig.checkAnswers("b-1", Moment.atLeast(rig.world.nowMillis()));
                 rig.checkAnswers("b-1", Moment.asOf(rig.watermark() - 1_000L * (Rig.HISTORY_S - 1)));
                 Answers.Count count = rig.ask("b-2", answers -> answers.count(Moment.asOf(early)));
@@ -80,16 +81,36 @@ class TallyFaultsTest {
     }
 
     @Test
-    void replicasThatBothLoseTheirDisksSayTheyAreStuck() {
+    void aSiteThatLosesItsDisksIsFilledFromTheOther() {
+        try (Rig rig = new Rig(3)) {
+            rig.world.runFor(BEYOND_THE_LOG_MILLIS);
+            List.of("b-2", "b-3").forEach(node -> rig.world.machine(node).wipe());
+            List.of("b-2", "b-3").forEach(rig::boot);
+            rig.world.runFor(10_000);
+            List.of("c-2", "c-3").forEach(node -> rig.world.machine(node).kill());
+            rig.checkAnswers("b-1", Moment.atLeast(rig.world.nowMillis()));
+            rig.checkAnswers("b-1", Moment.asOf(rig.watermark() - 1_000L * (Rig.HISTORY_S - 1)));
+        }
+    }
+
+    @Test
+    void replicasWhoseOnlySourceIsDownSayThatTheyAreStuckAndWaitForIt() {
         try (Rig rig = new Rig(3)) {
             rig.world.runFor(5_000);
+            List.of("c-2", "c-3").forEach(node -> rig.world.machine(node).kill());
             List.of("b-2", "b-3").forEach(node -> rig.world.machine(node).wipe());
             List.of("b-2", "b-3").forEach(rig::boot);
             rig.world.runFor(8_000);
-            assertThat(rig.reports("b-2")).hasSize(2).allMatch(TallyReport::stuck);
-            assertThat(rig.reports("a-2")).hasSize(2).noneMatch(TallyReport::stuck);
+            assertThat(rig.reports("b-2"))
+                    .hasSize(3)
+                    .allMatch(tally -> tally.stuck() == (tally.part().duty() == 1));
+            assertThat(rig.reports("a-2")).hasSize(3).noneMatch(TallyReport::stuck);
             assertThatThrownBy(() -> rig.ask("a-1", answers -> answers.subscribers(Traffic.NUMBERS, Moment.LATEST)))
-                    .hasMessageContaining("site b");
+                    .hasMessageContaining("site b or site c");
+            List.of("c-2", "c-3").forEach(rig::boot);
+            rig.world.runFor(8_000);
+            assertThat(rig.reports("b-2")).noneMatch(TallyReport::stuck);
+            rig.checkAnswers("a-1", Moment.atLeast(rig.world.nowMillis()));
         }
     }
 

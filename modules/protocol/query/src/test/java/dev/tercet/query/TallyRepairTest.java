@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
-import dev.tercet.cluster.TallyReport;
 import dev.tercet.fakes.DiskFaults;
 import dev.tercet.fakes.Machine;
 import dev.tercet.platform.Counter;
@@ -15,7 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Damage to the files of tallies, at a time when the slices no longer have the credits to make them again. */
+/** Damage to the files of tallies, at a time when the graphs no longer have the credits to make them again. */
 @Tag("slow")
 class TallyRepairTest {
     private static final List<String> SITE_B = List.of("b-2", "b-3");
@@ -77,6 +76,7 @@ class TallyRepairTest {
         rig.world.runFor(3_000);
         damage("b-2", path -> path.contains("/table/"), 0.05);
         damage("b-3", path -> path.contains("/table/"), 0.95);
+        List.of("c-2", "c-3").forEach(node -> machine(node).kill());
         rig.world.runFor(SCRUBBED_MILLIS);
         for (String node : SITE_B) {
             assertThat(count(node, Counter.TALLY_FILE_REPAIRS)).isPositive();
@@ -92,12 +92,54 @@ class TallyRepairTest {
     }
 
     @Test
-    void replicasThatHaveLostTheSameEntryAskForARecount() {
-        machine("a-1").kill();
+    void replicasThatAreAllDamagedAtAColdStartPutTheirPiecesTogether() {
+        HOSTS.forEach(node -> machine(node).kill());
+        for (int host = 0; host < HOSTS.size(); host++) {
+            damage(HOSTS.get(host), path -> path.contains("/table/"), (host + 0.5) / HOSTS.size());
+        }
+        HOSTS.forEach(rig::boot);
+        rig.world.runFor(10_000);
+        rig.checkAnswers("b-1", Moment.atLeast(rig.world.nowMillis()));
+        rig.checkAnswers("b-1", Moment.asOf(rig.watermark() - 1_000L * (Rig.HISTORY_S - 1)));
+        rig.world.runFor(SCRUBBED_MILLIS);
+        for (String node : HOSTS) {
+            assertThat(count(node, Counter.TALLY_REBUILDS)).isPositive();
+            assertThat(setAside(node, "tallies/")).isEmpty();
+        }
+    }
+
+    @Test
+    void whatIsSetAsideStaysUntilGoodCopiesAreAtTwoSites() {
+        List.of("b-2", "c-2", "c-3").forEach(node -> machine(node).kill());
+        damage("b-2", path -> path.endsWith("/snapshot"), 0.5);
+        rig.boot("b-2");
+        rig.world.runFor(SCRUBBED_MILLIS);
+        assertThat(count("b-2", Counter.TALLY_COPIES)).isPositive();
+        assertThat(setAside("b-2", "tallies/1-")).isNotEmpty();
+
+        List.of("c-2", "c-3").forEach(rig::boot);
+        rig.world.runFor(SCRUBBED_MILLIS);
+        assertThat(setAside("b-2", "tallies/")).isEmpty();
+    }
+
+    /** The counts are still in memory, so only the history around that entry is lost. */
+    @Test
+    void anEntryThatEveryReplicaHasLostCostsNoCounts() {
+        rig.freezeWatermark(true);
         rig.world.runFor(3_000);
-        SITE_B.forEach(node -> damage(node, path -> path.contains("/log/"), 0.5));
-        rig.world.runFor(2 * SCRUBBED_MILLIS);
-        SITE_B.forEach(node -> assertThat(rig.reports(node)).allMatch(TallyReport::stuck));
+        HOSTS.forEach(node -> damage(node, path -> path.contains("/log/"), 0));
+        rig.world.runFor(SCRUBBED_MILLIS);
+        HOSTS.forEach(node -> machine(node).losePower());
+        HOSTS.forEach(rig::boot);
+        rig.freezeWatermark(false);
+        rig.world.runFor(20_000);
+        rig.checkAnswers("b-1", Moment.atLeast(rig.world.nowMillis()));
+    }
+
+    private List<String> setAside(String node, String prefix) {
+        return machine(node).disk().files().stream()
+                .filter(path -> path.startsWith(prefix) && path.contains(".aside-"))
+                .toList();
     }
 
     /** The page cache keeps good copies of files that the device has damaged, until the next power cut. */

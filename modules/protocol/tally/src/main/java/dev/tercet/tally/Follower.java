@@ -90,6 +90,7 @@ final class Follower {
         try (Merge merge = feeds.merge(scope, store.applied())) {
             others.graphs().forEach(graph -> merge.add(FeedId.credits(graph), region));
             while (true) {
+                awaitWatermark();
                 Merge.Step step = merge.next(tuning.stepBytes, tuning.creditsLateMillis);
                 if (step.through() == store.applied()
                         && store.applied() < others.progress().archived()) {
@@ -104,6 +105,16 @@ final class Follower {
             if (e.code() != ErrorCode.TRIMMED) {
                 throw e;
             }
+        }
+    }
+
+    private void awaitWatermark() {
+        while (store.log()
+                        .span()
+                        .between(others.progress().watermark(), store.lastEntryEpoch())
+                        .size()
+                > tuning.maxEntriesAhead) {
+            scheduler.sleep(tuning.maintenanceMillis);
         }
     }
 

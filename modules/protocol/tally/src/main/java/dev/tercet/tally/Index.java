@@ -3,7 +3,6 @@ package dev.tercet.tally;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import dev.tercet.model.Numbers;
-import dev.tercet.model.offheap.NativePool;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -23,7 +22,7 @@ final class Index {
     /** Lookups go in batches of this size, first all the slots and then all the records, so that cache misses overlap. */
     static final int BATCH = 128;
 
-    private final NativePool memory;
+    private final Pool memory;
     private final Records records;
     private final long seed;
     private MemorySegment cells;
@@ -31,7 +30,7 @@ final class Index {
     private int idMask;
 
     /** @param slots differs from shard to shard, so that they do not all double in the same epoch */
-    Index(NativePool memory, Records records, long seed, int slots) {
+    Index(Pool memory, Records records, long seed, int slots) {
         this.memory = memory;
         this.records = records;
         this.seed = seed;

@@ -112,8 +112,11 @@ final class Ranker {
      * little.
      */
     void keepUp(long watermark) {
-        views.removeIf(
-                view -> !view.busy && scheduler.monotonicMillis() - view.usedMillis > store.tuning().windowIdleMillis);
+        for (View view : List.copyOf(views)) {
+            if (!view.busy && scheduler.monotonicMillis() - view.usedMillis > store.tuning().windowIdleMillis) {
+                drop(view);
+            }
+        }
         long epoch = Math.min(watermark, store.applied());
         for (View view : List.copyOf(views)) {
             if (view.live && !view.busy && view.through < epoch && view == nearest(view.length, epoch)) {
@@ -159,7 +162,7 @@ final class Ranker {
 
     private View open(long length, long epoch) {
         while (views.size() >= capacity()) {
-            views.remove(views.stream()
+            drop(views.stream()
                     .filter(view -> !view.busy)
                     .min(Comparator.comparingLong(view -> view.usedMillis))
                     .orElseThrow());
@@ -167,6 +170,11 @@ final class Ranker {
         View view = new View(length, new Window(store.table(), Math.max(origin, epoch - length)));
         views.add(view);
         return view;
+    }
+
+    private void drop(View view) {
+        views.remove(view);
+        view.window.close();
     }
 
     private void rank(View view, List<Long> epochs, int depth) {
@@ -185,7 +193,7 @@ final class Ranker {
             view.since = view.window.since();
             return found;
         } catch (TercetException e) {
-            views.remove(view);
+            drop(view);
             throw e;
         } finally {
             view.busy = false;
@@ -204,6 +212,6 @@ final class Ranker {
 
     private int capacity() {
         return Math.clamp(
-                BUDGET_BYTES * TABLE_BYTES_PER_WINDOW_BYTE / (1 + store.memoryBytes()), MIN_WINDOWS, MAX_WINDOWS);
+                BUDGET_BYTES * TABLE_BYTES_PER_WINDOW_BYTE / (1 + store.tableBytes()), MIN_WINDOWS, MAX_WINDOWS);
     }
 }

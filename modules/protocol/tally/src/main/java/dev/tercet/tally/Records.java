@@ -2,7 +2,6 @@ package dev.tercet.tally;
 
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import dev.tercet.model.offheap.NativePool;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 
@@ -29,12 +28,12 @@ final class Records {
     private static final int PAGE_BITS = 11;
     private static final int PAGE_RECORDS = 1 << PAGE_BITS;
 
-    private final NativePool memory;
+    private final Pool memory;
     private volatile MemorySegment[] pages = {MemorySegment.NULL};
     private int capacity;
     private int size;
 
-    Records(NativePool memory) {
+    Records(Pool memory) {
         this.memory = memory;
     }
 

@@ -37,6 +37,7 @@ final class Replica implements HostedParts.Replica {
 
     private final Platform platform;
     private final Scheduler scheduler;
+    private final MemoryShare share;
     private final Identity identity;
     private final OtherTallies others;
     private final Scope scope;
@@ -48,9 +49,16 @@ final class Replica implements HostedParts.Replica {
     private @Nullable Session session;
     private boolean mayHaveLeftovers;
 
-    Replica(Platform platform, Identity identity, OtherTallies others, Scope scope, SessionFactory sessions) {
+    Replica(
+            Platform platform,
+            MemoryShare share,
+            Identity identity,
+            OtherTallies others,
+            Scope scope,
+            SessionFactory sessions) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
+        this.share = share;
         this.identity = identity;
         this.others = others;
         this.scope = scope;
@@ -64,7 +72,7 @@ final class Replica implements HostedParts.Replica {
     public void run() {
         scope.spawn("leftovers " + identity.folder(), this::keepDiscardingLeftovers);
         while (true) {
-            Store store = new Store(platform, identity);
+            Store store = new Store(platform, share, identity);
             openStore = store;
             Optional<CopyPlan> plan = Optional.empty();
             try {

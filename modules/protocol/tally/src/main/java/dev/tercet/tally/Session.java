@@ -78,7 +78,7 @@ final class Session {
                 store.applied(),
                 tableScrub.canRestart() ? store.durable() : identity.origin(),
                 follower.isStuck(),
-                store.memoryBytes(),
+                store.table().residentBytes(),
                 store.log().span().fingerprints(identity.origin(), store.applied()));
     }
 

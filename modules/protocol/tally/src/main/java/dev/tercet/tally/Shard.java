@@ -1,6 +1,5 @@
 package dev.tercet.tally;
 
-import dev.tercet.model.offheap.NativePool;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -26,7 +25,7 @@ final class Shard {
     private final BitSet vacant = new BitSet();
     private final Deque<Emptied> emptied = new ArrayDeque<>();
 
-    Shard(NativePool memory, long seed, int slots) {
+    Shard(Pool memory, long seed, int slots) {
         records = new Records(memory);
         index = new Index(memory, records, seed, slots);
     }

@@ -46,14 +46,14 @@ final class Store implements AutoCloseable {
     private long durable;
     private long snapshotEpoch;
     private long oldestTombstoneInSnapshot = Long.MAX_VALUE;
-    private long memoryBytes;
+    private long tableBytes;
 
-    Store(Platform platform, Identity identity) {
+    Store(Platform platform, MemoryShare share, Identity identity) {
         this.scheduler = platform.scheduler();
         this.disk = platform.disk();
         this.tuning = platform.tuning().tally();
         this.identity = identity;
-        table = new Table(identity, platform.threads());
+        table = new Table(identity, share, platform.threads());
         log = new ChangeLog(platform, identity, identity.origin());
         globalHistory = new GlobalHistory(disk, identity);
         logWriter = new Mutex(scheduler);
@@ -88,7 +88,7 @@ final class Store implements AutoCloseable {
             applied = mark.completeThrough(reached);
         });
         durable = applied;
-        memoryBytes = table.bytes();
+        tableBytes = table.bytes();
     }
 
     Identity identity() {
@@ -120,8 +120,8 @@ final class Store implements AutoCloseable {
         return oldestTombstoneInSnapshot <= log.span().floor();
     }
 
-    long memoryBytes() {
-        return memoryBytes;
+    long tableBytes() {
+        return tableBytes;
     }
 
     Table table() {
@@ -172,7 +172,7 @@ final class Store implements AutoCloseable {
         committing = false;
         log.publish(stored);
         applied = entry.epoch();
-        memoryBytes = table.bytes();
+        tableBytes = table.bytes();
         waitingForCommit.forEach(Runnable::run);
         waitingForCommit.clear();
     }
@@ -225,7 +225,7 @@ final class Store implements AutoCloseable {
 
     /** Does nothing if the disk has no room for one: trying would only use up the room that the logs need. */
     void takeSnapshot() {
-        if (scheduler.offload(disk::freeBytes) >= memoryBytes) {
+        if (scheduler.offload(disk::freeBytes) >= tableBytes) {
             snapshotWriter.run(this::writeSnapshot);
         }
     }

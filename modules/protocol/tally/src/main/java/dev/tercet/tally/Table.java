@@ -3,12 +3,14 @@ package dev.tercet.tally;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
-import dev.tercet.model.offheap.NativePool;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,21 +28,23 @@ final class Table implements AutoCloseable {
     private static final int LEAST_USUAL_ROW_BYTES = 3;
 
     private final Shard[] shards = new Shard[SHARDS];
-    private final NativePool[] memoryByGroup = new NativePool[GROUPS];
+    private final Set<Pool> pools = new LinkedHashSet<>();
     private final long seed;
     private final int threads;
     private final Identity identity;
+    private final MemoryShare share;
 
     /** The epoch in which the next subscriber leaves, unless its counts change first. */
     private long nextLeaving = Long.MAX_VALUE;
 
-    Table(Identity identity, int threads) {
+    Table(Identity identity, MemoryShare share, int threads) {
+        this.share = share;
         this.identity = identity;
         // Shards need a hash that is independent of those that choose a subscriber's home and part.
         this.seed = Numbers.hash(SHARDS, identity.seed());
         this.threads = threads;
-        Arrays.setAll(memoryByGroup, _ -> new NativePool());
-        Arrays.setAll(shards, shard -> new Shard(memoryByGroup[shard / GROUP_SHARDS], seed, SHARDS + shard));
+        List<Pool> memoryByGroup = newPools();
+        Arrays.setAll(shards, shard -> new Shard(memoryByGroup.get(shard / GROUP_SHARDS), seed, SHARDS + shard));
     }
 
     int shardOf(long number) {
@@ -51,6 +55,28 @@ final class Table implements AutoCloseable {
         return shards[index];
     }
 
+    /** One for each group of shards. They last until they are freed, or the table is closed. Called by a task. */
+    List<Pool> newPools() {
+        List<Pool> more = Stream.generate(() -> new Pool(share)).limit(GROUPS).toList();
+        pools.addAll(more);
+        return more;
+    }
+
+    void free(List<Pool> unused) {
+        unused.forEach(Pool::close);
+        unused.forEach(pools::remove);
+    }
+
+    /** What the table and its windows take of the node's memory. Called by a task. */
+    long residentBytes() {
+        long bytes = 0;
+        for (Pool pool : pools) {
+            bytes += pool.residentBytes();
+        }
+        return bytes;
+    }
+
+    /** The table's size, spilled or not. */
     long bytes() {
         long bytes = 0;
         for (Shard shard : shards) {
@@ -161,7 +187,7 @@ final class Table implements AutoCloseable {
 
     @Override
     public void close() {
-        Arrays.stream(memoryByGroup).forEach(NativePool::close);
+        free(List.copyOf(pools));
     }
 
     private final class Sorter implements CreditCodec.Sink {

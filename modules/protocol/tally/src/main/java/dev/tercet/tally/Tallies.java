@@ -15,12 +15,14 @@ public final class Tallies {
     private final Platform platform;
     private final Membership membership;
     private final Feeds feeds;
+    private final MemoryShare share;
     private final HostedParts<Replica> replicas;
 
     public Tallies(Platform platform, Membership membership, Feeds feeds) {
         this.platform = platform;
         this.membership = membership;
         this.feeds = feeds;
+        this.share = new MemoryShare(platform);
         this.replicas = new HostedParts<>(
                 platform, membership.state(), membership.peers(), HostedParts.TALLIES, this::newReplica);
     }
@@ -54,7 +56,7 @@ public final class Tallies {
         ClusterRecord record = state.record();
         Identity identity = new Identity(part, folder, record.seed(), record.firstEpoch(), record.settings());
         OtherTallies others = new OtherTallies(platform, state, membership.peers(), membership.network(), identity);
-        return new Replica(platform, identity, others, scope, (store, serving) -> {
+        return new Replica(platform, share, identity, others, scope, (store, serving) -> {
             Follower follower = new Follower(platform, feeds, others, store, serving);
             return new Session(platform, store, follower, others, membership.scrubber(), serving);
         });

@@ -36,7 +36,7 @@ final class Upkeep {
         List<Stored> replay = store.log().span().between(store.snapshotEpoch(), store.lastEntryEpoch());
         long bytes = Stored.bytes(replay);
         return replay.size() > store.tuning().maxEntriesSinceSnapshot
-                || bytes > Math.max(MIN_LOG_BYTES, LOG_BYTES_PER_TABLE_BYTE * store.memoryBytes())
+                || bytes > Math.max(MIN_LOG_BYTES, LOG_BYTES_PER_TABLE_BYTE * store.tableBytes())
                 || (!replay.isEmpty() && replay.getFirst().epoch() <= horizon)
                 || (store.snapshotNamesTheForgotten() && store.snapshotEpoch() <= horizon);
     }

@@ -9,9 +9,10 @@ import java.util.PriorityQueue;
  * The triangles that every subscriber closed in the epochs (since, through]. It slides either way, at the cost of the
  * entries that enter and leave. One thread uses it at a time, inside an offload.
  */
-final class Window {
+final class Window implements AutoCloseable {
     private final Table table;
     private final WindowShard[] shards = new WindowShard[Table.SHARDS];
+    private final List<Pool> pools;
     private long since;
     private long through;
 
@@ -20,7 +21,8 @@ final class Window {
         this.table = table;
         this.since = since;
         this.through = since;
-        Arrays.setAll(shards, _ -> new WindowShard());
+        this.pools = table.newPools();
+        Arrays.setAll(shards, shard -> new WindowShard(pools.get(shard / Table.GROUP_SHARDS)));
     }
 
     long since() {
@@ -44,6 +46,12 @@ final class Window {
             shards[shard].offer(table.shard(shard), since, score, best, limit);
         }
         return best.stream().sorted().toList();
+    }
+
+    /** Called by a task. */
+    @Override
+    public void close() {
+        table.free(pools);
     }
 
     private void add(List<Stored> entries, int sign) {

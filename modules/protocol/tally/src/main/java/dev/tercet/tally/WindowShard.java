@@ -1,5 +1,8 @@
 package dev.tercet.tally;
 
+import static java.lang.foreign.ValueLayout.JAVA_CHAR;
+
+import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,8 +21,13 @@ final class WindowShard {
     private static final int BATCH = 256;
 
     private final Map<Integer, Long> large = new HashMap<>();
-    private char[] small = {};
+    private final Pool memory;
+    private MemorySegment small = MemorySegment.NULL;
     private long[] ceilings = {};
+
+    WindowShard(Pool memory) {
+        this.memory = memory;
+    }
 
     /** @param sign 1 as the block's epoch enters the window, -1 as it leaves */
     void add(Block block, int sign) {
@@ -32,7 +40,7 @@ final class WindowShard {
                 ids[i] = block.id(start + i);
             }
             for (int i = 0; i < count; i++) {
-                before[i] = small[ids[i]];
+                before[i] = small.getAtIndex(JAVA_CHAR, ids[i]);
             }
             for (int i = 0; i < count; i++) {
                 add(ids[i], before[i], sign * block.closed(start + i));
@@ -45,7 +53,7 @@ final class WindowShard {
         if (before == LARGE || closed >= LARGE) {
             closed = addLarge(id, change);
         } else {
-            small[id] = (char) closed;
+            small.setAtIndex(JAVA_CHAR, id, (char) closed);
         }
         ceilings[id >>> PAGE_BITS] = Math.max(closed, ceilings[id >>> PAGE_BITS]);
     }
@@ -81,12 +89,13 @@ final class WindowShard {
     }
 
     private long closed(int id) {
-        return small[id] == LARGE ? Objects.requireNonNull(large.get(id)) : small[id];
+        char closed = small.getAtIndex(JAVA_CHAR, id);
+        return closed == LARGE ? Objects.requireNonNull(large.get(id)) : closed;
     }
 
     private long addLarge(int id, long change) {
         long closed = change + closed(id);
-        small[id] = (char) Math.min(closed, LARGE);
+        small.setAtIndex(JAVA_CHAR, id, (char) Math.min(closed, LARGE));
         if (closed >= LARGE) {
             large.put(id, closed);
         } else {
@@ -96,9 +105,13 @@ final class WindowShard {
     }
 
     private void reserve(int ids) {
-        if (ids > small.length) {
+        if (ids > (long) ceilings.length << PAGE_BITS) {
             int pages = ((ids + ids / 8) >>> PAGE_BITS) + 1;
-            small = Arrays.copyOf(small, pages << PAGE_BITS);
+            MemorySegment old = small;
+            small = memory.allocate((long) Character.BYTES * pages << PAGE_BITS).copyFrom(old);
+            if (old.byteSize() > 0) {
+                memory.free(old);
+            }
             ceilings = Arrays.copyOf(ceilings, pages);
         }
     }

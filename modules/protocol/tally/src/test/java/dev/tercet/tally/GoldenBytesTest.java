@@ -26,7 +26,7 @@ class GoldenBytesTest {
     void theFilesOfATally() throws IOException {
         try (World world = new World(1, Topologies.of(2, 1))) {
             Machine machine = world.machine("a-1");
-            try (Store store = new Store(machine.boot(), IDENTITY)) {
+            try (Store store = OneTally.store(machine.boot(), IDENTITY)) {
                 machine.run(() -> fill(store));
             }
             assertThat(machine.disk().files().stream()

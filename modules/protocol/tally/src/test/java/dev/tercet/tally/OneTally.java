@@ -6,6 +6,7 @@ import dev.tercet.model.Credits;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
+import dev.tercet.platform.Platform;
 
 /** A cluster whose only tally keeps every subscriber whose number begins with 1. */
 final class OneTally {
@@ -18,6 +19,10 @@ final class OneTally {
 
     static Identity identity(String folder, int historyS) {
         return new Identity(PART, folder, 5, ORIGIN, new Settings(null, null, null, historyS, null));
+    }
+
+    static Store store(Platform platform, Identity identity) {
+        return new Store(platform, new MemoryShare(platform), identity);
     }
 
     /** The credits are departures if they take edges away. */

@@ -2,7 +2,8 @@ package dev.tercet.tally;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.model.offheap.NativePool;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
 import org.junit.jupiter.api.Test;
 
 class ShardTest {
@@ -10,7 +11,8 @@ class ShardTest {
     @Test
     void idsDoNotEndAtTwentyFourBits() {
         int subscribers = 17_000_000;
-        try (NativePool memory = new NativePool()) {
+        try (World world = new World(1, Topologies.of(2, 1));
+                Pool memory = new Pool(new MemoryShare(world.machine("a-1").boot()))) {
             Shard shard = new Shard(memory, 5, Table.SHARDS);
             for (int id = 0; id < subscribers; id++) {
                 shard.records().credit(shard.records().add(number(id)), 1, 0, 1);

@@ -36,15 +36,24 @@ final class TallyBenchmark {
         this.subscribers = subscribers;
         this.rowsPerEpoch = rowsPerS / 10;
         identity = OneTally.identity("benchmark", seconds);
-        store = new Store(platform, identity);
+        store = OneTally.store(platform, identity);
     }
 
     static void main(String[] args) {
         int seconds = Integer.parseInt(args[3]);
         try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
+            long memoryBytes = args.length > 5 ? Long.parseLong(args[5]) << 20 : Long.MAX_VALUE;
             Disk disk = new FileDisk(Path.of(args[0]));
             Platform platform = new Platform(
-                    scheduler, scheduler.scope(), null, null, null, disk, Integer.parseInt(args[4]), 0, Map::of);
+                    scheduler,
+                    scheduler.scope(),
+                    null,
+                    null,
+                    null,
+                    disk,
+                    Integer.parseInt(args[4]),
+                    memoryBytes,
+                    Map::of);
             TallyBenchmark benchmark =
                     new TallyBenchmark(platform, Integer.parseInt(args[1]), Integer.parseInt(args[2]), seconds);
             scheduler.scope().async(() -> benchmark.run(seconds)).join();
@@ -59,7 +68,7 @@ final class TallyBenchmark {
         IntStream.of(1, 10, 60, 300, 900).filter(window -> window < seconds).forEach(this::surges);
         double snapshotMs = millis(store::takeSnapshot);
         store.close();
-        try (Store again = new Store(platform, identity)) {
+        try (Store again = OneTally.store(platform, identity)) {
             System.out.printf("snapshot %.0f ms, restart from it %.0f ms%n", snapshotMs, millis(again::recover));
         }
         return null;
@@ -87,7 +96,7 @@ final class TallyBenchmark {
                 rows / 1e3 / Arrays.stream(times).sum(), applyCpuNanos / rows, spread(times));
         System.out.printf(
                 "%d subscribers at %.1f bytes; log %.2f bytes a row%n",
-                held, (double) store.memoryBytes() / held, logBytes / rows);
+                held, (double) store.tableBytes() / held, logBytes / rows);
     }
 
     private void lookups(int seconds) {

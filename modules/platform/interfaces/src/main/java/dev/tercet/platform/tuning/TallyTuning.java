@@ -14,6 +14,15 @@ public final class TallyTuning extends DerivedSection {
     /** A snapshot is taken after this many entries, however small, since their headers stay in memory until then. */
     public final int maxEntriesSinceSnapshot = shrink(50_000, 12);
 
+    /** The tallies of a node keep at most this share of its memory. The graphs need the rest for deltas and pages. */
+    public final double memoryShare = 0.5;
+
+    /**
+     * A tally that has this many entries past a frozen T waits, since each takes 200 bytes of heap. That is at least four
+     * hours. The credits are kept meanwhile, so a longer outage costs only the time to catch up.
+     */
+    public final int maxEntriesAhead = shrink(150_000, 600);
+
     /** A snapshot copies this many records at a time. Other tasks wait meanwhile, for well under a millisecond. */
     public final int snapshotFrameRecords = shrink(4_096, 12);
 
