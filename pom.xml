@@ -35,6 +35,7 @@
     <module>modules/tools/workload</module>
     <module>modules/tools/kafka-source</module>
     <module>modules/tools/local-cluster</module>
+    <module>modules/tools/backup</module>
     <module>modules/tools/cli</module>
     <module>modules/tools/release</module>
     <module>modules/verify/simulation</module>
@@ -177,6 +178,11 @@
       <dependency>
         <groupId>dev.tercet</groupId>
         <artifactId>tercet-closing</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.tercet</groupId>
+        <artifactId>tercet-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

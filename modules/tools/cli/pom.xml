@@ -29,6 +29,17 @@
     </dependency>
     <dependency>
       <groupId>dev.tercet</groupId>
+      <artifactId>tercet-backup</artifactId>
+      <!-- Only the compiler needs these, and a node's class path would take the jar for another of that name. -->
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>annotations</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
       <artifactId>tercet-local-cluster</artifactId>
     </dependency>
     <dependency>

@@ -4,7 +4,7 @@ package dev.tercet.model;
  * Sorts pairs of non-negative longs that lie side by side in one array. It is a radix sort from the top that spreads
  * its buckets over just the range that is present, so a few far outliers cost one more pass, not one per digit.
  */
-final class PairSort {
+public final class PairSort {
     private static final int INSERTION_SORT_PAIRS = 24;
     private static final int MAX_BUCKET_BITS = 14;
 
@@ -16,7 +16,7 @@ final class PairSort {
         this.scratch = new long[2 * count];
     }
 
-    static void sort(long[] pairs, int count) {
+    public static void sort(long[] pairs, int count) {
         if (count > INSERTION_SORT_PAIRS) {
             new PairSort(pairs, count).spread(0, count, 0);
         }

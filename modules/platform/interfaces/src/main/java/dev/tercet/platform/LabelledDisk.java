@@ -34,9 +34,13 @@ public final class LabelledDisk implements Disk {
     private final Set<String> beingSetAside = ConcurrentHashMap.newKeySet();
 
     public LabelledDisk(Platform platform, Owner owner) {
-        this.disk = platform.disk();
-        this.scheduler = platform.scheduler();
-        this.counters = platform.counters();
+        this(platform.disk(), platform.scheduler(), platform.counters(), owner);
+    }
+
+    public LabelledDisk(Disk disk, Scheduler scheduler, Counters counters, Owner owner) {
+        this.disk = disk;
+        this.scheduler = scheduler;
+        this.counters = counters;
         this.owner = owner;
     }
 

@@ -1,5 +1,6 @@
 package dev.tercet.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.model.Build;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
@@ -16,7 +17,8 @@ import java.util.stream.Stream;
  * What the sites have agreed about the cluster itself. It changes rarely.
  *
  * @param version the registry's version of this document
- * @param firstEpoch every feed starts after this epoch
+ * @param origin the graph and the tallies are empty at this epoch
+ * @param firstEpoch every lane starts after this epoch. It is later than the origin if the cluster was founded on a graph.
  * @param lives by site: how often it has been retired. A node must stop if this has changed since it joined.
  * @param layout where the replicas are now
  * @param rules oldest first, with consecutive numbers
@@ -25,6 +27,7 @@ public record ClusterRecord(
         int format,
         int version,
         long seed,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long origin,
         long firstEpoch,
         Topology topology,
         List<Integer> lives,
@@ -64,6 +67,10 @@ public record ClusterRecord(
 
     /** The number of parts is the layout's from now on, whatever the nodes become. */
     public static ClusterRecord first(long seed, long firstEpoch, Topology topology, Layout layout) {
+        return first(seed, firstEpoch, firstEpoch, topology, layout);
+    }
+
+    public static ClusterRecord first(long seed, long origin, long firstEpoch, Topology topology, Layout layout) {
         List<Integer> lives = Collections.nCopies(topology.sites().size(), 0);
         Settings fixed = topology.settings()
                 .withParts(layout.parts(), topology.settings().shardsPerPart());
@@ -71,6 +78,7 @@ public record ClusterRecord(
                 FORMAT,
                 0,
                 seed,
+                origin,
                 firstEpoch,
                 topology.with(fixed),
                 lives,
@@ -90,6 +98,7 @@ public record ClusterRecord(
                 format,
                 version + 1,
                 seed,
+                origin,
                 firstEpoch,
                 newTopology,
                 newLives,
@@ -112,7 +121,7 @@ public record ClusterRecord(
         List<Revocation> all =
                 Stream.concat(revocations.stream(), more.stream()).distinct().toList();
         return new ClusterRecord(
-                format, version + 1, seed, firstEpoch, topology, lives, retired, layout, pending, all, rules);
+                format, version + 1, seed, origin, firstEpoch, topology, lives, retired, layout, pending, all, rules);
     }
 
     /**
@@ -126,7 +135,18 @@ public record ClusterRecord(
                 .filter(some -> some.number() >= schedule.oldest())
                 .toList();
         return new ClusterRecord(
-                format, version + 1, seed, firstEpoch, topology, lives, retired, layout, pending, revocations, all);
+                format,
+                version + 1,
+                seed,
+                origin,
+                firstEpoch,
+                topology,
+                lives,
+                retired,
+                layout,
+                pending,
+                revocations,
+                all);
     }
 
     /** They may not be in force yet. */

@@ -6,12 +6,8 @@ import dev.tercet.cluster.Progress;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
-import dev.tercet.model.Layout;
-import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
-import dev.tercet.planner.Planner;
-import dev.tercet.planner.Traffic;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.FolderCheck;
 import dev.tercet.platform.LabelledDisk;
@@ -78,7 +74,7 @@ final class Joiner {
         checkFormat(document.bytes());
         ClusterRecord record = Json.read(document.bytes(), ClusterRecord.class);
         check(record, onDisk);
-        Platform labelled = platform.withDisk(new LabelledDisk(platform, owner(record)));
+        Platform labelled = platform.withDisk(new LabelledDisk(platform, Founding.owner(record, name)));
         scheduler.offload(() -> claim(labelled.disk()));
         Progress progress = Progress.of(scheduler.await(reads.get(1)), record);
         int lastBoot = scheduler.await(reads.get(2)).version();
@@ -88,15 +84,15 @@ final class Joiner {
         return new Joined(labelled, new Membership(labelled, name, lastBoot + 1, record, progress));
     }
 
-    /** Feeds start at epoch 0, since empty epochs cost nothing and the founder's clock may be wrong. */
+    /** A new cluster starts at epoch 0, since empty epochs cost nothing and the founder's clock may be wrong. */
     private void found(Optional<Owner> onDisk) {
-        if (onDisk.isPresent()) {
-            throw new TercetException(
-                    ErrorCode.CONFLICT,
-                    "the data folder belongs to " + onDisk.get() + ", which the registry does not know");
-        }
-        Layout first = scheduler.offload(() -> Planner.layout(configured, Traffic.expected(configured)));
-        ClusterRecord record = ClusterRecord.first(scheduler.random().nextLong(), 0, configured, first);
+        long seed = scheduler.random().nextLong();
+        ClusterRecord record = scheduler.offload(() -> onDisk.isEmpty()
+                ? Founding.record(configured, seed, 0)
+                : Founding.proposal(new LabelledDisk(platform, onDisk.get()), configured)
+                        .orElseThrow(() -> new TercetException(
+                                ErrorCode.CONFLICT,
+                                "the data folder belongs to " + onDisk.get() + ", which the registry does not know")));
         if (scheduler.await(platform.registry().write(ClusterRecord.KEY, Json.write(record), Registry.ABSENT))) {
             LOG.info("Founded a cluster of {} sites", record.sites());
         }
@@ -115,7 +111,7 @@ final class Joiner {
     }
 
     private void check(ClusterRecord record, Optional<Owner> onDisk) {
-        FolderCheck.require(onDisk, owner(record));
+        FolderCheck.require(onDisk, Founding.owner(record, name));
         if (record.topology().node(name).isEmpty()) {
             throw new TercetException(
                     ErrorCode.NOT_READY, "this node is new; add it with `tercet replan --config FILE`");
@@ -128,13 +124,9 @@ final class Joiner {
         }
     }
 
-    /** The cluster is named by a hash, so that the disk does not give its seed away. */
-    private Owner owner(ClusterRecord record) {
-        return new Owner(Numbers.hash(1, record.seed()) >>> 16, name);
-    }
-
     /** Gives the folder a label even if the node never stores anything else. */
     private static void claim(Disk disk) {
+        Founding.withdraw(disk);
         try (Disk.File file = disk.open(FolderCheck.IDENTITY)) {
             if (file.size() == 0) {
                 byte[] text = "Every file in this folder starts with such a label.\n".getBytes(StandardCharsets.UTF_8);

@@ -163,6 +163,7 @@ final class Cluster implements AutoCloseable {
                 record.format(),
                 record.version() + 1,
                 record.seed(),
+                record.origin(),
                 record.firstEpoch(),
                 record.topology(),
                 lives,

@@ -44,6 +44,11 @@ final class ChangeLog implements FeedSource {
         for (Patch rest = restSetAside(); rest.after() == log.through(); rest = restSetAside()) {
             log.append(rest.chunk());
         }
+        if (log.through() > shape.origin() && log.through() < shape.firstEpoch()) {
+            // The graph on which the cluster was founded has not changed since it arrived.
+            log.append(Chunk.empty(shape.firstEpoch()));
+            log.syncThrough(shape.firstEpoch());
+        }
         recent = new EpochBuffer(platform, log.through());
     }
 

@@ -14,9 +14,10 @@ import java.util.stream.IntStream;
  * What all replicas of a part's graph have in common.
  *
  * @param classes a bit for each edge class that it holds
- * @param origin the epoch after which the cluster's history begins
+ * @param origin the graph is empty at this epoch
+ * @param firstEpoch the lanes start after it
  */
-record PartShape(Part part, Grouping grouping, long classes, long origin) {
+record PartShape(Part part, Grouping grouping, long classes, long origin, long firstEpoch) {
     static PartShape of(ClusterRecord record, Part part, StoreTuning tuning) {
         int parts = record.layout().parts();
         Sharding sharding =
@@ -25,6 +26,7 @@ record PartShape(Part part, Grouping grouping, long classes, long origin) {
                 part,
                 new Grouping(sharding, parts, tuning.longRow, tuning.hubRow, tuning.roundBytes),
                 record.layout().plan().counted(part.duty()),
+                record.origin(),
                 record.firstEpoch());
     }
 

@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 /** The pieces of an open {@link PartStore}, what is known about their health, and the tasks that look after them. */
 final class Replica {
     static final String CHANGES = "/changes";
+    static final String SHARDS = "/shards";
 
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
 
@@ -47,7 +48,7 @@ final class Replica {
         this.folder = folder;
         this.pages = pages;
         log = new ChangeLog(platform, shape, folder + CHANGES);
-        files = new ShardFolder(platform, pages, shape, folder + "/shards", log.through());
+        files = new ShardFolder(platform, pages, shape, folder + SHARDS, log.through());
         RewriteRule rule = new RewriteRule(node.tuning, state.record().epochs(node.tuning.rewriteMillis), shape.hash());
         shards = new LoadedShards(platform.scheduler(), pages, rule);
         others = new OtherReplicas(platform, node.membership, shape.part());

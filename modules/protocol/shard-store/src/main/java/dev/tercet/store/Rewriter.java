@@ -1,13 +1,10 @@
 package dev.tercet.store;
 
 import dev.tercet.graph.DamagedPageException;
-import dev.tercet.graph.PageReader;
-import dev.tercet.graph.PageSink;
 import dev.tercet.graph.Rewrite;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
-import dev.tercet.platform.Disk;
 import dev.tercet.platform.Scheduler;
 import java.util.Comparator;
 import java.util.List;
@@ -152,33 +149,5 @@ final class Rewriter {
         });
         node.platform.counters().increment(Counter.SHARD_REWRITES);
         node.memory.freed();
-    }
-
-    /** Gathers pages, so that the disk gets large writes. */
-    private static final class Draft implements PageSink {
-        private static final int BUFFER_PAGES = 16;
-
-        private final Disk.File file;
-        private final byte[] buffer = new byte[BUFFER_PAGES * PageReader.PAGE_BYTES];
-        private int buffered;
-
-        Draft(Disk.File file) {
-            this.file = file;
-        }
-
-        @Override
-        public void append(byte[] page) {
-            if (buffered == buffer.length) {
-                file.append(buffer, 0, buffered);
-                buffered = 0;
-            }
-            System.arraycopy(page, 0, buffer, buffered, page.length);
-            buffered += page.length;
-        }
-
-        void finish() {
-            file.append(buffer, 0, buffered);
-            file.sync();
-        }
     }
 }

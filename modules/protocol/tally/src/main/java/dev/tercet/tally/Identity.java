@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 
@@ -9,6 +10,10 @@ import dev.tercet.model.Settings;
  * @param origin all credits come after this epoch
  */
 record Identity(Part part, String folder, long seed, long origin, Settings settings) {
+    static Identity of(ClusterRecord record, Part part, String folder) {
+        return new Identity(part, folder, record.seed(), record.origin(), record.settings());
+    }
+
     /** Holds the snapshot, the log and the quiet mark. */
     String tableFolder() {
         return folder + "/table";

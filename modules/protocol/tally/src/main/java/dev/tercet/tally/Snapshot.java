@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class Snapshot {
-    private static final int HEAD = 0;
-    private static final int RECORDS = 1;
+    static final int HEAD = 0;
+    static final int RECORDS = 1;
     private static final int TOMBSTONES = 2;
-    private static final int END = 3;
+    static final int END = 3;
 
     /** It is usable with a log that has all entries in (began, ended]. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)

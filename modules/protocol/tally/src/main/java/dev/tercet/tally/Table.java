@@ -40,14 +40,22 @@ final class Table implements AutoCloseable {
     Table(Identity identity, MemoryShare share, int threads) {
         this.share = share;
         this.identity = identity;
-        // Shards need a hash that is independent of those that choose a subscriber's home and part.
-        this.seed = Numbers.hash(SHARDS, identity.seed());
+        this.seed = shardSeed(identity);
         this.threads = threads;
         List<Pool> memoryByGroup = newPools();
         Arrays.setAll(shards, shard -> new Shard(memoryByGroup.get(shard / GROUP_SHARDS), seed, SHARDS + shard));
     }
 
+    /** Shards need a hash that is independent of those that choose a subscriber's home and part. */
+    static long shardSeed(Identity identity) {
+        return Numbers.hash(SHARDS, identity.seed());
+    }
+
     int shardOf(long number) {
+        return shardOf(number, seed);
+    }
+
+    static int shardOf(long number, long seed) {
         return (int) (Numbers.hash(number, seed) >>> (Long.SIZE - Integer.numberOfTrailingZeros(SHARDS)));
     }
 

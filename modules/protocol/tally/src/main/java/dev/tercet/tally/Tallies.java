@@ -54,7 +54,7 @@ public final class Tallies {
     private Replica newReplica(Part part, Scope scope, String folder) {
         ClusterState state = membership.state();
         ClusterRecord record = state.record();
-        Identity identity = new Identity(part, folder, record.seed(), record.firstEpoch(), record.settings());
+        Identity identity = Identity.of(record, part, folder);
         OtherTallies others = new OtherTallies(platform, state, membership.peers(), membership.network(), identity);
         return new Replica(platform, share, identity, others, scope, (store, serving) -> {
             Follower follower = new Follower(platform, feeds, others, store, serving);

@@ -1,7 +1,9 @@
 package dev.tercet.node;
 
+import dev.tercet.jvm.FileDisk;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -10,11 +12,11 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 
 /** A node's folder, which only its user may enter, locked against a second process for as long as this one lives. */
-final class DataFolder implements AutoCloseable {
+public final class DataFolder implements AutoCloseable {
     private final Path root;
     private final FileChannel lock;
 
-    DataFolder(Path root) throws IOException {
+    public DataFolder(Path root) throws IOException {
         this.root = Files.createDirectories(root);
         Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
         this.lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -29,9 +31,9 @@ final class DataFolder implements AutoCloseable {
         return root.resolve("storage");
     }
 
-    /** The graphs' and tallies' files. */
-    Path files() {
-        return root.resolve("files");
+    /** For the graphs' and the tallies' files. */
+    public Disk disk() {
+        return new FileDisk(root.resolve("files"));
     }
 
     Path scratch() {

@@ -6,7 +6,6 @@ import dev.tercet.engine.Engine;
 import dev.tercet.http.ApiServer;
 import dev.tercet.http.Backend;
 import dev.tercet.http.Limits;
-import dev.tercet.jvm.FileDisk;
 import dev.tercet.jvm.GrpcNetwork;
 import dev.tercet.jvm.HostScheduler;
 import dev.tercet.jvm.PageCache;
@@ -103,7 +102,7 @@ public final class Node {
 
     private void serve(DataFolder data) throws IOException, InterruptedException {
         // Refuses another node's files before anything votes or serves. Storage checks its own folders.
-        FolderCheck.ownerOf(new FileDisk(data.files()), self.name());
+        FolderCheck.ownerOf(data.disk(), self.name());
         CompletableFuture<Void> warmUp = WarmUp.start(data.scratch(), threads(), Duration.ofSeconds(options.warmUpS()));
         Optional<Path> tlsFolder = Optional.ofNullable(options.secrets()).filter(_ -> secrets.tls() != null);
         Counters counters = new Counters();
@@ -124,7 +123,7 @@ public final class Node {
                     new SharedTopology(network, learned -> learn(storage, learned)),
                     storage.registry(),
                     storage.ledgers(),
-                    new FileDisk(data.files()),
+                    data.disk(),
                     threads(),
                     memoryBytes(),
                     () -> sum(sum(network.bytesSent(), storage.bytesSent()), tunnels.resentBytes()),

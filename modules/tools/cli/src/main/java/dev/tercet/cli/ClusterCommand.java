@@ -30,13 +30,16 @@ final class ClusterCommand {
     }
 
     @Command(name = "up", description = "Start a cluster in the background, or start an old one again on its data.")
-    void up(@Mixin Place place, @Mixin LocalShape shape) {
+    void up(@Mixin Place place, @Mixin LocalShape shape, @Mixin LocalRestore restore) {
+        restore.requireNew(place.directory);
         place.output.note(
                 LocalCluster.exists(place.directory)
                         ? "Starting the cluster in " + place.directory
                                 + " again, with the layout and data that it has..."
                         : "Starting a new cluster in " + place.directory + "...");
-        ClusterFile cluster = shape.up(place.directory, false).describe();
+        ClusterFile cluster = LocalCluster.up(
+                        place.directory, shape.topology(), shape.options(false), restore.filler(place.output))
+                .describe();
         Table table = new Table("NODE", ">PID", "URL");
         cluster.nodes().forEach(node -> table.row(node.name(), node.pid(), node.url()));
         place.output.print(

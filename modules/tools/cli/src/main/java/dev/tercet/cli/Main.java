@@ -22,6 +22,8 @@ import picocli.CommandLine.HelpCommand;
             WebhookCommand.class,
             WatchCommand.class,
             ExportCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             StatusCommand.class,
             SiteCommand.class,
             ReplanCommand.class,

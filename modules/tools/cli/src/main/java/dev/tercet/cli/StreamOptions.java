@@ -19,7 +19,8 @@ final class StreamOptions {
             names = "--workload",
             paramLabel = "NAME",
             description = "carrier (the default); warm, a carrier with 200 contacts each and 95%% repeats; kronecker;"
-                    + " hubs; or lattice, whose counts are known in closed form.")
+                    + " hubs; lattice, whose counts are known in closed form; or aged, which is like warm, but for a cluster"
+                    + " that was founded on its graph.")
     private Spec.Kind kind = Spec.Kind.CARRIER;
 
     @Option(

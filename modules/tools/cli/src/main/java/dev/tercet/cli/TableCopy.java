@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a table page by page, and holds its sums against the whole graph's counts at the same watermark. */
 final class TableCopy {
+    interface Rows {
+        void add(long[] row) throws IOException;
+    }
+
     private final Answers cluster;
     private final ExportTable table;
     private final Answers.Count whole;
@@ -26,12 +30,12 @@ final class TableCopy {
         this.whole = whole;
     }
 
-    void into(TableFile file) throws IOException {
+    void into(Rows sink) throws IOException {
         String cursor = null;
         do {
             Answers.ExportPage page = page(cursor);
             for (long[] row : page.rows()) {
-                file.add(row);
+                sink.add(row);
                 count(row);
             }
             cursor = page.next();

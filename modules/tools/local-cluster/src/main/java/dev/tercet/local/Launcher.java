@@ -19,6 +19,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +40,20 @@ record Launcher(Folder folder, ClusterOptions options, Layout layout) {
     }
 
     /** Starts what is not running, and ends every fault. A cluster whose ports are taken moves to other ones. */
-    static void up(Folder folder, Topology topology, ClusterOptions options) throws IOException {
+    static void up(Folder folder, Topology topology, ClusterOptions options, LocalCluster.Filler filler)
+            throws IOException {
         Files.createDirectories(folder.logs());
         boolean exists = Files.exists(folder.options());
         Launcher launcher = exists
                 ? read(folder).withMemoryMb(options.memoryMb())
                 : new Launcher(folder, options, Layout.plan(topology, options, Block.anyFree()));
+        if (!exists) {
+            Topology planned = launcher.layout.topology();
+            Map<String, Path> data = new TreeMap<>();
+            planned.sites()
+                    .forEach(site -> site.nodes().forEach(node -> data.put(node.name(), folder.data(node.name()))));
+            filler.fill(planned, data);
+        }
         if (!launcher.emulator().isRunning()) {
             Daemon.kill(launcher.nodes());
             if (!launcher.layout.block().isFree()) {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -29,6 +30,11 @@ import java.util.stream.Stream;
  * <p>Nodes run from this JVM's class path, which must hold the {@code tercet-cli} module.
  */
 public final class LocalCluster implements AutoCloseable {
+    /** Writes into the nodes' data folders before they first start. */
+    public interface Filler {
+        void fill(Topology topology, Map<String, Path> dataFolders) throws IOException;
+    }
+
     private interface Action {
         void run(Launcher launcher) throws IOException;
     }
@@ -62,10 +68,15 @@ public final class LocalCluster implements AutoCloseable {
      * exists keeps its data, topology and layout. If it fails, it leaves nothing running that it found stopped.
      */
     public static LocalCluster up(Path directory, Topology topology, ClusterOptions options) {
+        return up(directory, topology, options, (_, _) -> {});
+    }
+
+    /** @param filler is called only for a new cluster */
+    public static LocalCluster up(Path directory, Topology topology, ClusterOptions options, Filler filler) {
         LocalCluster cluster = new LocalCluster(directory);
         boolean wasRunning = exists(directory) && cluster.isRunning();
         try {
-            cluster.locked(() -> Launcher.up(cluster.folder, topology, options));
+            cluster.locked(() -> Launcher.up(cluster.folder, topology, options, filler));
             cluster.awaitReady();
             return cluster;
         } catch (RuntimeException e) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,6 +68,10 @@ public final class HistoryCheck {
      */
     public Verdict run(long clockErrorMs, @Nullable Answers cluster) {
         checkTimes(clockErrorMs);
+        if (histories.getFirst().run().spec().workload() instanceof Aged aged) {
+            checkFormula(aged);
+            return findings.verdict(null, RingScore.of(histories));
+        }
         findings.used(full ? "full recount" : "recount of the watched subscribers");
         Recount truth = new Recount(full ? records : Neighbourhood.of(watch, records), questions());
         for (Answer answer : answers) {
@@ -161,6 +166,29 @@ public final class HistoryCheck {
                     () -> "exact: the surge of %d at %d is %d, listed as %s"
                             .formatted(number, answer.watermark(), closed, listed.get(number)));
         });
+    }
+
+    /** The graph was never sent, so only the whole graph's counts are checked, at every watermark that was shown. */
+    private void checkFormula(Aged aged) {
+        findings.used("closed form");
+        TreeMap<Long, Long> newEdges = new TreeMap<>(Map.of(0L, 0L));
+        batches()
+                .filter(Batch::isSaved)
+                .sorted(Comparator.comparingLong(Batch::stamp))
+                .forEachOrdered(batch -> newEdges.put(
+                        batch.stamp(),
+                        newEdges.lastEntry().getValue() + aged.newEdgesIn(batch.firstRecord(), batch.records())));
+        for (Answer answer : answers) {
+            Workload.Totals known =
+                    aged.totalsWith(newEdges.floorEntry(answer.watermark()).getValue());
+            for (Row row : answer.rows()) {
+                if (row.subscriber() == Recount.GRAPH) {
+                    findings.compare(Recount.GRAPH, answer.watermark(), known, row.triangles(), row.edges());
+                } else {
+                    findings.skip();
+                }
+            }
+        }
     }
 
     private void checkClosedForm() {

@@ -44,10 +44,12 @@ public record Spec(
         @JsonProperty("hubs")
         HUBS,
         @JsonProperty("lattice")
-        LATTICE;
+        LATTICE,
+        @JsonProperty("aged")
+        AGED;
 
         public double usualNewShare() {
-            return this == WARM ? 0.05 : DEFAULT_NEW_SHARE;
+            return this == WARM || this == AGED ? 0.05 : DEFAULT_NEW_SHARE;
         }
 
         public int usualDensity() {
@@ -95,6 +97,7 @@ public record Spec(
             case CARRIER, WARM -> new Carrier(this);
             case KRONECKER -> new Kronecker(this);
             case HUBS -> new Hubs(this);
+            case AGED -> new Aged(this);
             case LATTICE -> new Lattice(this);
         };
     }

@@ -52,6 +52,7 @@ class CommandLineTest {
         aCutFreezesTheWatermarkAndStatusSaysWhy();
         aRestartKeepsTheCount();
         thePythonClientPassesItsTests();
+        aBackupRestoresOntoFewerMachines();
     }
 
     private void ingestFromAFileAndFromAPipe() throws Exception {
@@ -180,6 +181,43 @@ class CommandLineTest {
         Answers.Count after = tercet("count", "--json").json(Answers.Count.class);
         assertThat(after.watermark()).isGreaterThan(before.watermark());
         assertThat(after.triangles()).isEqualTo(CLIQUE.triangles());
+    }
+
+    private void aBackupRestoresOntoFewerMachines() throws Exception {
+        Path backups = folder.resolve("backups");
+        tercet("backup", "--to", backups).exitsWith(0);
+        tercet("ingest").reading(bytes("4791,3492\n3492,193\n193,4791\n")).exitsWith(0);
+        JsonNode second = tercet("backup", "--to", backups, "--json").json(JsonNode.class);
+        assertThat(second.at("/needs")).hasSize(1);
+        Path before = folder.resolve("before.csv");
+        tercet("export", "subscribers", "--out", before).exitsWith(0);
+        tercet("cluster", "down", cluster).exitsWith(0);
+
+        Path restored = folder.resolve("restored");
+        Object[] restore = {
+            "cluster",
+            "up",
+            restored,
+            "--restore",
+            backups,
+            "--topology",
+            folder.resolve("three.json"),
+            "--nodes-per-site",
+            1
+        };
+        Path file = backups.resolve(second.at("/needs/0") + "/edges-0");
+        Path hidden = Files.move(file, folder.resolve("hidden"));
+        assertThat(tercet("backup", "verify", backups).exitsWith(1).err()).contains(file + " is missing");
+        assertThat(tercet(restore).exitsWith(1).err()).contains(file + " is missing");
+        Files.move(hidden, file);
+        tercet(restore).exitsWith(0);
+        cluster = restored;
+
+        Path after = folder.resolve("after.csv");
+        tercet("export", "subscribers", "--out", after).exitsWith(0);
+        assertThat(Files.readAllLines(after))
+                .contains("4791,1,2")
+                .containsExactlyInAnyOrderElementsOf(Files.readAllLines(before));
     }
 
     private Program tercet(Object... arguments) throws IOException {

@@ -1,0 +1,80 @@
+package dev.tercet.engine;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.model.Crc;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.Numbers;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.planner.Planner;
+import dev.tercet.planner.Traffic;
+import dev.tercet.platform.Counters;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.LabelledDisk;
+import dev.tercet.platform.Owner;
+import dev.tercet.platform.Scheduler;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * A cluster's first record. A node with an empty disk makes one up. A restore instead fills the disks first, and then
+ * leaves on each a <i>proposal</i>: the record that those files belong to, followed by its CRC. Calls block on the disk.
+ */
+public final class Founding {
+    private static final String PROPOSAL = "founding";
+
+    private Founding() {}
+
+    /** @param firstEpoch 0 for a cluster that starts empty */
+    public static ClusterRecord record(Topology topology, long seed, long firstEpoch) {
+        return ClusterRecord.first(seed, 0, firstEpoch, topology, Planner.layout(topology, Traffic.expected(topology)));
+    }
+
+    public static Disk labelled(Disk disk, Scheduler scheduler, ClusterRecord record, String node) {
+        return new LabelledDisk(disk, scheduler, new Counters(), owner(record, node));
+    }
+
+    /** Must come after all other files are durable. */
+    public static void propose(Disk labelled, ClusterRecord record) {
+        byte[] json = Json.write(record);
+        labelled.replace(
+                PROPOSAL,
+                ByteBuffer.allocate(json.length + Integer.BYTES)
+                        .put(json)
+                        .putInt(Crc.of(json))
+                        .array());
+    }
+
+    /** The proposed record, with the addresses that the nodes have by now. */
+    static Optional<ClusterRecord> proposal(Disk labelled, Topology configured) {
+        if (!labelled.list("").contains(PROPOSAL)) {
+            return Optional.empty();
+        }
+        byte[] stored = labelled.readAll(PROPOSAL);
+        byte[] json = Arrays.copyOf(stored, Math.max(0, stored.length - Integer.BYTES));
+        if (json.length == 0 || ByteBuffer.wrap(stored).getInt(json.length) != Crc.of(json)) {
+            throw new TercetException(ErrorCode.CONFLICT, "the file " + PROPOSAL + " is damaged; restore again");
+        }
+        ClusterRecord record = Json.read(json, ClusterRecord.class);
+        return Optional.of(ClusterRecord.first(
+                record.seed(),
+                record.origin(),
+                record.firstEpoch(),
+                record.topology().withAddressesOf(configured),
+                record.layout()));
+    }
+
+    /** Once the cluster exists, its files move on, and must never found it a second time. */
+    static void withdraw(Disk labelled) {
+        if (labelled.list("").contains(PROPOSAL)) {
+            labelled.delete(PROPOSAL);
+        }
+    }
+
+    /** The cluster is named by a hash, so that a label does not give its seed away. */
+    static Owner owner(ClusterRecord record, String node) {
+        return new Owner(Numbers.hash(1, record.seed()) >>> 16, node);
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tercet.backup;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stored backup, with the earlier ones that it builds on. Whatever reads it checks every file, and fails with CORRUPT
+ * and the name of the first that is damaged or missing.
+ */
+public final class Backup {
+    private final Location location;
+    /** Oldest first. The first is a full backup. */
+    private final List<Manifest> chain;
+
+    private Backup(Location location, List<Manifest> chain) {
+        this.location = location;
+        this.chain = chain;
+    }
+
+    /** @param watermark null for the newest. If that one is partial it is refused, so an older one is never taken unasked. */
+    public static Backup open(Location location, @Nullable Long watermark) {
+        List<Long> all = watermarks(location);
+        if (all.isEmpty() || watermark != null && !all.contains(watermark)) {
+            throw new TercetException(
+                    ErrorCode.NOT_FOUND,
+                    "there is no backup in " + location.describe(watermark == null ? "" : watermark.toString()));
+        }
+        List<Manifest> chain = new ArrayList<>();
+        for (Long next = watermark == null ? all.getLast() : watermark; next != null; ) {
+            chain.addFirst(Manifest.read(location, next));
+            next = chain.getFirst().previous();
+        }
+        return new Backup(location, chain);
+    }
+
+    /** Of all backups there, whole or not, ascending. */
+    public static List<Long> watermarks(Location location) {
+        return location.folders().stream()
+                .filter(name -> name.matches("\\d{1,18}"))
+                .map(Long::valueOf)
+                .sorted()
+                .toList();
+    }
+
+    public Manifest manifest() {
+        return chain.getLast();
+    }
+
+    /** The backups that are needed to restore this one, itself included, oldest first. */
+    public List<Manifest> chain() {
+        return List.copyOf(chain);
+    }
+
+    /** Reads everything that a restore would. */
+    public void verify(Progress progress) {
+        read(progress, (_, _) -> {}, (_, _) -> {});
+    }
+
+    void read(Progress progress, PairSink edges, PairSink counts) {
+        progress.begin("reading the backup", bytes());
+        read(Manifest::edgeTable, progress, edges);
+        read(Manifest::countTable, progress, counts);
+    }
+
+    long bytes() {
+        return chain.stream().mapToLong(Manifest::bytes).sum();
+    }
+
+    /** The table's pairs, ascending. The caller must pass them to {@link #requireAll} at their end. */
+    Checksummed pairs(Function<Manifest, Manifest.Table> table, Progress progress) {
+        List<Pairs> layers = new ArrayList<>();
+        for (Manifest manifest : chain) {
+            layers.add(PairCodec.read(table.apply(manifest).files().stream()
+                    .map(file -> fetch(manifest.watermark() + "/" + file.name(), file, progress))
+                    .iterator()));
+        }
+        return new Checksummed(Difference.of(layers));
+    }
+
+    /** Intact files can still be the wrong ones, if an earlier backup was replaced by another with its watermark. */
+    void requireAll(Function<Manifest, Manifest.Table> table, Checksummed pairs) {
+        if (pairs.checksum() != table.apply(manifest()).checksum()) {
+            throw Manifest.refusal(
+                    location, Manifest.name(manifest().watermark()), "does not match the backups that it builds on");
+        }
+    }
+
+    private void read(Function<Manifest, Manifest.Table> table, Progress progress, PairSink sink) {
+        Checksummed pairs = pairs(table, progress);
+        pairs.forEach(sink);
+        requireAll(table, pairs);
+    }
+
+    private byte[] fetch(String name, Manifest.File file, Progress progress) {
+        byte[] bytes = location.read(name).orElseThrow(() -> Manifest.refusal(location, name, "is missing"));
+        if (!Manifest.sha256(bytes).equals(file.sha256())) {
+            throw Manifest.refusal(location, name, bytes.length < file.bytes() ? "is cut short" : "is damaged");
+        }
+        progress.advance(bytes.length);
+        return bytes;
+    }
+}

@@ -1,0 +1,20 @@
+package dev.tercet.backup;
+
+import dev.tercet.graph.Sharding;
+
+/** The graph with which a cluster is founded. Several threads may read it at once. */
+public interface FirstGraph {
+    interface SubscriberSink {
+        void add(long number, long triangles, long contacts);
+    }
+
+    long triangles();
+
+    long edges();
+
+    /** Everybody who has a contact, in the same order on every machine. */
+    void subscribers(SubscriberSink sink);
+
+    /** The key of each of the shard's subscribers with each of its neighbours, ascending by both. */
+    void entries(Sharding sharding, int shard, PairSink sink);
+}

@@ -1,0 +1,122 @@
+package dev.tercet.backup;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.engine.Founding;
+import dev.tercet.graph.Sharding;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Homes;
+import dev.tercet.model.Part;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.store.FirstFiles;
+import dev.tercet.tally.FirstTally;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Fills the empty disks of some or all nodes, so that the cluster which they found starts with a graph. Given the same
+ * topology, seed and graph, every machine can fill its own.
+ */
+public final class Founder {
+    private final ClusterRecord record;
+    private final Homes homes;
+    private final FirstFiles files;
+    private final Map<String, Disk> disks = new TreeMap<>();
+
+    /**
+     * @param watermark the stamp at which the cluster's T begins
+     * @param emptyDisks by the names of their nodes
+     */
+    public Founder(Topology topology, long seed, long watermark, Map<String, Disk> emptyDisks, Scheduler scheduler) {
+        long firstEpoch = Math.max(FirstTally.LEAST_EPOCH, topology.settings().epochAt(watermark));
+        record = Founding.record(topology, seed, firstEpoch);
+        homes = new Homes(topology, seed);
+        files = new FirstFiles(record);
+        emptyDisks.forEach((node, disk) -> {
+            if (topology.node(node).isEmpty()) {
+                throw new TercetException(ErrorCode.NOT_FOUND, "the configuration has no node " + node);
+            }
+            if (!disk.paths().isEmpty()) {
+                throw new TercetException(ErrorCode.CONFLICT, "the data folder of " + node + " is not empty");
+            }
+            disks.put(node, Founding.labelled(disk, scheduler, record, node));
+        });
+    }
+
+    public Sharding sharding() {
+        return files.sharding();
+    }
+
+    /** Those of which any of these nodes holds a replica. */
+    public List<Integer> shards() {
+        return IntStream.range(0, sharding().shards())
+                .filter(shard -> !partsWith(shard).isEmpty())
+                .boxed()
+                .toList();
+    }
+
+    /** Uses all cores. Only once it has returned can the nodes found the cluster. */
+    public void fill(FirstGraph graph, Progress progress) {
+        List<Part> parts = record.layout().allParts().stream()
+                .filter(part -> !disksOf(part).isEmpty())
+                .toList();
+        progress.begin("writing the data folders", (long) shards().size() + parts.size());
+        shards().parallelStream().forEach(shard -> {
+            writeShard(graph, shard);
+            progress.advance(1);
+        });
+        parts.parallelStream().forEach(part -> {
+            disksOf(part).forEach(disk -> files.startLog(part, disk));
+            writeTally(graph, part);
+            progress.advance(1);
+        });
+        disks.values().forEach(disk -> Founding.propose(disk, record));
+    }
+
+    private void writeShard(FirstGraph graph, int shard) {
+        List<FirstFiles.Writer> writers = new ArrayList<>();
+        try {
+            partsWith(shard).forEach(part -> writers.add(files.open(part, shard, disksOf(part))));
+            Sharding sharding = sharding();
+            graph.entries(sharding, shard, (key, neighbour) -> {
+                int edgeClass = homes.edgeClass(sharding.number(key), neighbour);
+                for (FirstFiles.Writer writer : writers) {
+                    writer.add(key, neighbour, edgeClass);
+                }
+            });
+            writers.forEach(FirstFiles.Writer::finish);
+        } finally {
+            writers.forEach(FirstFiles.Writer::close);
+        }
+    }
+
+    private void writeTally(FirstGraph graph, Part part) {
+        FirstTally tally = new FirstTally(record, part);
+        graph.subscribers((number, triangles, contacts) -> {
+            if (homes.of(number) == part.duty()
+                    && record.layout().tallyOf(number, homes, record.seed()).equals(part)) {
+                tally.add(number, triangles, contacts);
+            }
+        });
+        disksOf(part).forEach(disk -> tally.write(disk, graph.triangles(), graph.edges()));
+    }
+
+    private List<Part> partsWith(int shard) {
+        return IntStream.range(0, record.layout().duties())
+                .mapToObj(duty -> new Part(duty, shard / record.settings().shardsPerPart()))
+                .filter(part -> !disksOf(part).isEmpty())
+                .toList();
+    }
+
+    private List<Disk> disksOf(Part part) {
+        return disks.entrySet().stream()
+                .filter(node -> record.replicas(part).contains(node.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+}

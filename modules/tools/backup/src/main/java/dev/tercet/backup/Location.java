@@ -1,0 +1,26 @@
+package dev.tercet.backup;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** Where backups are kept: whole files, by names of the form {@code FOLDER/FILE}. */
+public interface Location extends AutoCloseable {
+    /** @param text a folder, or {@code s3://BUCKET/PREFIX} */
+    static Location of(String text) {
+        return text.startsWith("s3://") ? S3Location.of(text) : new FolderLocation(Path.of(text));
+    }
+
+    /** The file appears whole or not at all, and is durable once this returns. */
+    void write(String name, byte[] bytes);
+
+    Optional<byte[]> read(String name);
+
+    List<String> folders();
+
+    /** The file's full name, for messages. */
+    String describe(String name);
+
+    @Override
+    default void close() {}
+}

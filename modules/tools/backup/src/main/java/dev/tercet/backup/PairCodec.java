@@ -1,0 +1,75 @@
+package dev.tercet.backup;
+
+import dev.tercet.model.PackedReader;
+import dev.tercet.model.PackedWriter;
+import java.util.Iterator;
+import java.util.function.Consumer;
+
+/**
+ * Packs pairs into blocks, each of which can be read by itself. Each number is a zigzag varint of its difference from
+ * the same number of the pair before, so sorted pairs take few bytes.
+ */
+final class PairCodec {
+    private PairCodec() {}
+
+    static final class Writer implements PairSink {
+        private final int blockBytes;
+        private final Consumer<byte[]> blocks;
+        private PackedWriter block = new PackedWriter(0);
+        private long lastFirst;
+        private long lastSecond;
+
+        Writer(int blockBytes, Consumer<byte[]> blocks) {
+            this.blockBytes = blockBytes;
+            this.blocks = blocks;
+        }
+
+        @Override
+        public void add(long first, long second) {
+            block.varint(zigzag(first - lastFirst)).varint(zigzag(second - lastSecond));
+            lastFirst = first;
+            lastSecond = second;
+            if (block.size() >= blockBytes) {
+                flush();
+            }
+        }
+
+        void flush() {
+            if (block.size() > 0) {
+                blocks.accept(block.toArray());
+                block = new PackedWriter(0);
+                lastFirst = 0;
+                lastSecond = 0;
+            }
+        }
+    }
+
+    static Pairs read(Iterator<byte[]> blocks) {
+        return new Pairs() {
+            private PackedReader block = new PackedReader(new byte[0]);
+
+            @Override
+            boolean next() {
+                while (!block.hasMore()) {
+                    if (!blocks.hasNext()) {
+                        return false;
+                    }
+                    block = new PackedReader(blocks.next());
+                    first = 0;
+                    second = 0;
+                }
+                first += unzigzag(block.varint());
+                second += unzigzag(block.varint());
+                return true;
+            }
+        };
+    }
+
+    private static long zigzag(long value) {
+        return value << 1 ^ value >> 63;
+    }
+
+    private static long unzigzag(long code) {
+        return code >>> 1 ^ -(code & 1);
+    }
+}

@@ -1,0 +1,26 @@
+package dev.tercet.backup;
+
+import dev.tercet.model.Numbers;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Disk;
+import dev.tercet.platform.Scheduler;
+import java.nio.file.Path;
+import java.util.Map;
+
+/**
+ * Turns a backup into the data folders of a new cluster, of any shape. Nothing is counted again.
+ *
+ * @param seed the new cluster's, which must be the same on all of its machines
+ */
+public record Restore(Backup backup, Topology topology, long seed, Path scratch) {
+    /** @param emptyDisks by the names of their nodes. None is written to unless the whole backup is intact. */
+    public void onto(Map<String, Disk> emptyDisks, Scheduler scheduler, Progress progress) {
+        long watermark = backup.manifest().watermark();
+        // Machines that are given different backups by mistake then belong to different clusters, and refuse each
+        // other.
+        Founder founder = new Founder(topology, Numbers.hash(watermark, seed), watermark, emptyDisks, scheduler);
+        try (BackedUpGraph graph = new BackedUpGraph(backup, founder.sharding(), founder.shards(), scratch, progress)) {
+            founder.fill(graph, progress);
+        }
+    }
+}

@@ -1,0 +1,102 @@
+package dev.tercet.backup;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+
+/** Backups in S3 or a compatible store. The endpoint, the region and the credentials come from AWS's usual settings. */
+final class S3Location implements Location {
+    private static final Pattern URL = Pattern.compile("s3://([^/]+)/*(.*?)/*");
+
+    private final S3Client client;
+    private final String bucket;
+    private final String prefix;
+
+    S3Location(String url, S3ClientBuilder builder) {
+        Matcher parts = URL.matcher(url);
+        if (!parts.matches()) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, url + " is not like s3://BUCKET/PREFIX");
+        }
+        bucket = parts.group(1);
+        prefix = parts.group(2).isEmpty() ? "" : parts.group(2) + "/";
+        // Many compatible stores refuse AWS's newer checksums, and a backup has checksums of its own.
+        client = call(
+                "",
+                () -> builder.httpClientBuilder(UrlConnectionHttpClient.builder())
+                        .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                        .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                        .build());
+    }
+
+    /** A store at an endpoint of its own seldom has a host name for each bucket. */
+    static Location of(String url) {
+        boolean hasOwnEndpoint = Stream.of("AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3")
+                .anyMatch(variable -> System.getenv(variable) != null);
+        return new S3Location(url, S3Client.builder().forcePathStyle(hasOwnEndpoint));
+    }
+
+    @Override
+    public void write(String name, byte[] bytes) {
+        call(name, () -> client.putObject(put -> put.bucket(bucket).key(prefix + name), RequestBody.fromBytes(bytes)));
+    }
+
+    @Override
+    public Optional<byte[]> read(String name) {
+        return call(name, () -> {
+            try {
+                return Optional.of(
+                        client.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + name))
+                                .asByteArrayUnsafe());
+            } catch (NoSuchKeyException absent) {
+                return Optional.empty();
+            }
+        });
+    }
+
+    @Override
+    public List<String> folders() {
+        return call(
+                "",
+                () -> client
+                        .listObjectsV2Paginator(
+                                list -> list.bucket(bucket).prefix(prefix).delimiter("/"))
+                        .commonPrefixes()
+                        .stream()
+                        .map(folder ->
+                                folder.prefix().substring(prefix.length()).replace("/", ""))
+                        .toList());
+    }
+
+    @Override
+    public String describe(String name) {
+        return "s3://" + bucket + "/" + prefix + name;
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private <T> T call(String name, Supplier<T> request) {
+        try {
+            return request.get();
+        } catch (SdkException e) {
+            throw new UncheckedIOException(new IOException(describe(name) + ": " + e.getMessage(), e));
+        }
+    }
+}

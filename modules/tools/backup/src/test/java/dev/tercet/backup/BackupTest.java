@@ -1,0 +1,170 @@
+package dev.tercet.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+    private final Model graph = new Model();
+
+    @TempDir
+    Path scratch;
+
+    @TempDir
+    Path folder;
+
+    private Location location;
+
+    @BeforeEach
+    void open() {
+        location = Location.of(folder.toString());
+    }
+
+    @Test
+    void aLaterBackupStoresOnlyTheDifferenceAndEachCanBeRead() {
+        graph.grow(10_000);
+        List<List<Long>> atFirst = graph.edges();
+        Manifest first = graph.backUp(location, 100, scratch);
+        graph.grow(20);
+        graph.erase(Model.number(7));
+        Manifest second = graph.backUp(location, 200, scratch);
+
+        assertThat(second.previous()).isEqualTo(100);
+        assertThat(second.bytes()).isLessThan(first.bytes() / 10);
+        assertThat(second.triangles()).isEqualTo(graph.triangles());
+        assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
+        assertThat(Model.edgesOf(Backup.open(location, 100L))).isEqualTo(atFirst);
+        assertThat(scratch).isEmptyDirectory();
+    }
+
+    @Test
+    void aChainEndsOnceItsDifferencesOutgrowItsFullBackup() {
+        graph.grow(100);
+        graph.backUp(location, 100, scratch);
+        graph.grow(1_000);
+        assertThat(graph.backUp(location, 200, scratch).previous()).isEqualTo(100);
+        assertThat(graph.backUp(location, 300, scratch).previous()).isNull();
+    }
+
+    @Test
+    void anyDamageToAnyFileIsRefusedWithItsName() throws IOException {
+        graph.grow(200);
+        graph.backUp(location, 100, scratch);
+        graph.grow(10);
+        graph.backUp(location, 200, scratch);
+        List<Path> files;
+        try (Stream<Path> all = Files.walk(folder)) {
+            files = all.filter(Files::isRegularFile).toList();
+        }
+        assertThat(files).hasSize(6);
+        for (Path file : files) {
+            byte[] intact = Files.readAllBytes(file);
+            for (int at = 0; at < intact.length; at++) {
+                byte[] damaged = intact.clone();
+                damaged[at] ^= (byte) (1 << at % 8);
+                Files.write(file, damaged);
+                assertRefused(file);
+            }
+            Files.write(file, Arrays.copyOf(intact, intact.length - 1));
+            assertRefused(file);
+            Files.delete(file);
+            assertRefused(file);
+            Files.write(file, intact);
+        }
+        Backup.open(location, null).verify(new Progress());
+    }
+
+    @Test
+    void anInterruptedBackupIsRefusedAndTheNextBuildsOnTheOneBefore() throws IOException {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        graph.grow(10);
+        graph.backUp(location, 200, scratch);
+        Files.delete(folder.resolve("200/manifest.json"));
+        assertRefused(folder.resolve("200/manifest.json"));
+        assertThat(graph.backUp(location, 300, scratch).previous()).isEqualTo(100);
+        assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
+    }
+
+    @Test
+    void aBackupNeverBuildsOnADamagedOne() throws IOException {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        Files.write(folder.resolve("100/counts-0"), new byte[1]);
+        assertThat(graph.backUp(location, 200, scratch).previous()).isNull();
+        assertThat(graph.warnings).singleElement().asString().contains("100/counts-0");
+        assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
+    }
+
+    @Test
+    void aDifferenceIsNotAppliedToAnotherBackupWithTheSameWatermark(@TempDir Path elsewhere) throws IOException {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        graph.grow(10);
+        graph.backUp(location, 200, scratch);
+        assertThatThrownBy(() -> graph.backUp(location, 100, scratch)).hasMessageContaining("another cluster's");
+        graph.backUp(Location.of(elsewhere.toString()), 100, scratch);
+        for (String name : List.of("100/edges-0", "100/counts-0", "100/manifest.json")) {
+            Files.write(folder.resolve(name), Files.readAllBytes(elsewhere.resolve(name)));
+        }
+        assertRefused(folder.resolve("200/manifest.json"));
+    }
+
+    @Test
+    void moreEdgesThanOneRunOrOneFileHolds() {
+        long count = Sorter.RUN_PAIRS + 1_000;
+        try (BackupWriter writer = new BackupWriter(location, 100, scratch, new Progress())) {
+            for (long i = 0; i < count; i++) {
+                long smaller = 1 + i * 1_000_003 % count;
+                writer.addEdge(smaller, farFrom(smaller));
+            }
+            assertThat(writer.finish(false, _ -> {}).edgeTable().files()).hasSizeGreaterThan(1);
+        }
+        long[] expected = {1};
+        Backup.open(location, null)
+                .read(
+                        new Progress(),
+                        (smaller, larger) ->
+                                expected[0] += smaller == expected[0] && larger == farFrom(smaller) ? 1 : 0,
+                        (_, _) -> {});
+        assertThat(expected[0]).isEqualTo(count + 1);
+    }
+
+    /** A change here makes existing backups unreadable. */
+    @Test
+    void goldenBytes() throws IOException {
+        try (BackupWriter writer = new BackupWriter(location, 100, scratch, new Progress())) {
+            writer.addEdge(5, 300);
+            writer.addSubscriber(5, 0, 1);
+            writer.addSubscriber(300, 0, 1);
+            writer.finish(false, _ -> {});
+        }
+        assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("100/edges-0"))))
+                .isEqualTo("0ad804");
+        assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("100/counts-0"))))
+                .isEqualTo("140202019a09020201");
+        assertThat(Manifest.sha256(
+                        Files.readString(folder.resolve("100/manifest.json")).getBytes(UTF_8)))
+                .isEqualTo("f06b9bca1b407aeab5c98b7c6ecb9e2e8974e54e7b6f36ca91435758830f0145");
+    }
+
+    private static long farFrom(long number) {
+        return 10_000_000 + number * number * 7 % 900_000_000;
+    }
+
+    private void assertRefused(Path file) {
+        assertThatThrownBy(() -> Backup.open(location, null).verify(new Progress()))
+                .hasMessageContaining(file.toString());
+    }
+}

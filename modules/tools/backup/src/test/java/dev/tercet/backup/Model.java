@@ -1,0 +1,76 @@
+package dev.tercet.backup;
+
+import dev.tercet.model.Edges;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A small graph with naive counts. Some of its numbers have no site's prefix. */
+final class Model {
+    private static final int PEOPLE = 300;
+
+    final Map<Long, Set<Long>> rows = new TreeMap<>();
+    final List<String> warnings = new ArrayList<>();
+    private final Random random = new Random(1);
+
+    Edges grow(int records) {
+        Edges added = new Edges(records);
+        for (int i = 0; i < records; i++) {
+            long one = number(random.nextInt(PEOPLE));
+            long other = number(random.nextInt(PEOPLE));
+            if (one != other) {
+                rows.computeIfAbsent(one, _ -> new TreeSet<>()).add(other);
+                rows.computeIfAbsent(other, _ -> new TreeSet<>()).add(one);
+                added.add(one, other);
+            }
+        }
+        return added;
+    }
+
+    void erase(long number) {
+        rows.remove(number).forEach(other -> rows.get(other).remove(number));
+    }
+
+    long triangles(long number) {
+        Set<Long> row = rows.get(number);
+        return row.stream()
+                        .mapToLong(other ->
+                                rows.get(other).stream().filter(row::contains).count())
+                        .sum()
+                / 2;
+    }
+
+    long triangles() {
+        return rows.keySet().stream().mapToLong(this::triangles).sum() / 3;
+    }
+
+    List<List<Long>> edges() {
+        List<List<Long>> edges = new ArrayList<>();
+        rows.forEach((number, row) ->
+                row.stream().filter(other -> number < other).forEach(other -> edges.add(List.of(number, other))));
+        return edges;
+    }
+
+    Manifest backUp(Location location, long watermark, Path scratch) {
+        try (BackupWriter writer = new BackupWriter(location, watermark, scratch, new Progress())) {
+            edges().reversed().forEach(edge -> writer.addEdge(edge.getFirst(), edge.getLast()));
+            rows.forEach((number, row) -> writer.addSubscriber(number, triangles(number), row.size()));
+            return writer.finish(false, warnings::add);
+        }
+    }
+
+    static List<List<Long>> edgesOf(Backup backup) {
+        List<List<Long>> edges = new ArrayList<>();
+        backup.read(new Progress(), (smaller, larger) -> edges.add(List.of(smaller, larger)), (_, _) -> {});
+        return edges;
+    }
+
+    static long number(int person) {
+        return (1 + person % 5) * 1_000_000_000L + 7_919L * person;
+    }
+}

@@ -1,0 +1,49 @@
+package dev.tercet.cli;
+
+import dev.tercet.backup.Backup;
+import dev.tercet.backup.Location;
+import dev.tercet.backup.Restore;
+import dev.tercet.local.LocalCluster;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The backup from which a new local cluster starts, if any. */
+final class LocalRestore {
+    @Option(
+            names = "--restore",
+            paramLabel = BackupCommand.LOCATION,
+            description = "Start a new cluster from a backup.")
+    private @Nullable String from;
+
+    @Option(names = "--watermark", paramLabel = "STAMP", description = "Which backup. Default: the newest.")
+    private @Nullable Long watermark;
+
+    @Mixin
+    private Scratch scratch;
+
+    void requireNew(Path directory) {
+        if (from != null && LocalCluster.exists(directory)) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT, "there is a cluster in " + directory + "; restore into a new folder");
+        }
+    }
+
+    LocalCluster.Filler filler(Output output) {
+        return (topology, dataFolders) -> {
+            if (from != null) {
+                try (Location location = Location.of(from)) {
+                    Backup backup = Backup.open(location, watermark);
+                    output.note("Restoring the backup at "
+                            + Words.watermark(backup.manifest().watermark()) + "...");
+                    long seed = new SecureRandom().nextLong();
+                    RestoreCommand.fill(new Restore(backup, topology, seed, scratch.folder()), dataFolders, output);
+                }
+            }
+        };
+    }
+}
