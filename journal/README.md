@@ -50,6 +50,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 ## Bugs
 
+- [A node removed itself and told nobody](bugs/leaver-told-nobody.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [A follower stopped copying credits, and never caught up](bugs/follower-without-credits.md)
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)

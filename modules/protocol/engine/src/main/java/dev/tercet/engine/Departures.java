@@ -7,12 +7,15 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Decides when a node that an operator has removed has handed everything over, and takes it out of the topology. */
-record Departures(Peers peers) {
-    /** The next version of the record without one such node, if there is one. */
+record Departures(String self, Peers peers) {
+    /** The next version of the record without one such node. It is never this one, which would stop before telling the others. */
     Optional<ClusterRecord> next(ClusterRecord record) {
         ClusterRecord.Pending pending = record.pending();
         return pending.leaving().stream()
-                .filter(node -> record.partsOf(node).isEmpty() && haveLanesMoved(record) && canSpareVote(record, node))
+                .filter(node -> !node.equals(self)
+                        && record.partsOf(node).isEmpty()
+                        && haveLanesMoved(record)
+                        && canSpareVote(record, node))
                 .findFirst()
                 .map(node -> record.with(
                         record.topology().withoutNode(node),

@@ -81,7 +81,7 @@ final class MoveReport {
 
     private @Nullable Long seconds(String node, long nodeBytesLeft, long bytes) {
         Start start = starts.get(node);
-        if (start == null || start.bytesLeft == nodeBytesLeft) {
+        if (start == null || start.bytesLeft == nodeBytesLeft || bytes == 0) {
             return null;
         }
         double elapsedS = (scheduler.monotonicMillis() - start.atMillis) / 1_000.0;

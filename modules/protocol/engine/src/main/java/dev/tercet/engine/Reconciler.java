@@ -67,7 +67,7 @@ final class Reconciler {
                     record.layout(),
                     record.pending().withGivenUp(givenUp));
         }
-        return new Departures(peers)
+        return new Departures(state.self(), peers)
                 .next(record)
                 .orElseGet(() -> record.pending().moves().isEmpty()
                         ? record

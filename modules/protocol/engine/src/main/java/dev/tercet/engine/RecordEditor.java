@@ -23,8 +23,7 @@ final class RecordEditor {
     /** Applies the edit to the latest record, and again if that has changed. An edit may return its argument. */
     ClusterRecord change(UnaryOperator<ClusterRecord> edit) {
         while (true) {
-            ClusterRecord present =
-                    Json.read(scheduler.await(registry.read(ClusterRecord.KEY)).bytes(), ClusterRecord.class);
+            ClusterRecord present = read();
             ClusterRecord next = edit.apply(present);
             if (next.version() == present.version() || replace(present, next)) {
                 state.learn(next);
@@ -33,12 +32,14 @@ final class RecordEditor {
         }
     }
 
-    /** Returns false if the registry has a newer record than the present one. */
+    /** Returns false if the registry has a newer record, which is then learned, since its writer may have stopped before telling anybody. */
     boolean replace(ClusterRecord present, ClusterRecord next) {
         boolean written = scheduler.await(registry.write(ClusterRecord.KEY, Json.write(next), present.version()));
-        if (written) {
-            state.learn(next);
-        }
+        state.learn(written ? next : read());
         return written;
+    }
+
+    private ClusterRecord read() {
+        return Json.read(scheduler.await(registry.read(ClusterRecord.KEY)).bytes(), ClusterRecord.class);
     }
 }

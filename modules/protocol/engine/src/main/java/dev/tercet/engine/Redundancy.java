@@ -3,6 +3,7 @@ package dev.tercet.engine;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Copies;
+import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Move;
 import dev.tercet.cluster.Peers;
@@ -11,6 +12,7 @@ import dev.tercet.model.Part;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -119,6 +121,7 @@ final class Redundancy {
 
     private List<String> nodes() {
         List<String> repairs = new ArrayList<>();
+        Set<String> filling = fillingFolders();
         for (Report report : peers.liveReports()) {
             if (state.record().pending().givenUp().contains(report.node())) {
                 repairs.add(report.node() + " is back, and has yet to take its share");
@@ -127,10 +130,20 @@ final class Redundancy {
                 repairs.add(report.node() + " has lost several of its peers, and works through a relay");
             }
             report.scrubbed().stream()
-                    .filter(result -> result.problem() != null)
+                    .filter(result ->
+                            result.problem() != null && !filling.contains(report.node() + " " + result.name()))
                     .forEach(result -> repairs.add(
                             result.name() + " on " + report.node() + " is not verified: " + result.problem()));
         }
         return repairs;
+    }
+
+    /** Each as its node and folder. They are listed among the moves, and are not expected to be verified yet. */
+    private Set<String> fillingFolders() {
+        return state.record().pending().moves().stream()
+                .flatMap(move -> move.filling().stream()
+                        .flatMap(node -> Stream.of(HostedParts.GRAPHS, HostedParts.TALLIES)
+                                .map(role -> node + " " + HostedParts.folder(role, move.part()))))
+                .collect(Collectors.toSet());
     }
 }

@@ -53,6 +53,7 @@ class MoveTest {
                     assertThat(status.moves().stream().filter(move -> move.started() && move.to() != null))
                             .hasSizeLessThanOrEqualTo(2);
                     assertThat(status.state()).isEqualTo(Status.State.FRESH);
+                    assertThat(status.repairs()).noneMatch(repair -> repair.contains(added));
                     return status.moves().isEmpty();
                 },
                 120_000);
@@ -131,6 +132,16 @@ class MoveTest {
         cluster.awaitWhole();
         assertThat(cluster.record().partsOf("b-2")).hasSizeGreaterThan(2);
         assertNothingIsLost();
+    }
+
+    /** It is also its site's leader, and so one of the nodes that change the record. */
+    @Test
+    void theOthersLearnAtOnceThatAVoterHasLeft() {
+        cluster.remove(world.machine("b-1"));
+        cluster.await(_ -> cluster.record().topology().node("b-1").isEmpty(), 120_000);
+        world.runFor(1_500);
+        assertThat(cluster.call("b-2", engine -> engine.operations().status()).nodes())
+                .noneMatch(node -> node.name().equals("b-1"));
     }
 
     /** With voter c-1 down, only a-1 would be left to vote while b-2 catches up. */
