@@ -73,6 +73,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Three ways in which a first-seen log was misjudged](bugs/lost-end-of-a-log.md)
 - [The next leader forgot that receipts had been lost](bugs/lost-receipts-were-forgotten.md)
 - [No test noticed when the fsync was removed](bugs/missing-fsync-unnoticed.md)
+- [A lane that moved during an overload was taken for idle](bugs/moved-lane-taken-for-idle.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
 - [A node deleted every folder that the registry did not name](bugs/old-generation-deleted-on-sight.md)
 - [One bad record cost a whole log, and nobody looked for it](bugs/one-bad-record-cost-a-whole-log.md)

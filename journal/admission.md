@@ -11,7 +11,7 @@ A batch waits in its lane's queue (`LaneGate`), without a stamp, until counting 
 **Counting has room while the lane's records above T are fewer than T passes in 3.5 s** (`BacklogLimit`). The speed is
 measured from the arrival of the newest counted batch up to now, so it fades while T stands still and is not overstated
 when T jumps. A lane may always hold 10,000 records. An idle lane has no measured speed, so for 4 s it may hold 300,000
-records for each thread beyond two (50,000 at least, 2 million at most). Quieter lanes may hold up to 5 s of work, so they
+records for each thread beyond two (50,000 at least, 2 million at most), [unless its node is refusing](bugs/moved-lane-taken-for-idle.md). Quieter lanes may hold up to 5 s of work, so they
 grow at the busier lanes' cost until the shares are even.
 
 **The log has room while less is in flight than it confirms in 1 s.** A stamped batch holds T back until it is saved,

@@ -30,7 +30,8 @@ also proves that the refused ones were never counted, which it could not do for 
 | 32 cores, and a node is killed | 6.0 s | 16,646 | 10.4 s |
 | `LaneGate` changed so that counting always has room | none in 30 s | | **39.2 s: fails** |
 
-In the last run 320 million records were acknowledged and 5.5 million counted.
+In the last run 320 million records were acknowledged and 5.5 million counted. Two more runs with a node killed, on a busier machine, reached 12.3 and 17.3 s,
+which was [a bug in admission](moved-lane-taken-for-idle.md).
 
 **Other tests.** All that use real time were then read for the same mistake. `WarmUpTest` needed a record acknowledged within 15 s, and
 now tries longer warm-ups. `WanTest` needed a small transfer to end within 2 s, and now allows it 20 s. `LinkFaultTest` also expects refusals,

@@ -35,6 +35,7 @@ public final class Machine {
     private final int site;
     private final DiskFaults diskFaults;
     private long memoryBytes = 256 << 20;
+    private int threads = 1;
     private long clockOffsetMillis;
     private int writesUntilPowerLoss;
 
@@ -105,7 +106,7 @@ public final class Machine {
                 world.ensemble.client(this, process),
                 new FakeLedgers(world, this, process),
                 new FakeDisk(this, process),
-                1,
+                threads,
                 memoryBytes,
                 this::bytesSentBySite,
                 tuning,
@@ -244,6 +245,11 @@ public final class Machine {
     /** Takes effect at the next boot. */
     public void setMemoryBytes(long bytes) {
         memoryBytes = bytes;
+    }
+
+    /** The threads that the node is told it has, from the next boot. It runs no faster for them. */
+    public void setThreads(int count) {
+        threads = count;
     }
 
     /** Leaves room for that many more bytes of files. The bookie refuses what would not fit either. */

@@ -60,8 +60,9 @@ final class BacklogLimit {
         return backlog() < Math.max(limit, nowMillis < startingUntilMillis ? startRecords : tuning.minBacklogRecords);
     }
 
-    void add(long nowMillis, long stamp, int records) {
-        if (backlog() == 0 && nowMillis - busyMillis >= tuning.idleMillis) {
+    /** @param overloaded then a lane with no measured speed gets no initial allowance, since counting has none to spare */
+    void add(long nowMillis, long stamp, int records, boolean overloaded) {
+        if (!overloaded && backlog() == 0 && nowMillis - busyMillis >= tuning.idleMillis) {
             startingUntilMillis = nowMillis + tuning.startMillis;
         }
         admitted += records;

@@ -89,7 +89,7 @@ final class LaneGate {
     }
 
     void stamped(long stamp, int records) {
-        backlog.add(scheduler.monotonicMillis(), stamp, records);
+        backlog.add(scheduler.monotonicMillis(), stamp, records, controller.isRefusing());
         if (controller.hasAllowance()) {
             double perS = controller.allowancePerS(throughput.perS(id), (double) configuredPerS);
             allowance.take(scheduler.monotonicMillis(), records, perS);

@@ -163,6 +163,24 @@ class AdmissionTest {
         }
     }
 
+    /** With many threads, a lane that has been idle may admit millions of records before it has measured anything. */
+    @Test
+    void aLaneThatMovesDuringAnOverloadIsNotTakenForIdle() {
+        try (Cluster cluster = new Cluster(14, Topologies.of(3, 2))) {
+            cluster.world.machine("b-1").setThreads(16);
+            cluster.boot(cluster.world.machine("b-1"));
+            Senders senders = new Senders(cluster, 20_000, 1);
+            senders.offer(20, "a-1", 2, "b-1", 2);
+            cluster.millisPerBatch = 200;
+            senders.offer(10, "a-1", 5, "b-1", 5);
+            senders.offer(10, "a-1", 5, "b-1", 100);
+            assertThat(senders.refused()).isPositive();
+            cluster.world.machine("b-2").losePower();
+            senders.offer(30, "a-1", 5, "b-1", 100);
+            assertThat(cluster.worstLagMillis).isLessThan(15_000);
+        }
+    }
+
     @Test
     void aBurstOnAnIdleClusterThatCountsSlowlyIsHeldBack() {
         try (Cluster cluster = new Cluster(9, Topologies.of(3, 2))) {
