@@ -6,7 +6,6 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.Settings;
 import dev.tercet.query.Answerer;
 import java.util.List;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** The cluster's own graph, reached by the queries that analysts use. */
@@ -23,10 +22,7 @@ record CountedGraph(ClusterState state, Answerer answerer) implements Graph {
 
     @Override
     public List<Answers.Subscriber> counts(long stamp, List<Long> numbers) {
-        return numbers.stream()
-                .gather(Gatherers.windowFixed(Answers.MAX_SUBSCRIBERS))
-                .flatMap(some -> answerer.subscribers(some, Moment.asOf(stamp)).subscribers().stream())
-                .toList();
+        return answerer.manySubscribers(numbers, Moment.asOf(stamp)).subscribers();
     }
 
     @Override

@@ -10,20 +10,19 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * Finds the rings that gained edges in one window. It reads a bounded part of the graph, and uses no randomness.
  *
  * <ol>
- *   <li>Of those who closed the most triangles, the ones who are furthest ahead of their own past become suspects.
+ *   <li>It picks {@link Suspects} among those who closed the most triangles.
  *   <li>Their contacts are read and searched for groups. A promising group's other members are then read too.
  *   <li>A group's score is its {@link Surprise}, less what chance gives in a network of this size. It is lowered further
  *       if sudden groups of its size are common, as new households are.
  * </ol>
  */
 final class Detector {
-    /** With this score, fewer than one scan in a thousand would show such a group by chance. */
+    /** Such a group has one chance in a thousand to appear anywhere by coincidence. */
     private static final double MIN_SCORE = 3;
 
     /** A group with this much surprise is read in full and remembered. With a watched member it raises an alert. */
@@ -31,6 +30,9 @@ final class Detector {
 
     /** This many look-alikes halve a group's surprise. */
     private static final double HALVING_LOOK_ALIKES = 20;
+
+    /** About this many recent edges make one group in which a coincidence could happen. */
+    private static final int EDGES_PER_CHANCE = 100;
 
     private static final int MAX_READS = 3;
 
@@ -66,7 +68,7 @@ final class Detector {
 
         Neighbourhood neighbourhood = new Neighbourhood(leftOut);
         List<Group> groups = List.of();
-        List<Answers.Subscriber> unread = suspects(stamp, leftOut, watched);
+        List<Answers.Subscriber> unread = new Suspects(graph, tuning, offload).at(stamp, pace, leftOut, watched);
         for (int reads = 1; !unread.isEmpty(); reads++) {
             read(neighbourhood, unread, stamp, since, backfills);
             groups = offload.run(() -> new GroupSearch(neighbourhood, pace)
@@ -84,32 +86,6 @@ final class Detector {
             erasures.forEach(memory::forget);
             return true;
         });
-    }
-
-    private List<Answers.Subscriber> suspects(long stamp, Set<Long> leftOut, Set<Long> watched) {
-        List<Answers.Surge> surges = graph.surges(stamp, tuning.windowS, tuning.surgers);
-        List<Answers.Subscriber> counts = graph.counts(
-                stamp, surges.stream().map(Answers.Surge::subscriber).toList());
-        // Triangles grow three times as fast as edges, since any of their three edges may be the last.
-        double growth = 3 * pace.share(stamp - tuning.windowS * 1000L + 1, stamp, 0);
-        record Suspect(Answers.Subscriber counts, double lead) {}
-        return IntStream.range(0, surges.size())
-                .mapToObj(i -> new Suspect(
-                        counts.get(i),
-                        watched.contains(counts.get(i).subscriber())
-                                ? Double.MAX_VALUE
-                                : lead(surges.get(i).closed(), counts.get(i), growth)))
-                .sorted(Comparator.comparingDouble(Suspect::lead).reversed())
-                .map(Suspect::counts)
-                .filter(suspect -> suspect.contacts() <= tuning.hubContacts && !leftOut.contains(suspect.subscriber()))
-                .limit(tuning.suspects)
-                .toList();
-    }
-
-    /** How far the triangles that a number closed exceed what its earlier ones predict, as a Poisson log-likelihood. */
-    private static double lead(long closed, Answers.Subscriber counts, double growth) {
-        double expected = Math.max(growth, 1e-3) * (Math.max(0, counts.triangles() - closed) + 1);
-        return closed <= expected ? 0 : closed * StrictMath.log(closed / expected) - closed + expected;
     }
 
     private void read(
@@ -160,8 +136,8 @@ final class Detector {
     private List<Ring> judge(List<Group> groups, Neighbourhood neighbourhood, Set<Long> watched, long stamp) {
         memory.age(stamp);
         groups.forEach(group -> memory.remember(group.surprise().sudden()));
-        // Every recent edge was a chance for a coincidence.
-        double chance = StrictMath.log10(Math.max(1_000, pace.arrivals(stamp - tuning.lookBackS * 1000L, stamp)));
+        double chance = StrictMath.log10(
+                Math.max(1_000, pace.arrivals(stamp - tuning.lookBackS * 1000L, stamp) / EDGES_PER_CHANCE));
         List<Group> sudden = groups.stream()
                 .filter(group -> group.isMostlySudden() && neighbourhood.read().containsAll(group.members()))
                 .toList();

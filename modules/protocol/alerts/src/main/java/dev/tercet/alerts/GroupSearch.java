@@ -21,6 +21,9 @@ final class GroupSearch {
     /** A member is linked to at least this share of the others. It is low, so that incomplete rings stay whole. */
     private static final double MIN_SHARE = 0.4;
 
+    /** Growing a group is costly, so it needs this much surprise to begin with. */
+    private static final double MIN_START_DIGITS = 2;
+
     private static final int GROWTH_ROUNDS = 3;
 
     /** The search stops after looking at this many edges. The most suspicious numbers have been searched by then. */
@@ -53,9 +56,8 @@ final class GroupSearch {
     }
 
     private Group around(long one, long other) {
-        SortedSet<Long> members = shared(one, other);
+        SortedSet<Long> members = start(one, other);
         if (!members.isEmpty()) {
-            members.addAll(List.of(one, other));
             peel(members, recentLinks(members));
             for (int round = 0; round < GROWTH_ROUNDS && grow(members); round++) {
                 peel(members, recentLinks(members));
@@ -68,6 +70,27 @@ final class GroupSearch {
             peel(members, judge(members).surprise().sudden());
         }
         return judge(members);
+    }
+
+    /** The corners of the triangles on this edge, or none if they formed at a usual pace, as those of friends do. */
+    private SortedSet<Long> start(long one, long other) {
+        SortedSet<Long> members = shared(one, other);
+        if (!members.isEmpty()) {
+            List<Link> sides = new ArrayList<>(List.of(link(one, other)));
+            members.forEach(third -> sides.addAll(List.of(link(one, third), link(other, third))));
+            if (Surprise.of(sides, pace).digits() < MIN_START_DIGITS) {
+                return new TreeSet<>();
+            }
+            members.addAll(List.of(one, other));
+        }
+        return members;
+    }
+
+    private Link link(long one, long other) {
+        return new Link(
+                Math.min(one, other),
+                Math.max(one, other),
+                neighbourhood.recentOf(one).getOrDefault(other, Link.OLD));
     }
 
     private Group judge(SortedSet<Long> members) {
@@ -121,14 +144,14 @@ final class GroupSearch {
     }
 
     private List<Link> recentLinks(SortedSet<Long> members) {
+        steps += (long) members.size() * members.size();
         List<Link> links = new ArrayList<>();
         for (long low : members) {
-            steps += neighbourhood.recentOf(low).size();
-            neighbourhood.recentOf(low).forEach((high, stamp) -> {
-                if (low < high && members.contains(high)) {
-                    links.add(new Link(low, high, stamp));
+            for (long high : members.tailSet(low)) {
+                if (neighbourhood.recentOf(low).containsKey(high)) {
+                    links.add(link(low, high));
                 }
-            });
+            }
         }
         return links;
     }

@@ -107,12 +107,10 @@ final class Lifecycle {
         return found;
     }
 
-    /** They share most of the smaller one's members. An old verdict does not hide what those members do later. */
+    /** An old verdict does not hide what those members do later. */
     private boolean isSameRing(Summary alert, Ring ring) {
         boolean isDecided = alert.state() == Alerts.State.FRAUD || alert.state() == Alerts.State.BENIGN;
-        long shared = alert.members().stream().filter(ring.members()::contains).count();
-        return 2 * shared > Math.min(alert.members().size(), ring.members().size())
-                && !(isDecided && alert.updated() < ring.formed() - tuning.memoryMillis);
+        return ring.isPartOf(alert) && !(isDecided && alert.updated() < ring.formed() - tuning.memoryMillis);
     }
 
     /** A full store drops its oldest page on which no analyst has worked. If there is none, the new alert is dropped. */

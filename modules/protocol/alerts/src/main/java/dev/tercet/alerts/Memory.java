@@ -9,7 +9,10 @@ import java.util.SequencedMap;
 
 /** What the detector keeps from one scan to the next. A failover loses it, which costs accuracy for a while. */
 final class Memory {
-    private record Sighting(int size, long stamp) {}
+    /** A look-alike has at least this share of a group's surprise. */
+    private static final double ALIKE_SHARE = 0.75;
+
+    private record Sighting(int size, double digits, long stamp) {}
 
     private final AlertTuning tuning;
     private final SequencedMap<Link.Ends, Long> stamps = new LinkedHashMap<>();
@@ -33,13 +36,17 @@ final class Memory {
     }
 
     void sight(Group group, long stamp) {
-        sightings.put(group.members().getFirst(), new Sighting(group.members().size(), stamp));
+        sightings.put(
+                group.members().getFirst(),
+                new Sighting(group.members().size(), group.surprise().digits(), stamp));
     }
 
-    /** How many other sudden groups of this one's size were seen lately. */
+    /** How many other groups of this one's size, and about as sudden or more, were seen lately. */
     long lookAlikes(Group group) {
         return sightings.entrySet().stream()
                 .filter(seen -> seen.getValue().size == group.members().size()
+                        && seen.getValue().digits
+                                >= ALIKE_SHARE * group.surprise().digits()
                         && !group.members().contains(seen.getKey()))
                 .count();
     }

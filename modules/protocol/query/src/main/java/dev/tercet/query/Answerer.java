@@ -64,6 +64,11 @@ public final class Answerer implements Answers {
     public Subscribers subscribers(List<Long> numbers, Moment moment) {
         requireWithin("the number of subscribers", numbers.size(), 0, MAX_SUBSCRIBERS);
         numbers.forEach(number -> requireWithin("a subscriber", number, 1, Numbers.MAX));
+        return manySubscribers(numbers, moment);
+    }
+
+    /** Like {@link #subscribers}, without the limit that clients have. One call reads the tallies' history only once. */
+    public Subscribers manySubscribers(List<Long> numbers, Moment moment) {
         Gather.Result<List<Subscriber>> result = gather.at(
                 moment,
                 generation -> numbers.stream()

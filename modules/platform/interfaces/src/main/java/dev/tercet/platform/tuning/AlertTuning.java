@@ -19,8 +19,8 @@ public final class AlertTuning extends DerivedSection {
     /** Dating an edge reads the log of all newer ones, so a scan looks back over no more than this many. */
     public final long lookBackEdges = 4_000_000;
 
-    /** A scan ranks this many of the top surgers against their own past. Hubs may take most of the places. */
-    public final int surgers = 2_000;
+    /** A scan ranks this many of the top surgers against their own past. With 2,000, busy people crowded rings out. */
+    public final int surgers = 10_000;
 
     /** It reads the contacts of this many of them. One or two members are enough to lead to a whole ring. */
     public final int suspects = 500;

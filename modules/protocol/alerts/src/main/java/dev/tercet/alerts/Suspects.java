@@ -1,0 +1,55 @@
+package dev.tercet.alerts;
+
+import dev.tercet.api.Answers;
+import dev.tercet.platform.tuning.AlertTuning;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Ranks those who surged against their own past. A hub closes many triangles in every window, and so is no suspect. Nor
+ * is somebody in an old circle, who closes several with one new contact. A ring's member gains both at once.
+ */
+record Suspects(Graph graph, AlertTuning tuning, Detector.Offload offload) {
+    /** The least growth that is expected of anybody in a window, so that a quiet network does not divide by zero. */
+    private static final double MIN_GROWTH = 1e-3;
+
+    private record Suspect(Answers.Subscriber counts, double lead) {}
+
+    /** Watched numbers first, and then those who are furthest ahead. */
+    List<Answers.Subscriber> at(long stamp, Pace pace, Set<Long> leftOut, Set<Long> watched) {
+        long windowStart = stamp - tuning.windowS * 1000L;
+        // Most who surge close one triangle, which says too little to be worth a look-up.
+        List<Answers.Surge> surges = graph.surges(stamp, tuning.windowS, tuning.surgers).stream()
+                .filter(surge -> surge.closed() > 1 || watched.contains(surge.subscriber()))
+                .filter(surge -> !leftOut.contains(surge.subscriber()))
+                .toList();
+        List<Long> numbers = surges.stream().map(Answers.Surge::subscriber).toList();
+        List<Answers.Subscriber> before = graph.counts(windowStart, numbers);
+        List<Answers.Subscriber> now = graph.counts(stamp, numbers);
+        double growth = Math.max(MIN_GROWTH, pace.share(windowStart + 1, stamp, 0));
+        return offload.run(() -> IntStream.range(0, numbers.size())
+                .filter(i -> now.get(i).contacts() <= tuning.hubContacts)
+                .mapToObj(i -> new Suspect(
+                        now.get(i),
+                        watched.contains(numbers.get(i))
+                                ? Double.MAX_VALUE
+                                : lead(surges.get(i).closed(), before.get(i), now.get(i), growth)))
+                .sorted(Comparator.comparingDouble(Suspect::lead).reversed())
+                .limit(tuning.suspects)
+                .map(Suspect::counts)
+                .toList());
+    }
+
+    /** Triangles grow three times as fast as edges, since any of their three edges may be the last. */
+    private static double lead(long closed, Answers.Subscriber before, Answers.Subscriber now, double growth) {
+        return excess(closed, 3 * growth * (before.triangles() + 1))
+                + excess(now.contacts() - before.contacts(), growth * (before.contacts() + 1));
+    }
+
+    /** The log-likelihood ratio of a Poisson count against what was expected. */
+    private static double excess(long count, double expected) {
+        return count <= expected ? 0 : count * StrictMath.log(count / expected) - count + expected;
+    }
+}

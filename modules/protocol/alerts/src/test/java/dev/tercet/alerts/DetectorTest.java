@@ -1,0 +1,131 @@
+package dev.tercet.alerts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.platform.tuning.AlertTuning;
+import dev.tercet.platform.tuning.Tuning;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+class DetectorTest {
+    private static final AlertTuning TUNING = Tuning.SHIPPED.alerts();
+    private static final long START = Traffic.START;
+    private static final List<Long> SIX = numbers(1, 6);
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @Test
+    void aGroupThatFormsAtTheNetworksPaceIsNoRingButTheSameGroupInTwoSecondsIs() {
+        Traffic traffic = strangers(600);
+        connect(traffic, numbers(1, 10), START - 600_000, 1_200_000);
+        connect(traffic, numbers(11, 20), START + 300_000, 2_000);
+        assertThat(found(traffic)).containsExactly(numbers(11, 20));
+    }
+
+    @Test
+    void neitherOneOffContactsNorASharedHubHideARing() {
+        Traffic traffic = strangers(120);
+        long hub = 99;
+        LongStream.range(0, 5_000).forEach(caller -> traffic.call(hub, 1_000 + caller, START));
+        for (long member : SIX) {
+            LongStream.range(0, 1_200).forEach(_ -> traffic.call(member, stranger(), START + random.nextInt(100_000)));
+            traffic.call(member, hub, START + 60_000);
+        }
+        connect(traffic, SIX, START + 60_000, 2_000);
+        assertThat(found(traffic)).containsExactly(SIX);
+    }
+
+    @Test
+    void stagesThatAreFurtherApartThanTheGraphRemembersAreOneRing() {
+        Traffic traffic = strangers(4_000);
+        connect(traffic, numbers(1, 4), START + 10_000, 500);
+        connect(traffic, numbers(5, 8), START + 1_900_000, 500);
+        connect(traffic, numbers(1, 8), START + 3_900_000, 500);
+        assertThat(scan(traffic).getLast().reason())
+                .startsWith("8 numbers made 28 of their 28 possible links in 3 bursts");
+    }
+
+    @Test
+    void oldFriendsWhoGainAMemberAreNoRing() {
+        Traffic traffic = strangers(60);
+        connect(traffic, numbers(1, 12), START - 3_600_000, 1_000);
+        connect(traffic, numbers(1, 13), START + 30_000, 1_000);
+        assertThat(found(traffic)).isEmpty();
+    }
+
+    @Test
+    void suddenHouseholdsDoNotFillTheList() {
+        Traffic traffic = strangers(300);
+        for (int household = 0; household < 250; household++) {
+            connect(traffic, numbers(100 + 4 * household, 103 + 4 * household), START + 1_000L * household, 1_000);
+        }
+        connect(traffic, SIX, START + 200_000, 1_000);
+        assertThat(found(traffic)).contains(SIX).hasSizeLessThan(25);
+    }
+
+    @Test
+    void aBulkLoadIsNoRing() {
+        Traffic traffic = new Traffic(20);
+        for (int circle = 0; circle < 500; circle++) {
+            connect(traffic, numbers(1 + 8 * circle, 8 + 8 * circle), START + 5_000, 1_000);
+        }
+        assertThat(found(traffic)).isEmpty();
+    }
+
+    @Test
+    @Tag("slow")
+    void findsNineRingsInTenAndMostAlertsAreTrue() {
+        Trial trial = new Trial().run(Town.generate(1, 10_000, 3_600, 300));
+        assertThat(trial.recall()).as("%s", trial).isGreaterThanOrEqualTo(0.9);
+        assertThat(trial.precision()).as("%s", trial).isGreaterThanOrEqualTo(0.5);
+    }
+
+    /** Strangers call each other 50 times a second, and have done so for ten minutes. */
+    private Traffic strangers(int seconds) {
+        Traffic traffic = new Traffic(seconds);
+        for (long stamp = START - 600_000; stamp < traffic.end; stamp += 20) {
+            traffic.call(stranger(), stranger(), stamp);
+        }
+        return traffic;
+    }
+
+    private long stranger() {
+        return random.nextLong(10_000, 1_000_000);
+    }
+
+    private void connect(Traffic traffic, List<Long> members, long from, int spanMillis) {
+        for (long one : members) {
+            members.stream()
+                    .filter(other -> other < one)
+                    .forEach(other -> traffic.call(one, other, from + random.nextInt(spanMillis)));
+        }
+    }
+
+    private static List<List<Long>> found(Traffic traffic) {
+        List<List<Long>> groups =
+                scan(traffic).stream().map(Ring::members).distinct().toList();
+        // A scan may catch a ring halfway.
+        return groups.stream()
+                .filter(part ->
+                        groups.stream().noneMatch(whole -> whole.size() > part.size() && whole.containsAll(part)))
+                .toList();
+    }
+
+    private static List<Ring> scan(Traffic traffic) {
+        Detector detector = new Detector(new ReplayedGraph(traffic), TUNING, Supplier::get);
+        List<Ring> rings = new ArrayList<>();
+        for (long stamp = START; stamp <= traffic.end; stamp += TUNING.stepMillis) {
+            rings.addAll(detector.scan(stamp, stamp - TUNING.lookBackS * 1000L, Lists.EMPTY, Backfills.Spans.NONE));
+        }
+        return rings;
+    }
+
+    private static List<Long> numbers(long first, long last) {
+        return LongStream.rangeClosed(first, last).boxed().toList();
+    }
+}

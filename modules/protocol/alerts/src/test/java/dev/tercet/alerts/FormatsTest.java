@@ -1,0 +1,69 @@
+package dev.tercet.alerts;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Alerts;
+import dev.tercet.model.Json;
+import dev.tercet.platform.Wire;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** If one of these fails, a format has changed, and this release cannot read what the last one stored or sends. */
+class FormatsTest {
+    private static final PageName NAME = PageName.of(1, 5, new byte[] {1});
+    private static final Alerts.Note NOTE = new Alerts.Note("n", 9, "t");
+    private static final Summary SUMMARY = new Summary(1, List.of(2L, 3L), 4, 5, 6.5, 7, "r", Alerts.State.OPEN, "o");
+
+    @Test
+    void aPageOfAlerts() {
+        assertBytes(
+                new Page(List.of(new StoredAlert(SUMMARY, List.of(new Link(2, 3, 4)), List.of(NOTE), List.of(NOTE)))),
+                "bf66616c6572747381bf6773756d6d617279bf62696401676d656d6265727382020366666f726d656404677570"
+                        + "6461746564056573636f7265fb401a00000000000066636c6f7365640766726561736f6e617265737461746564"
+                        + "6f70656e656f776e6572616fff656c696e6b73819f020304ff656e6f74657381bf66617574686f72616e657374"
+                        + "616d700964746578746174ff67686973746f727981bf66617574686f72616e657374616d700964746578746174"
+                        + "ffffff");
+    }
+
+    @Test
+    void theLists() {
+        assertBytes(
+                new Lists(List.of(new Alerts.Listed(1, "n", 2, "t")), List.of(), List.of(new Erasure(3, 4))),
+                "bf65616c6c6f7781bf6a737562736372696265720166617574686f72616e657374616d7002646e6f74656174ff"
+                        + "6577617463688068657261737572657381bf666e756d62657203657374616d7004ffff");
+    }
+
+    @Test
+    void theCallsBetweenNodes() {
+        assertBytes(new PageFiles.Wanted(NAME), "bf646e616d6574312d352d34626635313232663334343535346335ff");
+        assertThat(HexFormat.of().formatHex(Wire.encode(new PageFiles.Copy(NAME, new byte[] {1}))))
+                .isEqualTo("bf646e616d6574312d352d346266353132326633343435353463356562797465734101ff");
+    }
+
+    @Test
+    void theRegistrysDocuments() {
+        assertJson(
+                new Manifest(1, 2, 3, List.of(NAME)),
+                "{'format':1,'last_id':2,'erased_through':3,'pages':['1-5-4bf5122f344554c5']}");
+        assertJson(new Scanner.Position(4), "{'scanned_through':4}");
+        assertJson(
+                Backfills.Spans.NONE.with(List.of(9_000L, 100L, 900L)),
+                "{'spans':[{'from':100,'through':900},{'from':9000,'through':9000}]}");
+        assertJson(
+                new Deliveries.Position(new Alerts.Webhook("u", "c"), 5),
+                "{'webhook':{'url':'u','console':'c'},'delivered_id':5}");
+    }
+
+    private static void assertBytes(Object value, String hex) {
+        assertThat(HexFormat.of().formatHex(Wire.encode(value))).isEqualTo(hex);
+        assertThat(Wire.decode(HexFormat.of().parseHex(hex), value.getClass())).isEqualTo(value);
+    }
+
+    private static void assertJson(Object value, String text) {
+        byte[] json = text.replace('\'', '"').getBytes(StandardCharsets.UTF_8);
+        assertThat(Json.write(value)).asString(StandardCharsets.UTF_8).isEqualTo(text.replace('\'', '"'));
+        assertThat(Json.read(json, value.getClass())).isEqualTo(value);
+    }
+}
