@@ -30,6 +30,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.
 - [surges](surges.md): the exact top subscribers of any window.
 - [rings](rings.md): finding dense groups without searching the whole graph.
+- [alert-ranking](alert-ranking.md): ranking groups by surprise, and how many rings that finds.
+- [alert-store](alert-store.md): keeping alerts at two sites with no leader, and knowing a backfill.
 - [console](console.md): a console built round the inbox, and how forty analysts share it.
 - [catching-up](catching-up.md): what the other sites do while one is down, and how it replays.
 - [generations](generations.md): every change to a cluster as a recount beside the old one.

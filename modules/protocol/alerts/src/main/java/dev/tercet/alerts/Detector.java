@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Finds the rings that gained edges in one window. It reads a bounded part of the graph, and uses no randomness.
@@ -75,7 +76,7 @@ final class Detector {
                     .groups(windowStart).stream()
                             .filter(group -> group.surprise().digits() >= PROMISING)
                             .toList());
-            unread = reads == MAX_READS ? List.of() : graph.counts(stamp, unreadMembers(groups, neighbourhood));
+            unread = reads == MAX_READS ? List.of() : graph.counts(stamp, toRead(groups, watched, neighbourhood));
         }
         List<Group> found = groups;
         return offload.run(() -> judge(found, neighbourhood, watched, stamp));
@@ -123,11 +124,17 @@ final class Detector {
         return new Graph.Contact(contact.number(), stamp == Link.OLD || backfills.covers(stamp) ? Link.OLD : stamp);
     }
 
-    private List<Long> unreadMembers(List<Group> groups, Neighbourhood neighbourhood) {
-        return groups.stream()
-                .sorted(Comparator.comparingDouble(group -> -group.surprise().digits()))
-                .flatMap(group -> group.members().stream())
-                .filter(member -> !neighbourhood.read().contains(member))
+    /** The other members of promising groups, and the recent contacts of watched numbers. */
+    private List<Long> toRead(List<Group> groups, Set<Long> watched, Neighbourhood neighbourhood) {
+        return Stream.concat(
+                        groups.stream()
+                                .sorted(Comparator.comparingDouble(
+                                        group -> -group.surprise().digits()))
+                                .flatMap(group -> group.members().stream()),
+                        neighbourhood.read().stream()
+                                .filter(watched::contains)
+                                .flatMap(number -> neighbourhood.recentOf(number).keySet().stream()))
+                .filter(number -> !neighbourhood.read().contains(number))
                 .distinct()
                 .limit(tuning.suspects)
                 .toList();

@@ -2,11 +2,18 @@ package dev.tercet.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.client.TercetClient;
 import dev.tercet.local.ClusterOptions;
 import dev.tercet.local.LocalCluster;
+import dev.tercet.model.Edges;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -16,6 +23,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -70,6 +79,7 @@ class KafkaSourceTest {
             assertThat(deadLetters(broker)).containsExactlyInAnyOrderElementsOf(MALFORMED);
 
             jsonIsMappedAndNormalisedAndItsRejectsAreCounted(broker, cluster);
+            alertsReachATopicOnceAcrossARestartAndAWebhook(broker, cluster);
         }
     }
 
@@ -101,6 +111,42 @@ class KafkaSourceTest {
                         .subscribers())
                 .extracting(Answers.Subscriber::contacts)
                 .containsExactly(2L, 1L);
+    }
+
+    /** The rings are far larger than anything that the network's pace could explain, however slow the machine is. */
+    private void alertsReachATopicOnceAcrossARestartAndAWebhook(Broker broker, LocalCluster cluster) throws Exception {
+        TercetClient client = cluster.client().withPatience(TIMEOUT);
+        List<String> posted = new CopyOnWriteArrayList<>();
+        HttpServer receiver =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", request -> {
+                    posted.add(new String(request.getRequestBody().readAllBytes(), StandardCharsets.UTF_8));
+                    request.sendResponseHeaders(200, -1);
+                    request.close();
+                });
+        receiver.start();
+        try {
+            client.setWebhook(new Alerts.Webhook(
+                    "http://127.0.0.1:" + receiver.getAddress().getPort(), null));
+            for (int size : List.of(20, 21)) {
+                Edges ring = new Edges(0);
+                long first = 4_780_000_000L + 100L * size;
+                LongStream.range(0, (long) size * size)
+                        .forEach(pair -> ring.add(first + pair / size, first + pair % size));
+                client.save(null, 0, ring);
+                try (Program follower = Program.tercet(
+                        folder,
+                        "alerts",
+                        "--to-kafka=alerts",
+                        "--bootstrap-server=" + broker.address(),
+                        "--cluster=" + cluster.directory())) {
+                    follower.awaitOutput(": " + size + " numbers made");
+                    assertThat(follower.out()).doesNotContain(": " + (size - 1) + " numbers made");
+                }
+            }
+            await("the webhook is told", () -> posted.toString().contains("21 numbers made"));
+        } finally {
+            receiver.stop(0);
+        }
     }
 
     private Program source(Broker broker, LocalCluster cluster) throws IOException {
