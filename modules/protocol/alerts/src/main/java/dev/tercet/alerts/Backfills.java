@@ -4,7 +4,7 @@ import dev.tercet.platform.Platform;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -49,7 +49,7 @@ final class Backfills {
 
     private final Document<Spans> document;
     private final Turns turns;
-    private final SortedSet<Long> waiting = new TreeSet<>();
+    private final NavigableSet<Long> waiting = new TreeSet<>();
     private Spans saved = Spans.NONE;
 
     Backfills(Platform platform) {

@@ -4,8 +4,8 @@ import dev.tercet.platform.Wire;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -19,9 +19,9 @@ final class Draft {
     private final Index base;
     private final Function<PageName, Page> reader;
     private final int alertsPerPage;
-    private final SortedMap<Long, PageName> names = new TreeMap<>();
-    private final SortedMap<Long, List<StoredAlert>> loaded = new TreeMap<>();
-    private final SortedMap<Long, List<StoredAlert>> changed = new TreeMap<>();
+    private final NavigableMap<Long, PageName> names = new TreeMap<>();
+    private final NavigableMap<Long, List<StoredAlert>> loaded = new TreeMap<>();
+    private final NavigableMap<Long, List<StoredAlert>> changed = new TreeMap<>();
     private Lists lists;
     private long lastId;
     private long erasedThrough;
@@ -96,7 +96,7 @@ final class Draft {
 
     Next next() {
         int version = base.manifest().version() + 1;
-        SortedMap<Long, PageName> pages = new TreeMap<>(names);
+        NavigableMap<Long, PageName> pages = new TreeMap<>(names);
         List<PageFiles.Copy> copies = new ArrayList<>();
         changed.forEach((page, alerts) -> {
             pages.remove(page);

@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -56,7 +56,7 @@ final class GroupSearch {
     }
 
     private Group around(long one, long other) {
-        SortedSet<Long> members = start(one, other);
+        NavigableSet<Long> members = start(one, other);
         if (!members.isEmpty()) {
             peel(members, recentLinks(members));
             for (int round = 0; round < GROWTH_ROUNDS && grow(members); round++) {
@@ -73,8 +73,8 @@ final class GroupSearch {
     }
 
     /** The corners of the triangles on this edge, or none if they formed at a usual pace, as those of friends do. */
-    private SortedSet<Long> start(long one, long other) {
-        SortedSet<Long> members = shared(one, other);
+    private NavigableSet<Long> start(long one, long other) {
+        NavigableSet<Long> members = shared(one, other);
         if (!members.isEmpty()) {
             List<Link> sides = new ArrayList<>(List.of(link(one, other)));
             members.forEach(third -> sides.addAll(List.of(link(one, third), link(other, third))));
@@ -93,13 +93,13 @@ final class GroupSearch {
                 neighbourhood.recentOf(one).getOrDefault(other, Link.OLD));
     }
 
-    private Group judge(SortedSet<Long> members) {
+    private Group judge(NavigableSet<Long> members) {
         steps += (long) members.size() * members.size();
         List<Link> links = neighbourhood.linksAmong(members);
         return new Group(List.copyOf(members), links, Surprise.of(links, pace));
     }
 
-    private SortedSet<Long> shared(long one, long other) {
+    private NavigableSet<Long> shared(long one, long other) {
         Set<Long> fewer = neighbourhood.recentOf(one).keySet();
         Set<Long> more = neighbourhood.recentOf(other).keySet();
         if (fewer.size() > more.size()) {
@@ -109,7 +109,7 @@ final class GroupSearch {
         return new TreeSet<>(fewer.stream().filter(more::contains).toList());
     }
 
-    private boolean grow(SortedSet<Long> members) {
+    private boolean grow(NavigableSet<Long> members) {
         Map<Long, Integer> ties = new HashMap<>();
         for (long member : members) {
             steps += neighbourhood.recentOf(member).size();
@@ -120,7 +120,7 @@ final class GroupSearch {
     }
 
     /** Drops the member with the fewest of these links, again and again, until all who are left have enough. */
-    private void peel(SortedSet<Long> members, List<Link> links) {
+    private void peel(NavigableSet<Long> members, List<Link> links) {
         Map<Long, Set<Long>> ties = new TreeMap<>();
         members.forEach(member -> ties.put(member, new HashSet<>()));
         for (Link link : links) {
@@ -143,11 +143,11 @@ final class GroupSearch {
         }
     }
 
-    private List<Link> recentLinks(SortedSet<Long> members) {
+    private List<Link> recentLinks(NavigableSet<Long> members) {
         steps += (long) members.size() * members.size();
         List<Link> links = new ArrayList<>();
         for (long low : members) {
-            for (long high : members.tailSet(low)) {
+            for (long high : members.tailSet(low, false)) {
                 if (neighbourhood.recentOf(low).containsKey(high)) {
                     links.add(link(low, high));
                 }

@@ -9,9 +9,9 @@ import dev.tercet.platform.tuning.AlertTuning;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -34,7 +34,7 @@ final class Lifecycle {
     void raise(List<Ring> rings, long scannedAt) {
         store.change(draft -> {
             requireNoErasureMissed(draft, rings, scannedAt);
-            SortedMap<Long, Summary> known = platform.scheduler().offload(() -> overlapping(draft.base(), rings));
+            NavigableMap<Long, Summary> known = platform.scheduler().offload(() -> overlapping(draft.base(), rings));
             for (Ring ring : rings) {
                 Optional<StoredAlert> same = known.values().stream()
                         .filter(alert -> isSameRing(alert, ring))
@@ -97,10 +97,10 @@ final class Lifecycle {
         }
     }
 
-    private static SortedMap<Long, Summary> overlapping(Index index, List<Ring> rings) {
+    private static NavigableMap<Long, Summary> overlapping(Index index, List<Ring> rings) {
         Set<Long> members = new HashSet<>();
         rings.forEach(ring -> members.addAll(ring.members()));
-        SortedMap<Long, Summary> found = new TreeMap<>();
+        NavigableMap<Long, Summary> found = new TreeMap<>();
         index.ranked().stream()
                 .filter(alert -> alert.members().stream().anyMatch(members::contains))
                 .forEach(alert -> found.put(alert.id(), alert));

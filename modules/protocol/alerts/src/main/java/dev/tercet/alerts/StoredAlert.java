@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -30,7 +29,7 @@ record StoredAlert(Summary summary, List<Link> links, List<Alerts.Note> notes, L
 
     /** Adds what a later scan saw of the same ring. The alert is unchanged if that was nothing new. */
     StoredAlert grownBy(Ring ring) {
-        SortedSet<Long> members = new TreeSet<>(summary.members());
+        Set<Long> members = new TreeSet<>(summary.members());
         ring.members().stream()
                 .takeWhile(_ -> members.size() < Ring.MAX_MEMBERS)
                 .forEach(members::add);
