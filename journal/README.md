@@ -31,6 +31,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.
 - [surges](surges.md): the exact top subscribers of any window.
 - [rings](rings.md): finding dense groups without searching the whole graph.
+- [alert-ranking](alert-ranking.md): ranking groups by surprise, and how many rings that finds.
+- [alert-store](alert-store.md): keeping alerts at two sites with no leader, and knowing a backfill.
 - [console](console.md): a console built round the inbox, and how forty analysts share it.
 - [catching-up](catching-up.md): what the other sites do while one is down, and how it replays.
 - [moves](moves.md): adding, removing and replacing nodes without a recount; shadow sites; and the generations that came before.
@@ -78,6 +80,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Three ways in which a first-seen log was misjudged](bugs/lost-end-of-a-log.md)
 - [The next leader forgot that receipts had been lost](bugs/lost-receipts-were-forgotten.md)
 - [No test noticed when the fsync was removed](bugs/missing-fsync-unnoticed.md)
+- [A lane that moved during an overload was taken for idle](bugs/moved-lane-taken-for-idle.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
 - [A node deleted every folder that the registry did not name](bugs/old-generation-deleted-on-sight.md)
 - [One bad record cost a whole log, and nobody looked for it](bugs/one-bad-record-cost-a-whole-log.md)
