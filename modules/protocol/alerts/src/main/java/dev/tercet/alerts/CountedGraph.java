@@ -16,6 +16,11 @@ record CountedGraph(ClusterState state, Answerer answerer) implements Graph {
     }
 
     @Override
+    public long retentionS() {
+        return state.record().newestRules().retentionS();
+    }
+
+    @Override
     public List<Answers.Surge> surges(long stamp, int windowS, int limit) {
         return answerer.topSurges(windowS, limit, Moment.asOf(stamp)).subscribers();
     }

@@ -58,7 +58,7 @@ final class Detector {
     /** @param oldest the graph knows no stamps before this one */
     List<Ring> scan(long stamp, long oldest, Lists lists, Backfills.Spans backfills) {
         int unknownS = Math.clamp((stamp - pace.knownThrough()) / 1000, 1, tuning.lookBackS);
-        pace.add(graph.growth(stamp, unknownS), stamp - tuning.memoryMillis);
+        pace.add(graph.growth(stamp, unknownS), graph.retentionS(), stamp - tuning.memoryMillis);
         long windowStart = stamp - tuning.windowS * 1000L;
         long since = Math.min(windowStart, pace.reachOf(tuning.lookBackEdges, oldest));
         Set<Long> leftOut = new HashSet<>(lists.numbers(ListName.ALLOW));

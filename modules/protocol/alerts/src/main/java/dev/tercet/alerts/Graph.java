@@ -11,6 +11,9 @@ interface Graph {
     /** The size of the whole graph at each second of a span that ends at the stamp. */
     List<Answers.Point> growth(long stamp, int seconds);
 
+    /** 0 if edges stay for ever. */
+    long retentionS();
+
     List<Answers.Surge> surges(long stamp, int windowS, int limit);
 
     /** In the order asked. */

@@ -6,39 +6,53 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** How many edges the whole network had at each second, which is what "sudden" is measured against. */
+/** How many edges had arrived in the whole network by each second, which is what "sudden" is measured against. */
 final class Pace {
     /** A network that is almost empty is judged as if it had this many old edges. */
     private static final double PRIOR_EDGES = 1_000;
 
-    private final NavigableMap<Long, Long> edges = new TreeMap<>(Map.of(0L, 0L));
+    private final NavigableMap<Long, Long> arrived = new TreeMap<>(Map.of(0L, 0L));
+    private long size;
 
-    void add(List<Answers.Point> points, long keepAfter) {
-        points.forEach(point -> edges.put(point.stamp(), point.edges()));
-        edges.subMap(0L, false, Math.max(0, keepAfter), false).clear();
+    /**
+     * The counts show arrivals less departures. Under retention, departures are taken to be as many as they can be in a
+     * steady state, since too slow a pace would make everything look sudden.
+     *
+     * @param retentionS 0 if edges stay for ever
+     */
+    void add(List<Answers.Point> points, long retentionS, long keepAfter) {
+        for (Answers.Point point : points) {
+            long millis = point.stamp() - knownThrough();
+            if (millis > 0) {
+                long departed = retentionS == 0 ? 0 : (long) (size * Math.min(1, millis / (1000.0 * retentionS)));
+                arrived.put(
+                        point.stamp(), arrived.lastEntry().getValue() + Math.max(0, point.edges() - size + departed));
+                size = point.edges();
+            }
+        }
+        arrived.subMap(0L, false, Math.max(0, keepAfter), false).clear();
     }
 
     long knownThrough() {
-        return edges.lastKey();
+        return arrived.lastKey();
     }
 
     /** The edges that arrived between two stamps, with both rounded outward to a second that is known. */
     long arrivals(long from, long through) {
-        Map.Entry<Long, Long> after = edges.ceilingEntry(through);
-        long before = edges.floorEntry(Math.max(0, from - 1)).getValue();
-        return Math.max(0, (after == null ? edges.lastEntry() : after).getValue() - before);
+        Map.Entry<Long, Long> after = arrived.ceilingEntry(through);
+        long before = arrived.floorEntry(Math.max(0, from - 1)).getValue();
+        return Math.max(0, (after == null ? arrived.lastEntry() : after).getValue() - before);
     }
 
     /** The share of the network's edges that arrived between two stamps, apart from some that are being judged. */
     double share(long from, long through, int own) {
-        return Math.max(0, arrivals(from, through) - own)
-                / (Math.max(0, edges.lastEntry().getValue() - own) + PRIOR_EDGES);
+        return Math.max(0, arrivals(from, through) - own) / (Math.max(0, size - own) + PRIOR_EDGES);
     }
 
     /** The earliest stamp after which no more than this many edges have arrived, but not before the oldest. */
     long reachOf(long arrivals, long oldest) {
-        long least = edges.lastEntry().getValue() - arrivals;
-        return edges.tailMap(oldest, true).entrySet().stream()
+        long least = arrived.lastEntry().getValue() - arrivals;
+        return arrived.tailMap(oldest, true).entrySet().stream()
                 .filter(point -> point.getValue() >= least)
                 .map(Map.Entry::getKey)
                 .findFirst()

@@ -41,6 +41,11 @@ final class ReplayedGraph implements Graph {
     }
 
     @Override
+    public long retentionS() {
+        return 0;
+    }
+
+    @Override
     public List<Answers.Surge> surges(long stamp, int windowS, int limit) {
         while (!closings.isEmpty() && closings.peek().stamp <= stamp - windowS * 1000L) {
             closings.poll();
