@@ -7,8 +7,8 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -20,6 +20,9 @@ import java.util.TreeSet;
 final class GroupSearch {
     /** A member is linked to at least this share of the others. It is low, so that incomplete rings stay whole. */
     private static final double MIN_SHARE = 0.4;
+
+    /** Growing a group is costly, so it needs this much surprise to begin with. */
+    private static final double MIN_START_DIGITS = 2;
 
     private static final int GROWTH_ROUNDS = 3;
 
@@ -53,9 +56,8 @@ final class GroupSearch {
     }
 
     private Group around(long one, long other) {
-        SortedSet<Long> members = shared(one, other);
+        NavigableSet<Long> members = start(one, other);
         if (!members.isEmpty()) {
-            members.addAll(List.of(one, other));
             peel(members, recentLinks(members));
             for (int round = 0; round < GROWTH_ROUNDS && grow(members); round++) {
                 peel(members, recentLinks(members));
@@ -70,13 +72,34 @@ final class GroupSearch {
         return judge(members);
     }
 
-    private Group judge(SortedSet<Long> members) {
+    /** The corners of the triangles on this edge, or none if they formed at a usual pace, as those of friends do. */
+    private NavigableSet<Long> start(long one, long other) {
+        NavigableSet<Long> members = shared(one, other);
+        if (!members.isEmpty()) {
+            List<Link> sides = new ArrayList<>(List.of(link(one, other)));
+            members.forEach(third -> sides.addAll(List.of(link(one, third), link(other, third))));
+            if (Surprise.of(sides, pace).digits() < MIN_START_DIGITS) {
+                return new TreeSet<>();
+            }
+            members.addAll(List.of(one, other));
+        }
+        return members;
+    }
+
+    private Link link(long one, long other) {
+        return new Link(
+                Math.min(one, other),
+                Math.max(one, other),
+                neighbourhood.recentOf(one).getOrDefault(other, Link.OLD));
+    }
+
+    private Group judge(NavigableSet<Long> members) {
         steps += (long) members.size() * members.size();
         List<Link> links = neighbourhood.linksAmong(members);
         return new Group(List.copyOf(members), links, Surprise.of(links, pace));
     }
 
-    private SortedSet<Long> shared(long one, long other) {
+    private NavigableSet<Long> shared(long one, long other) {
         Set<Long> fewer = neighbourhood.recentOf(one).keySet();
         Set<Long> more = neighbourhood.recentOf(other).keySet();
         if (fewer.size() > more.size()) {
@@ -86,7 +109,7 @@ final class GroupSearch {
         return new TreeSet<>(fewer.stream().filter(more::contains).toList());
     }
 
-    private boolean grow(SortedSet<Long> members) {
+    private boolean grow(NavigableSet<Long> members) {
         Map<Long, Integer> ties = new HashMap<>();
         for (long member : members) {
             steps += neighbourhood.recentOf(member).size();
@@ -97,7 +120,7 @@ final class GroupSearch {
     }
 
     /** Drops the member with the fewest of these links, again and again, until all who are left have enough. */
-    private void peel(SortedSet<Long> members, List<Link> links) {
+    private void peel(NavigableSet<Long> members, List<Link> links) {
         Map<Long, Set<Long>> ties = new TreeMap<>();
         members.forEach(member -> ties.put(member, new HashSet<>()));
         for (Link link : links) {
@@ -120,15 +143,15 @@ final class GroupSearch {
         }
     }
 
-    private List<Link> recentLinks(SortedSet<Long> members) {
+    private List<Link> recentLinks(NavigableSet<Long> members) {
+        steps += (long) members.size() * members.size();
         List<Link> links = new ArrayList<>();
         for (long low : members) {
-            steps += neighbourhood.recentOf(low).size();
-            neighbourhood.recentOf(low).forEach((high, stamp) -> {
-                if (low < high && members.contains(high)) {
-                    links.add(new Link(low, high, stamp));
+            for (long high : members.tailSet(low, false)) {
+                if (neighbourhood.recentOf(low).containsKey(high)) {
+                    links.add(link(low, high));
                 }
-            });
+            }
         }
         return links;
     }
