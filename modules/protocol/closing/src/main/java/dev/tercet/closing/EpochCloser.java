@@ -44,8 +44,7 @@ final class EpochCloser {
     byte[] close(List<byte[]> shares) {
         Pass.Outcome arrivals = run(HalfEpoch.arrivalsOf(epoch), _ -> Dealer.unpack(shares));
         List<byte[]> own = scheduler.offload(() -> codec.split(arrivals.credits(), Credits.NONE));
-        List<byte[]> all = exchange.swap(Round.lastOf(epoch), own);
-        store.stage(arrivals.changes());
+        List<byte[]> all = exchange.swap(Round.lastOf(epoch), own, () -> store.stage(arrivals.changes()));
         return scheduler.offload(() -> codec.sum(all));
     }
 
