@@ -54,6 +54,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 - [A node removed itself and told nobody](bugs/leaver-told-nobody.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
+- [An empty replica hid what T was waiting for](bugs/empty-replica-hid-a-wait.md)
 - [A follower stopped copying credits, and never caught up](bugs/follower-without-credits.md)
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
 - [An empty replica passed for a verified copy](bugs/empty-replica-verified.md)

@@ -19,6 +19,7 @@ final class Blockers {
     private final Peers peers;
     private final ClusterRecord record;
     private final boolean isDisputed;
+    private final long archived;
     private final Agreement agreement;
     private final Topology topology;
     private final long fullDiskBytes;
@@ -29,6 +30,7 @@ final class Blockers {
         this.peers = peers;
         this.record = state.record();
         this.isDisputed = state.progress().disputed();
+        this.archived = state.progress().archived();
         this.agreement = new Agreement(state, peers);
         this.topology = record.topology();
         this.fullDiskBytes = fullDiskBytes;
@@ -170,9 +172,11 @@ final class Blockers {
         return causes;
     }
 
+    /** A replica that is empty, or older than the lanes reach, cannot count until it has copied one that is not. */
     private boolean runsAll(int site, List<Part> parts) {
-        List<String> live = peers.liveNodes(site);
-        return parts.stream().allMatch(part -> record.replicas(part).stream().anyMatch(live::contains));
+        return parts.stream()
+                .allMatch(part -> peers.graphs(part).stream()
+                        .anyMatch(graph -> peers.siteOf(graph.node()) == site && graph.report().applied() >= archived));
     }
 
     /** The nodes of a site that is out of reach are left out, since that site is named as a whole. */

@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.platform.tuning.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -57,6 +58,7 @@ final class Cluster implements AutoCloseable {
     private final TreeMap<Long, List<Long>> truth = new TreeMap<>(Map.of(0L, List.of(0L, 0L, 0L)));
 
     private final List<Edges> saved = new ArrayList<>();
+    private Tuning tuning = Tuning.SHIPPED;
     private long triangles;
     private long edges;
     private long lastStamp;
@@ -80,6 +82,11 @@ final class Cluster implements AutoCloseable {
         return this;
     }
 
+    Cluster with(Tuning other) {
+        tuning = other;
+        return this;
+    }
+
     Cluster startAll() {
         world.machines().forEach(this::start);
         world.runFor(8_000);
@@ -96,7 +103,7 @@ final class Cluster implements AutoCloseable {
     }
 
     void start(Machine machine, Topology configured) {
-        start(machine.name(), machine.boot(), configured);
+        start(machine.name(), machine.boot(tuning), configured);
     }
 
     void start(String name, Platform platform, Topology configured) {
@@ -107,7 +114,7 @@ final class Cluster implements AutoCloseable {
 
     /** Starts a node that must refuse to start, and returns its reason. */
     String refusalOf(Machine machine) {
-        Engine engine = new Engine(machine.boot(), topology, machine.name());
+        Engine engine = new Engine(machine.boot(tuning), topology, machine.name());
         TercetException refusal = catchThrowableOfType(TercetException.class, () -> machine.run(engine::start));
         assertThat(refusal).as("the refusal of %s", machine.name()).isNotNull();
         assertThat(refusal.code()).isEqualTo(ErrorCode.CONFLICT);

@@ -1,5 +1,7 @@
 package dev.tercet.engine;
 
+import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,7 +36,7 @@ class DisagreementTest {
             try (Cluster other = new Cluster().startAll()) {
                 other.grow(55);
                 other.world.runFor(world.elapsedMillis() - other.world.elapsedMillis() - 2_000);
-                forge(other.world.machine(victim.name()), "graphs/");
+                forge(other.world.machine(victim.name()), "graphs/", path -> path);
             }
         });
     }
@@ -42,7 +44,7 @@ class DisagreementTest {
     /** Another site's tallies have the right totals, but other subscribers' counts. */
     @Test
     void aWrongTallyGivesNoWrongAnswer() {
-        assertNoWrongAnswerUntilItIsReplaced(() -> forge(world.machine("d-1"), "tallies/"));
+        assertNoWrongAnswerUntilItIsReplaced(() -> forge(world.machine("d-1"), "tallies/3-", path -> path.replace("/3-", "/1-")));
     }
 
     private void assertNoWrongAnswerUntilItIsReplaced(Runnable forgery) {
@@ -69,13 +71,29 @@ class DisagreementTest {
         assertDisputed();
 
         cluster.start(victim);
-        world.runFor(10_000);
+        replaceTheOddOnesOut();
         cluster.operate(Operations::endDispute);
         cluster.awaitWhole();
         cluster.grow(5);
         cluster.assertExact();
         assertThat(cluster.answersExactlyIfAtAll("b-1", Moment.atLeast(cluster.lastStamp())))
                 .isTrue();
+    }
+
+    /** As status says. A wrong graph spoils the tallies that took its credits. */
+    private void replaceTheOddOnesOut() {
+        String causes = cluster.status().heldBackBy().stream()
+                .filter(cause -> cause.kind().equals("alarm"))
+                .map(Status.Cause::detail)
+                .collect(Collectors.joining());
+        for (Machine machine : world.machines()) {
+            if (causes.contains(machine.name())) {
+                machine.kill();
+                machine.disk().files().stream().filter(path -> path.matches("(graphs|tallies)/.*")).forEach(machine.disk()::delete);
+                cluster.start(machine);
+            }
+        }
+        world.runFor(10_000);
     }
 
     private void assertDisputed() {
@@ -88,14 +106,14 @@ class DisagreementTest {
     }
 
     /** Gives the victim the other machine's files, under labels of its own. */
-    private void forge(Machine source, String prefix) {
+    private void forge(Machine source, String prefix, UnaryOperator<String> rename) {
         victim.boot();
         Disk from = labelled(source);
         Disk to = labelled(victim);
-        to.paths().stream().filter(path -> path.startsWith(prefix)).forEach(to::delete);
+        to.paths().stream().filter(path -> path.startsWith(rename.apply(prefix))).forEach(to::delete);
         from.paths().stream()
                 .filter(path -> path.startsWith(prefix))
-                .forEach(path -> to.replace(path, from.readAll(path)));
+                .forEach(path -> to.replace(rename.apply(path), from.readAll(path)));
     }
 
     private static Disk labelled(Machine machine) {

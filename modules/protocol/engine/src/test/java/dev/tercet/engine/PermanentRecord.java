@@ -11,8 +11,8 @@ import java.util.List;
 /** One kind of file in which a machine keeps a part for good. It is all that the tests know about the layout of files. */
 record PermanentRecord(Machine machine, Part part, Kind kind) {
     enum Kind {
-        /** Of the part's shards only the first, so that damage to two replicas hits the same one. */
-        SHARD_FILE(HostedParts.GRAPHS, "shards/%d-.*"),
+        /** Only those of shard 0, so that damage to two replicas hits the same one. */
+        SHARD_FILE(HostedParts.GRAPHS, "shards/0-\\d+"),
         CHANGE_LOG(HostedParts.GRAPHS, "changes/\\d+"),
         TALLY(HostedParts.TALLIES, ".*");
 
@@ -33,8 +33,7 @@ record PermanentRecord(Machine machine, Part part, Kind kind) {
     }
 
     boolean includes(String path) {
-        return path.matches(HostedParts.folder(kind.role, part) + "/"
-                + kind.pattern.formatted(part.index() * Cluster.FEW_SHARDS.shardsPerPart()));
+        return path.matches(HostedParts.folder(kind.role, part) + "/" + kind.pattern);
     }
 
     List<String> files() {

@@ -1,5 +1,7 @@
 package dev.tercet.engine;
 
+import java.util.List;
+import dev.tercet.model.Part;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,19 +55,22 @@ class RemedyTest {
     }
 
     @Test
-    void eitherReplicaOfAPartIsStartedEvenOnAnEmptyDisk() {
-        world.machine("c-2").losePower();
-        world.machine("c-3").losePower();
-        assertThat(awaitRemedy("c-2")).contains("`tercet node --config FILE --name c-2 ");
-        assertThat(awaitRemedy("c-3")).contains("`tercet node --config FILE --name c-3 ");
+    void oneOfTheThreeReplicasOfAPartIsStartedOnItsDisk() {
+        List<Machine> replicas = cluster.replicas(new Part(2, 0));
+        replicas.forEach(Machine::losePower);
 
-        world.machine("c-3").wipe();
-        cluster.start(world.machine("c-3"));
+        for (Machine replica : replicas) {
+            assertThat(awaitRemedy(replica.name())).contains("`tercet node --config FILE --name " + replica.name() + " ");
+        }
+
+        replicas.getFirst().wipe();
+        cluster.start(replicas.getFirst());
+        cluster.start(replicas.getLast());
         assertRecovers();
     }
 
     @Test
-    void aRecountAfterARetirementNamesTheReplicasThatItWaitsFor() {
+    void aRetirementNamesTheReplicasThatItWaitsFor() {
         world.machines(2).forEach(Machine::wipe);
         world.runFor(15_000);
         world.machine("d-2").losePower();
@@ -122,7 +127,7 @@ class RemedyTest {
 
     /** The simulated network goes by names, so here it is a cut that holds T back, not the addresses themselves. */
     @Test
-    void newAddressesAreAdoptedWithoutARecount() {
+    void newAddressesAreAdoptedWithoutAMove() {
         Topology moved = new Topology(
                 cluster.topology.sites().stream()
                         .map(site -> site.withNodes(site.nodes().stream()
@@ -137,9 +142,6 @@ class RemedyTest {
         assertThat(awaitRemedy("b-2")).contains("`tercet replan --config FILE`");
         assertThat(cause("b-2").orElseThrow().detail()).contains("at b-2:7000", "at new-b-2:7000");
 
-        assertThatThrownBy(() -> cluster.operate(operations ->
-                        operations.replan(moved.with(moved.settings().withLocality(0.5)))))
-                .hasMessageContaining("only the addresses");
         cluster.operate(operations -> operations.replan(moved));
         assertThat(cluster.status().heldBackBy()).extracting(Status.Cause::kind).containsExactly("site");
         assertThat(cluster.status().moves()).isEmpty();

@@ -1,5 +1,9 @@
 package dev.tercet.engine;
 
+import dev.tercet.model.Topology;
+import dev.tercet.platform.tuning.Draw;
+import dev.tercet.platform.tuning.Tuning;
+import dev.tercet.model.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Moment;
@@ -29,14 +33,33 @@ class RepairTest {
     private static final long COLD_MILLIS = 30_000;
 
     private static final long SCRUB_MILLIS = 40_000;
-    private static final int HOME = 2;
-    private static final int SHADOW = 1;
+    private static final int HOME = 1;
+    private static final int SHADOW = 2;
     private static final Part PART = new Part(HOME, 0);
 
-    private final Cluster cluster = new Cluster(5, Topologies.of(List.of(2, 3, 2), Cluster.FEW_SHARDS));
-    private final World world = cluster.world;
-    private final Machine first = world.machine("c-1");
-    private final Machine second = world.machine("c-2");
+    /** Site b lies in the middle, and so counts every triangle. Site c is nearest to it. */
+    private static final List<Topology.Link> LINKS = List.of(
+            new Topology.Link(List.of("a", "b"), 60, 1_000),
+            new Topology.Link(List.of("b", "c"), 20, 1_000),
+            new Topology.Link(List.of("a", "c"), 80, 1_000));
+
+    /** Small files that are rewritten every few seconds, and otherwise the shipped values. */
+    private static final Tuning CRAMPED = Tuning.from(new Draw() {
+        @Override
+        public long within(long shipped, long least, long most) {
+            return shipped;
+        }
+
+        @Override
+        public boolean cramped() {
+            return true;
+        }
+    });
+
+    private Cluster cluster;
+    private World world;
+    private Machine first;
+    private Machine second;
 
     @AfterEach
     void stop() {
@@ -51,7 +74,7 @@ class RepairTest {
         on(first, kind).flipBit(0.5);
 
         awaitRepair(first);
-        assertThat(cluster.node("c-1").scrubs())
+        assertThat(cluster.node("b-1").scrubs())
                 .filteredOn(scrub -> scrub.timesDamaged() > 0)
                 .singleElement()
                 .matches(scrub -> scrub.problem() == null && scrub.checked() >= flippedMillis);
@@ -122,11 +145,11 @@ class RepairTest {
         world.machines(HOME).forEach(machine -> on(machine, kind).erase(0.3, 0.7));
         world.machines(HOME).forEach(cluster::start);
         world.runFor(10_000);
-        cluster.operate(operations -> operations.retire("b"));
+        cluster.operate(operations -> operations.retire("c"));
         world.runFor(SCRUB_MILLIS);
         assertThat(cluster.status().redundant()).isFalse();
 
-        cluster.operate(operations -> operations.restore("b"));
+        cluster.operate(operations -> operations.restore("c"));
         world.machines(SHADOW).forEach(cluster::start);
 
         cluster.awaitWhole();
@@ -148,7 +171,8 @@ class RepairTest {
     @Test
     void whatEveryReplicaLostComesFromTheLanes() {
         // While a site is away the lanes keep everything, and the other sites count on.
-        cluster.startAll().grow(5);
+        start(Kind.CHANGE_LOG);
+        cluster.grow(5);
         world.machines(SHADOW).forEach(Machine::losePower);
         world.runFor(10_000);
         cluster.grow(55);
@@ -174,7 +198,7 @@ class RepairTest {
 
         Status status = cluster.status();
         assertThat(status.redundant()).isFalse();
-        assertThat(status.repairs()).anyMatch(repair -> repair.contains("c-1") && repair.contains("no replica"));
+        assertThat(status.repairs()).anyMatch(repair -> repair.contains("b-1") && repair.contains("no replica"));
         assertThat(bytesOf(kind)).isGreaterThanOrEqualTo(bytes);
         assertThat(first.disk().read(on(first, kind).mainFile())).startsWith(Arrays.copyOf(intact, intact.length / 4));
         cluster.grow(2);
@@ -197,8 +221,8 @@ class RepairTest {
         world.runFor(2 * SCRUB_MILLIS);
 
         assertThat(cluster.status().repairs())
-                .anyMatch(repair -> repair.contains("on c-1 is not verified") && repair.contains("no room"))
-                .noneMatch(repair -> repair.contains("on c-2 is not verified"));
+                .anyMatch(repair -> repair.contains("on b-1 is not verified") && repair.contains("no room"))
+                .noneMatch(repair -> repair.contains("on b-2 is not verified"));
         first.freeDisk();
         retireShadow();
     }
@@ -261,13 +285,23 @@ class RepairTest {
                 .allMatch(machine -> !on(machine, Kind.SHARD_FILE).files().isEmpty());
     }
 
-    /** The edges end up in shard files if memory is short, and otherwise in the change log alone. */
+    /** The edges end up either in the change log alone, or in shard files alone, once a short history has passed. */
     private void growCold(Kind kind) {
-        (kind == Kind.SHARD_FILE ? cluster.withLittleMemory() : cluster)
-                .startAll()
-                .grow(kind == Kind.SHARD_FILE ? 200 : 60);
+        start(kind);
+        cluster.grow(60);
+        world.runFor(kind == Kind.SHARD_FILE ? 2 * COLD_MILLIS : COLD_MILLIS);
+        assertThat(first.disk().read(on(first, kind).mainFile()).length).isGreaterThan(20_000);
+    }
+
+    private void start(Kind kind) {
+        boolean inFiles = kind == Kind.SHARD_FILE;
+        Settings settings = new Settings(null, null, null, inFiles ? 6 : null, Settings.Routing.CENTRAL).withParts(1, 1);
+        Topology topology = new Topology(Topologies.of(List.of(2, 2, 3), settings).sites(), LINKS, settings);
+        cluster = new Cluster(5, topology).with(inFiles ? CRAMPED : Tuning.SHIPPED).startAll();
+        world = cluster.world;
+        first = world.machine("b-1");
+        second = world.machine("b-2");
         assertThat(cluster.replicas(PART)).map(Machine::site).containsExactlyInAnyOrder(HOME, HOME, SHADOW);
-        world.runFor(COLD_MILLIS);
     }
 
     private Machine replaceSecond() {

@@ -45,7 +45,7 @@ public final class Answerer implements Answers {
         this.gather = new Gather(platform, state, watermarks);
         this.tallies = new TallyClient(platform, membership);
         this.duties = new DutyTallies(platform, membership, tallies);
-        this.lister = new TriangleLister(state, watermarks, new FanOut(platform), graphs);
+        this.lister = new TriangleLister(platform, state, watermarks, new FanOut(platform), graphs);
         this.exporter = new Exporter(watermarks, new PartScan(state, tallies, graphs));
         this.contacts = new Contacts(platform, state, watermarks, graphs);
         this.ringFinder =

@@ -1,5 +1,7 @@
 package dev.tercet.query;
 
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
@@ -50,12 +52,16 @@ final class TriangleLister {
         }
     }
 
+    private final Scheduler scheduler;
+    private final long lateMillis;
     private final ClusterState state;
     private final Watermarks watermarks;
     private final FanOut fanOut;
     private final GraphClient graphs;
 
-    TriangleLister(ClusterState state, Watermarks watermarks, FanOut fanOut, GraphClient graphs) {
+    TriangleLister(Platform platform, ClusterState state, Watermarks watermarks, FanOut fanOut, GraphClient graphs) {
+        this.scheduler = platform.scheduler();
+        this.lateMillis = platform.tuning().deadlines().lateMillis;
         this.state = state;
         this.watermarks = watermarks;
         this.fanOut = fanOut;
@@ -73,6 +79,7 @@ final class TriangleLister {
         Corners place = cursor == null ? Corners.START : cursor.after;
         // One extra triangle is fetched, to find out whether a full page is the last.
         List<Corners> found = new ArrayList<>();
+        long beganMillis = scheduler.monotonicMillis();
         for (int round = 0; round < MAX_ROUNDS && found.size() <= limit && !place.equals(Corners.END); round++) {
             List<GraphCalls.Triangles> byDuty = ask(number, mark.epoch(), place, limit + 1 - found.size());
             Corners through = Collections.min(
@@ -83,6 +90,9 @@ final class TriangleLister {
                     .sorted()
                     .forEach(found::add);
             place = through;
+            if (scheduler.monotonicMillis() - beganMillis > lateMillis) {
+                break;
+            }
         }
         if (found.size() > limit) {
             place = found.get(limit - 1);

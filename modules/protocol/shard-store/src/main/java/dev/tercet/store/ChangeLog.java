@@ -24,6 +24,7 @@ final class ChangeLog implements FeedSource {
 
     private final StoreTuning tuning;
     private final int chunkBytes;
+    private final long recentBytes;
     private final EpochLog log;
     private final LogRepair repair;
     private final EpochBuffer recent;
@@ -34,6 +35,7 @@ final class ChangeLog implements FeedSource {
     ChangeLog(Platform platform, PartShape shape, String folder) {
         tuning = platform.tuning().store();
         chunkBytes = platform.tuning().feed().chunkBytes;
+        recentBytes = Math.min(tuning.recentBytes, platform.memoryBytes() / tuning.recentDivisor);
         long start = platform.scheduler().offload(() -> platform.disk().list(folder)).stream()
                 .filter(name -> name.matches("\\d{1,18}(\\..+)?"))
                 .mapToLong(name -> Long.parseLong(name.replaceFirst("\\..+", "")))
@@ -108,7 +110,7 @@ final class ChangeLog implements FeedSource {
     void append(Chunk chunk) {
         log.append(chunk);
         recent.append(chunk);
-        recent.shrink(tuning.recentBytes, chunk.through());
+        recent.shrink(recentBytes, chunk.through());
         recent.dropThrough(chunk.through() - tuning.recentEpochs);
     }
 

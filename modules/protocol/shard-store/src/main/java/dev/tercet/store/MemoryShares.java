@@ -56,13 +56,13 @@ final class MemoryShares {
     /** Resizing empties a cache, so its size changes only in large steps. */
     void resizeCache(Replica replica) {
         long allFileBytes = 0;
-        long indexBytes = 0;
+        long heldBytes = 0;
         for (Replica other : replicas.get()) {
             allFileBytes += other.files.bytes();
-            indexBytes += other.shards.indexBytes();
+            heldBytes += other.shards.indexBytes() + other.log.memoryBytes();
         }
         long fileBytes = replica.files.bytes();
-        double allCacheBytes = (1 - tuning.deltaShare) * graphBytes() - indexBytes;
+        double allCacheBytes = (1 - tuning.deltaShare) * graphBytes() - heldBytes;
         long allowed = Math.max(
                 LoadedShards.LEAST_CACHE_BYTES, (long) (allCacheBytes * fileBytes / Math.max(1, allFileBytes)));
         long wanted = Math.max(LoadedShards.LEAST_CACHE_BYTES, Math.min(2 * fileBytes, allowed - allowed / 10));

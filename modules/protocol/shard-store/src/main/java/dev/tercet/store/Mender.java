@@ -70,16 +70,20 @@ final class Mender {
     void run() {
         while (true) {
             woken.await(this::hasWork);
+            String obstacle = "no replica within reach has a good copy yet";
             try {
                 mendLog();
                 mendFiles();
             } catch (TercetException e) {
                 LOG.warn("{}: a repair failed, and will be repeated: {}", replica.folder, e.getMessage());
+                obstacle = "its repair failed: " + e.getMessage();
             }
             if (hasWork()) {
+                replica.reportObstacle(obstacle);
                 scheduler.sleep(node.tuning.retryMillis);
             } else {
                 missingBytes.clear();
+                replica.forgetDamage();
             }
         }
     }

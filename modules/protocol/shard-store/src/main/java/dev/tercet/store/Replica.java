@@ -38,6 +38,9 @@ final class Replica {
     /** Every shard is loaded, and all stand at one epoch. */
     private boolean isWhole;
 
+    private String damage = "";
+    private String obstacle = "";
+
     /** Waits for the disk, and starts the tasks. */
     Replica(Stores node, PartShape shape, Scope scope, String folder, DiskPages pages) {
         Platform platform = node.platform;
@@ -123,7 +126,21 @@ final class Replica {
     }
 
     void reportDamage(String what) {
-        scrub.damaged(what);
+        damage = what;
+        scrub.damaged(what + obstacle);
+    }
+
+    /** Tells status why the damage that was reported, if any, has not been repaired yet. */
+    void reportObstacle(String why) {
+        if (!damage.isEmpty()) {
+            obstacle = "; " + why;
+            scrub.checkAgain(damage + obstacle);
+        }
+    }
+
+    void forgetDamage() {
+        damage = "";
+        obstacle = "";
     }
 
     /** Forgets what the memory has of a shard, so that it is loaded again from its current file. */

@@ -8,6 +8,9 @@ public final class StoreTuning extends DerivedSection {
     /** How much of a change log stays in memory, so that followers near the present never touch the disk. */
     public final long recentBytes = shrink(4L << 20, 2_000L);
 
+    /** It is at most one byte in this many of the node's memory, since a node holds a dozen logs or so. */
+    public final int recentDivisor = 128;
+
     /** The same limit in epochs, for a log that grows slowly. */
     public final long recentEpochs = shrink(200, 8);
 
