@@ -176,7 +176,8 @@ final class Blockers {
     private boolean runsAll(int site, List<Part> parts) {
         return parts.stream()
                 .allMatch(part -> peers.graphs(part).stream()
-                        .anyMatch(graph -> peers.siteOf(graph.node()) == site && graph.report().applied() >= archived));
+                        .anyMatch(graph -> peers.siteOf(graph.node()) == site
+                                && graph.report().applied() >= archived));
     }
 
     /** The nodes of a site that is out of reach are left out, since that site is named as a whole. */

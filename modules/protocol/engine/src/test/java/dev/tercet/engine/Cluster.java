@@ -1,6 +1,5 @@
 package dev.tercet.engine;
 
-import dev.tercet.platform.tuning.Tuning;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -22,6 +21,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

@@ -1,7 +1,5 @@
 package dev.tercet.engine;
 
-import java.util.stream.Collectors;
-import java.util.function.UnaryOperator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +11,8 @@ import dev.tercet.fakes.World;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.FolderCheck;
 import dev.tercet.platform.LabelledDisk;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,8 @@ class DisagreementTest {
     /** Another site's tallies have the right totals, but other subscribers' counts. */
     @Test
     void aWrongTallyGivesNoWrongAnswer() {
-        assertNoWrongAnswerUntilItIsReplaced(() -> forge(world.machine("d-1"), "tallies/3-", path -> path.replace("/3-", "/1-")));
+        assertNoWrongAnswerUntilItIsReplaced(
+                () -> forge(world.machine("d-1"), "tallies/3-", path -> path.replace("/3-", "/1-")));
     }
 
     private void assertNoWrongAnswerUntilItIsReplaced(Runnable forgery) {
@@ -89,7 +90,9 @@ class DisagreementTest {
         for (Machine machine : world.machines()) {
             if (causes.contains(machine.name())) {
                 machine.kill();
-                machine.disk().files().stream().filter(path -> path.matches("(graphs|tallies)/.*")).forEach(machine.disk()::delete);
+                machine.disk().files().stream()
+                        .filter(path -> path.matches("(graphs|tallies)/.*"))
+                        .forEach(machine.disk()::delete);
                 cluster.start(machine);
             }
         }
@@ -110,7 +113,9 @@ class DisagreementTest {
         victim.boot();
         Disk from = labelled(source);
         Disk to = labelled(victim);
-        to.paths().stream().filter(path -> path.startsWith(rename.apply(prefix))).forEach(to::delete);
+        to.paths().stream()
+                .filter(path -> path.startsWith(rename.apply(prefix)))
+                .forEach(to::delete);
         from.paths().stream()
                 .filter(path -> path.startsWith(prefix))
                 .forEach(path -> to.replace(rename.apply(path), from.readAll(path)));

@@ -1,15 +1,14 @@
 package dev.tercet.engine;
 
-import java.util.List;
-import dev.tercet.model.Part;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
+import dev.tercet.model.Part;
 import dev.tercet.model.Topology;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -60,7 +59,8 @@ class RemedyTest {
         replicas.forEach(Machine::losePower);
 
         for (Machine replica : replicas) {
-            assertThat(awaitRemedy(replica.name())).contains("`tercet node --config FILE --name " + replica.name() + " ");
+            assertThat(awaitRemedy(replica.name()))
+                    .contains("`tercet node --config FILE --name " + replica.name() + " ");
         }
 
         replicas.getFirst().wipe();

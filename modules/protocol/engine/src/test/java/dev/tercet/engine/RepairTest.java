@@ -1,9 +1,5 @@
 package dev.tercet.engine;
 
-import dev.tercet.model.Topology;
-import dev.tercet.platform.tuning.Draw;
-import dev.tercet.platform.tuning.Tuning;
-import dev.tercet.model.Settings;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Moment;
@@ -14,7 +10,12 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Part;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
 import dev.tercet.platform.Registry;
+import dev.tercet.platform.tuning.Draw;
+import dev.tercet.platform.tuning.Tuning;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -37,7 +38,7 @@ class RepairTest {
     private static final int SHADOW = 2;
     private static final Part PART = new Part(HOME, 0);
 
-    /** Site b lies in the middle, and so counts every triangle. Site c is nearest to it. */
+    /** Site b lies in the middle and is the busiest, and so counts every triangle. Site c is nearest to it. */
     private static final List<Topology.Link> LINKS = List.of(
             new Topology.Link(List.of("a", "b"), 60, 1_000),
             new Topology.Link(List.of("b", "c"), 20, 1_000),
@@ -246,6 +247,8 @@ class RepairTest {
     @Test
     void aNodeThatWasAwayKeepsItsReplicasWhileTheirSuccessorsLackACopy() {
         growCold(Kind.SHARD_FILE);
+        cluster.addNodes(SHADOW, 1);
+        cluster.awaitWhole();
         Machine away = shadow();
         away.losePower();
         cluster.await(_ -> !cluster.replicas(PART).contains(away), 300_000);
@@ -267,6 +270,8 @@ class RepairTest {
     @Test
     void aRegistryThatHasForgottenAMoveDoesNotMakeNodesDeleteTheirReplicas() {
         growCold(Kind.SHARD_FILE);
+        cluster.addNodes(SHADOW, 1);
+        cluster.awaitWhole();
         Registry.Document old = world.document(ClusterRecord.KEY);
         List<Machine> before = cluster.replicas(PART);
         cluster.remove(shadow());
@@ -295,9 +300,17 @@ class RepairTest {
 
     private void start(Kind kind) {
         boolean inFiles = kind == Kind.SHARD_FILE;
-        Settings settings = new Settings(null, null, null, inFiles ? 6 : null, Settings.Routing.CENTRAL).withParts(1, 1);
-        Topology topology = new Topology(Topologies.of(List.of(2, 2, 3), settings).sites(), LINKS, settings);
-        cluster = new Cluster(5, topology).with(inFiles ? CRAMPED : Tuning.SHIPPED).startAll();
+        Settings settings =
+                new Settings(null, null, null, inFiles ? 6 : null, Settings.Routing.CENTRAL).withParts(1, 1);
+        List<Topology.Site> sites = new ArrayList<>(Topologies.of(3, 2).sites());
+        sites.set(
+                HOME,
+                new Topology.Site(
+                        "b", "2", 100_000_000, 1_000_000, sites.get(HOME).nodes()));
+        Topology topology = new Topology(sites, LINKS, settings);
+        cluster = new Cluster(5, topology)
+                .with(inFiles ? CRAMPED : Tuning.SHIPPED)
+                .startAll();
         world = cluster.world;
         first = world.machine("b-1");
         second = world.machine("b-2");

@@ -1,7 +1,5 @@
 package dev.tercet.query;
 
-import dev.tercet.platform.Platform;
-import dev.tercet.platform.Scheduler;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
@@ -10,6 +8,8 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphCalls.Corners;
 import dev.tercet.reads.GraphClient;

@@ -51,7 +51,7 @@ final class MoveActs {
         announce(harm.slowFileSyncs(cluster.liveMachines(), cluster.pick(List.of(300L, 3_000L))));
         Machine added = changes.add(site);
         Machine old = changes.staying(site).getFirst();
-        if (cluster.oneIn(2)) {
+        if (old != added && cluster.oneIn(2)) {
             changes.remove(old);
         }
         cluster.orderChanges();

@@ -19,7 +19,7 @@ final class NodeChanges {
     /** A node joins, or leaves, or is replaced by a new one. */
     void orderAny() {
         int site = cluster.pick(cluster.liveSites());
-        if (cluster.oneIn(2)) {
+        if (cluster.oneIn(2) || staying(site).isEmpty()) {
             add(site);
         } else {
             remove(cluster.pick(staying(site)));
@@ -45,16 +45,21 @@ final class NodeChanges {
 
     /** Adds a node, unless the site can already do without one. */
     void ensureSpare(int site) {
-        if (1 + staying(site).size() <= LEAST_NODES) {
+        if (pinned() + staying(site).size() <= LEAST_NODES) {
             add(site);
         }
     }
 
-    /** Those that are not leaving, without the site's first node: the simulated registry cannot change its voters. */
+    /** Those that could be removed, and are not leaving yet. */
     List<Machine> staying(int site) {
         return cluster.machines(site).stream()
-                .skip(1)
+                .skip(pinned())
                 .filter(machine -> !cluster.isLeaving(machine))
                 .toList();
+    }
+
+    /** The simulated registry cannot change its voters, and a cluster of two sites keeps the first two nodes of each. */
+    private int pinned() {
+        return cluster.sites() == 2 ? 2 : 1;
     }
 }
