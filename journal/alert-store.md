@@ -21,7 +21,8 @@ after which the old files are deleted.
 
 The scanning node holds no lock. Whether a ring is new is decided inside the change, against the version that the change replaces, so two
 nodes that scan the same window raise one alert. The scans' position is saved after the alerts, so a successor repeats at most one window.
-`engine.AlertsTest` cuts the power of that node, pauses it, or cuts its site off, at ten different points of a scan.
+`engine.AlertsTest` cuts the power of that node, pauses it, or cuts its site off, at ten different points of a scan. It also edits at all nodes at once while a site
+loses its power, its files or its links. Both tests passed on seeds 1 to 20, and two of those are kept.
 
 A scan that began before an erasure could bring the number back. So an erasure stays on a list until the scans have passed its stamp, and the
 manifest then keeps only that stamp, before which no scan may raise anything.

@@ -26,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -169,6 +170,43 @@ class AlertsTest {
         assertThat(edits.stream().map(world::await)).containsOnlyOnce(true);
         ask("a-1", alerts -> alerts.edit(1, note("From a-1"), "a-1"));
         assertThat(ask("b-1", alerts -> alerts.get(1)).notes()).hasSize(engines.size());
+    }
+
+    /** One site at a time loses power, its files of alerts or its links, at a random moment of an edit anywhere. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void everyAcknowledgedNoteIsKeptOnceThroughRandomFaults(long seed) {
+        start(seed);
+        raise(0);
+        Random random = new Random(seed);
+        List<String> acknowledged = new ArrayList<>();
+        for (int round = 0; round < 12; round++) {
+            for (String node : engines.keySet()) {
+                String text = node + " in round " + round;
+                Alerts alerts = engines.get(node).alerts();
+                world.machine(node).start(() -> {
+                    alerts.edit(1, note(text), node);
+                    return acknowledged.add(text);
+                });
+            }
+            world.runFor(random.nextInt(2_000));
+            int site = random.nextInt(3);
+            int fault = random.nextInt(3);
+            if (fault == 0) {
+                world.cutSite(site);
+            } else {
+                world.machines(site).forEach(fault == 1 ? Machine::losePower : this::loseAlerts);
+            }
+            world.runFor(random.nextInt(8_000));
+            world.heal();
+            world.machines().stream().filter(machine -> !machine.isUp()).forEach(this::launch);
+            world.runFor(SCANNED_MILLIS);
+        }
+        assertThat(acknowledged).hasSizeGreaterThan(12);
+        assertThat(ask("b-2", alerts -> alerts.get(1)).notes())
+                .map(Alerts.Note::text)
+                .containsAll(acknowledged)
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -319,6 +357,12 @@ class AlertsTest {
         world = new World(seed, topology);
         world.machines().forEach(this::launch);
         world.runFor(8_000);
+    }
+
+    private void loseAlerts(Machine machine) {
+        Platform platform = machine.platform();
+        machine.run(() -> platform.scheduler().offload(() -> platform.disk().delete("alerts")));
+        machine.kill();
     }
 
     private void boot(Machine machine) {
