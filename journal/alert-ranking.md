@@ -40,7 +40,7 @@ We then let only a somewhat surprising edge start a group, and lowered the bar b
 | `City`, 100,000, 5.5 h (203) | 98.6% | 74.9% | 0/9 | 5/10 | 12/13 | 11/12 | 115/115 |
 | `City`, 20,000, 15 min (204) | **86.3%** | 71.9% | 0/17 | 2/11 | 3/14 | 7/8 | 103/109 |
 
-Precision depends on how often rings are planted. There were about 2 to 3 false alerts a minute, however many true ones. One triangle closed is too common to follow up, so rings of 3 need a watched member.
+Precision depends on how often rings are planted. There were about 2 to 3 false alerts a minute, however many true ones. One closed triangle is too common to follow up, so rings of 3 need a watched member.
 
 **On a real cluster**, five sites of one node took `tercet load --rate 100k --seconds 120 --records 24M`, which was not used for tuning either. Every 2 s a ring of 3 to 16 existing
 subscribers was sent in two batches, some with a fifth of their edges missing. Alerts had 36 of the 36 rings of 5 or more, 1 of 3 of four, and none of three. The six other alerts had the shape
@@ -52,11 +52,13 @@ of the workload's own rings, 13 to 16 newcomers. The webhook had them 7 to 17 s 
 |---|---|--:|--:|--:|
 | The one above, both at the same time | off | 4.31 | 981 ms | 13.3 |
 | | on | 4.56 | 983 ms | 14.7 |
+| The same, on the graph in files | off | 5.15 | 1,057 ms | 17.0 |
+| | on | 5.43 | 1,128 ms | 19.5 |
 | `benchmark --rate 300k --seconds 60 --records 2G`, twice each | off | 6.9, 6.3 | 1,106, 1,711 ms | 9.8, 10.0 |
 | | on | 6.6, 6.9 | 2,040, 1,153 ms | 9.9, 9.8 |
 
-The machine had a load average of 65 to 180 on 32 cores, so the second pair shows only noise. Its graph also has few triangles. A scan's size is bounded, and came to about 140 kB/s between
-sites in the first pair. These runs were on the graph in memory, and nothing was measured above 300,000 records/s.
+The machine had a load average of 65 to 180 on 32 cores, so the last pair shows only noise. Its graph also has few triangles. A scan's size is bounded, and came to about 140 kB/s between
+sites in the first pair and 250 kB/s in the second, which found the same rings. The other runs were on the graph in memory. Nothing was measured above 300,000 records/s.
 
 ## Wrong guesses
 
