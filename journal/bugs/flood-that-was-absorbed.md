@@ -23,7 +23,7 @@ The first three were not built.
 wait for `falling_behind` in particular, and only then start their clock. The flood's batches now have sequences, so the checker
 also proves that the refused ones were never counted, which it could not do for repeats.
 
-| One run each, beside other work | First refusal after | Refusals | T's greatest age |
+| One run each, beside other work | First refusal after | Refusals | Stalest answer |
 |---|--:|--:|--:|
 | 32 cores | 5.0 s | 8,951 | 6.3 s |
 | 6 cores (`taskset`) | 5.1 s | 10,107 | 10.9 s |
@@ -32,6 +32,9 @@ also proves that the refused ones were never counted, which it could not do for 
 
 In the last run 320 million records were acknowledged and 5.5 million counted. Two more runs with a node killed, on a busier machine, reached 12.3 and 17.3 s,
 which was [a bug in admission](moved-lane-taken-for-idle.md).
+
+An answer's staleness includes the time that it takes. In a later run without a kill, at a load average of 108, counts were at most 5.7 s old, but a listing of
+triangles took 5.6 s and arrived 10.4 s stale.
 
 **Other tests.** All that use real time were then read for the same mistake. `WarmUpTest` needed a record acknowledged within 15 s, and
 now tries longer warm-ups. `WanTest` needed a small transfer to end within 2 s, and now allows it 20 s. `LinkFaultTest` also expects refusals,

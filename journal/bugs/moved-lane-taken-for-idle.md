@@ -1,6 +1,6 @@
 # A lane that moved during an overload was taken for idle
 
-**Found by** `OverloadTest.aNodeMayDieInTheMiddleOfAnOverload`, with [its new flood](flood-that-was-absorbed.md). In three runs on 32 cores T grew
+**Found by** `OverloadTest.aNodeMayDieInTheMiddleOfAnOverload`, with [its new flood](flood-that-was-absorbed.md). In three runs on 32 cores the stalest answer was
 10.4, 12.3 and **17.3 s** old after the node's death, at load averages of up to 39, 103 and 203. The last of these failed.
 
 **Cause.** It was tempting to blame the busy machine. But the histories of the two other runs showed the same shape: in the second after the
@@ -12,7 +12,7 @@ batches for its other lane all the while.
 repeats cost next to nothing to count, and because a simulated node has one thread, which makes the allowance only 50,000.
 
 **Fix.** A node that is refusing batches grants no initial allowance. In virtual time, with 16 threads, T's greatest age fell from 22.5 s to 4.8 s.
-In three more runs of the real test the burst was gone, and T grew 7.7, 9.2 and 7.8 s old, at load averages of up to 72, 79 and 106. None was as busy as the run that failed.
+In three more runs of the real test the burst was gone, and the stalest answers were 7.7, 9.2 and 7.8 s old, at load averages of up to 72, 79 and 106. None was as busy as the run that failed.
 
 **What is left.** A node that has just started, or that has refused nothing in the last 5 s, does not know of the overload and still grants it.
 
