@@ -73,15 +73,18 @@ public final class Peers {
                 .toList();
     }
 
-    /** The first live node of this site, which gossips with the other sites. Nothing breaks if two claim the role. */
+    /**
+     * The first live node of this site that is not leaving. It gossips with the other sites. Nothing breaks if two claim
+     * the role.
+     */
     public String siteLeader() {
-        for (Topology.Node node :
-                state.record().topology().sites().get(state.site()).nodes()) {
-            if (isAlive(node.name())) {
+        ClusterRecord record = state.record();
+        for (Topology.Node node : record.topology().sites().get(state.site()).nodes()) {
+            if (isAlive(node.name()) && !record.isLeaving(node.name())) {
                 return node.name();
             }
         }
-        return state.self();
+        return liveNodes(state.site()).getFirst();
     }
 
     public boolean isSiteLeader() {

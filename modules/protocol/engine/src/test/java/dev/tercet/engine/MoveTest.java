@@ -134,7 +134,7 @@ class MoveTest {
         assertNothingIsLost();
     }
 
-    /** It is also its site's leader, and so one of the nodes that change the record. */
+    /** It is also its site's leader, through which its neighbours hear of every change. */
     @Test
     void theOthersLearnAtOnceThatAVoterHasLeft() {
         cluster.remove(world.machine("b-1"));
