@@ -21,7 +21,9 @@ final class SiteContact {
 
     /** The site's leader, or while that is silent, each of its nodes in turn. */
     String target(List<String> nodes) {
-        if (target == null || !nodes.contains(target) || scheduler.monotonicMillis() - targetSinceMillis > tuning.retargetMillis) {
+        if (target == null
+                || !nodes.contains(target)
+                || scheduler.monotonicMillis() - targetSinceMillis > tuning.retargetMillis) {
             target = nodes.get(target == null ? 0 : (nodes.indexOf(target) + 1) % nodes.size());
             targetSinceMillis = scheduler.monotonicMillis();
         }

@@ -94,7 +94,7 @@ class MoveTest {
     void theNodesOfASiteThatIsOutOfReachAreNotReplaced() {
         int version = cluster.record().version();
         world.cutSite(1);
-        world.runFor(2 * GIVE_UP_MILLIS);
+        world.runFor(GIVE_UP_MILLIS + 15_000);
         world.heal();
         cluster.awaitWhole();
         assertThat(cluster.record().version()).isEqualTo(version);
@@ -149,7 +149,7 @@ class MoveTest {
     void aVoterStaysUntilTheOthersAreAQuorumWithoutIt() {
         world.machine("c-1").losePower();
         cluster.remove(world.machine("b-1"));
-        world.runFor(2 * GIVE_UP_MILLIS);
+        world.runFor(GIVE_UP_MILLIS + 15_000);
         assertThat(cluster.status().moves()).anyMatch(move -> move.part().equals(Status.Move.LANES));
 
         cluster.start(world.machine("c-1"));

@@ -32,7 +32,9 @@ final class StatusCommand implements Callable<Integer> {
             description = "Exit with 1 unless T is fresh, redundancy is whole and nothing is left to move.")
     private boolean check;
 
-    @Option(names = "--wait", description = "Like --check, but wait for it: 10 minutes, or --timeout.")
+    @Option(
+            names = "--wait",
+            description = "Like --check, but wait for it: 10 minutes since a move last made progress, or --timeout.")
     private boolean wait;
 
     @Mixin
@@ -48,7 +50,11 @@ final class StatusCommand implements Callable<Integer> {
         Status status = client.status();
         while (wait && !isHealthy(status) && Instant.now().isBefore(deadline)) {
             Thread.sleep(POLL_MS);
+            Status before = status;
             status = client.status();
+            if (target.timeout(WAIT).equals(WAIT) && bytesLeft(status.moves()) < bytesLeft(before.moves())) {
+                deadline = Instant.now().plus(WAIT);
+            }
         }
         Status last = status;
         output.print(
@@ -113,15 +119,18 @@ final class StatusCommand implements Callable<Integer> {
                         .collect(Collectors.joining(", ", "The nodes' versions differ: ", "."));
     }
 
+    private static long bytesLeft(List<Status.Move> moves) {
+        return moves.stream().mapToLong(Status.Move::bytesLeft).sum();
+    }
+
     private static String progress(List<Status.Move> moves) {
-        long bytesLeft = moves.stream().mapToLong(Status.Move::bytesLeft).sum();
         String time = moves.stream()
                 .map(Status.Move::secondsLeft)
                 .filter(Objects::nonNull)
                 .max(Long::compare)
                 .map(seconds -> ", in about " + Words.span(1_000 * seconds))
                 .orElse("");
-        return "Moves left: " + moves.size() + ", with " + Words.bytes(bytesLeft) + " to copy" + time + ".";
+        return "Moves left: " + moves.size() + ", with " + Words.bytes(bytesLeft(moves)) + " to copy" + time + ".";
     }
 
     /** Those that are waiting for their turn are listed only with --all. */
