@@ -7,6 +7,7 @@ package dev.tercet.graph;
  * <pre>
  * {@link Wire} = version (1) | shard (2) | position of the half-epoch (8) | cause (1) | classes (8)
  *        | checksum before (8) | number of entries (4) | list of their keys | list of their neighbours
+ *        | only for {@link Ages}: each entry's old age (1) and new age (1)
  * </pre>
  */
 public final class Changes {
@@ -14,8 +15,9 @@ public final class Changes {
     enum Cause {
         EDGES,
         MOVE_OUT,
-        MOVE_IN
-    }
+MOVE_IN,
+AGES
+}
 
     private final int shard;
     private final HalfEpoch half;
@@ -23,9 +25,18 @@ public final class Changes {
     private final long classes;
     private final long checksumBefore;
     private final Entries entries;
-    private final long sum;
+    
+/** The old and the new age of each entry, if only those change. */
+private final byte[] ages;
+
+private final long sum;
 
     Changes(int shard, HalfEpoch half, Cause cause, long classes, long checksumBefore, Entries entries) {
+        this(shard, half, cause, classes, checksumBefore, entries, new byte[0]);
+    }
+
+    Changes(int shard, HalfEpoch half, Cause cause, long classes, long checksumBefore, Entries entries, byte[] ages) {
+        this.ages = ages;
         this.shard = shard;
         this.half = half;
         this.cause = cause;
@@ -34,7 +45,10 @@ public final class Changes {
         this.entries = entries;
         long hashes = 0;
         for (int i = 0; i < entries.size(); i++) {
-            hashes += Digest.hash(entries.key(i), entries.neighbour(i));
+            long key = entries.key(i);
+            long neighbour = entries.neighbour(i);
+            hashes += cause != Cause.AGES ? Digest.hash(key, neighbour)
+                : Digest.hashOfAge(key, neighbour, ages[2 * i + 1] & Ages.MASK) - Digest.hashOfAge(key, neighbour, ages[2 * i] & Ages.MASK);
         }
         sum = hashes;
     }
@@ -54,16 +68,16 @@ public final class Changes {
 
     /** The neighbours that the subscriber gained or lost in this shard, ascending. */
     public long[] flipped(Sharding sharding, long subscriber) {
-        return entries.row(sharding.key(subscriber));
+        return entries().row(sharding.key(subscriber));
     }
 
-    /** Whether the entries only move between shards, and no edge arrives or departs. */
+    /** Whether no edge arrives or departs, since entries only move between shards, or get other ages. */
     public boolean isMove() {
         return cause != Cause.EDGES;
     }
 
     public byte[] encode() {
-        return new Wire.Writer(64 + 14 * size())
+        Wire.Writer out = new Wire.Writer(64 + 14 * size() + ages.length)
                 .field(Wire.VERSION, 1)
                 .field(shard, Short.BYTES)
                 .field(half.position(), Long.BYTES)
@@ -72,8 +86,11 @@ public final class Changes {
                 .field(checksumBefore, Long.BYTES)
                 .field(size(), Integer.BYTES)
                 .list(entries.keys.values, 0, size())
-                .list(entries.neighbours.values, 0, size())
-                .seal();
+                .list(entries.neighbours.values, 0, size());
+for (byte age : ages) {
+out.field(age & Ages.MASK, 1);
+}
+return out.seal();
     }
 
     public static Changes decode(byte[] bytes) {
@@ -88,16 +105,20 @@ public final class Changes {
         Entries entries = new Entries();
         in.list(size, entries.keys);
         in.list(size, entries.neighbours);
+        byte[] ages = new byte[cause == Cause.AGES.ordinal() ? 2 * entries.size() : 0];
+        for (int i = 0; i < ages.length; i++) {
+            ages[i] = (byte) in.field(1);
+        }
         Corrupt.unless(in.remaining() == 0 && entries.isWellFormed(), "changes are out of order, or too long");
-        return new Changes(shard, half, Cause.values()[cause], classes, checksumBefore, entries);
-    }
+        return new Changes(shard, half, Cause.values()[cause], classes, checksumBefore, entries, ages);
+}
 
     /** 1 if the shard gains the entries, and -1 if it loses them. */
     int sign() {
         return switch (cause) {
             case EDGES -> half.sign();
             case MOVE_OUT -> -1;
-            case MOVE_IN -> 1;
+            case MOVE_IN, AGES -> 1;
         };
     }
 
@@ -118,7 +139,21 @@ public final class Changes {
         return sum;
     }
 
+    /** Those that come or go. */
     Entries entries() {
-        return entries;
+        return isOfAges() ? new Entries() : entries;
+    }
+
+    boolean isOfAges() {
+        return cause == Cause.AGES;
+    }
+
+    /** As a delta of {@link Ages} keeps them. */
+    Entries ageCells() {
+        Entries cells = new Entries(size());
+        for (int i = 0; i < size(); i++) {
+            cells.add(entries.key(i), entries.neighbour(i) << Ages.BITS | (ages[2 * i] ^ ages[2 * i + 1]) & Ages.MASK);
+        }
+        return cells;
     }
 }

@@ -89,6 +89,13 @@ final class Delta implements AutoCloseable {
         probe.search(cell(slot, body), tailSize(slot), from, to);
     }
 
+    /** In a delta of {@link Ages}: applies the row's differences to the ages of a range of ascending neighbours. */
+    void adjustAges(long slot, long[] neighbours, int from, int to, byte[] ages) {
+        int body = size(slot) - tailSize(slot);
+        adjustAges(cell(slot, 0), body, neighbours, from, to, ages);
+        adjustAges(cell(slot, body), tailSize(slot), neighbours, from, to, ages);
+    }
+
     /** Records that these sorted entries all arrived (sign 1) or all departed (sign -1). */
     void flip(Entries entries, int sign) {
         Prefetch prefetch = new Prefetch();
@@ -158,6 +165,21 @@ final class Delta implements AutoCloseable {
         slotCount = rowWords = usedWords = 1;
         rowCount = 0;
         Arrays.fill(vacated, 0);
+    }
+
+    private static void adjustAges(long cells, int count, long[] neighbours, int from, int to, byte[] ages) {
+        for (int i = from, low = 0; i < to && low < count; i++) {
+            // It gallops, since the neighbours may be a few or the whole row.
+            for (long step = 1; step > 0; ) {
+                boolean isBefore = low + step <= count
+                        && Raw.get(cells + Long.BYTES * (low + step - 1)) >>> Ages.BITS < neighbours[i];
+                low += isBefore ? (int) step : 0;
+                step = isBefore ? 2 * step : step / 2;
+            }
+            for (long cell; low < count && (cell = Raw.get(cells + (long) Long.BYTES * low)) >>> Ages.BITS == neighbours[i]; low++) {
+                ages[i] ^= (byte) cell;
+            }
+        }
     }
 
     private void flip(long slot, long key, long[] neighbours, int from, int to) {

@@ -13,4 +13,9 @@ public record Digest(long entries, long checksum) {
     static long hash(long key, long neighbour) {
         return Numbers.hash(neighbour, Numbers.hash(key, SALT));
     }
+
+    /** What an entry's age adds on top. */
+    static long hashOfAge(long key, long neighbour, int age) {
+        return age == Ages.NONE ? 0 : hash(key, neighbour | (long) age << Sharding.KEY_BITS);
+    }
 }

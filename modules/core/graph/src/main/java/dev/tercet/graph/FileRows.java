@@ -147,6 +147,46 @@ final class FileRows {
         }
     }
 
+    /** Sets the ages of those in a range of ascending neighbours that the file has. */
+    void readAges(long key, int before, LongList neighbours, int from, int to, Probe scratch, byte[] ages) {
+        for (int first = from, end; first < to; first = end) {
+            int page = fences.pageOf(key, before, neighbours.values[first]);
+            end = endOfPage(page, key, neighbours.values, first, to);
+            MemorySegment bytes = page < 0 ? null : cache.page(table, page);
+            int row = bytes == null ? -1 : Page.find(bytes, key);
+            if (bytes != null && row >= 0) {
+                readAgesInPage(bytes, row, neighbours.values, first, end, scratch, ages);
+            }
+        }
+    }
+
+    /** Runs that end before the first of the neighbours are skipped, since ages are counted from the row's end. */
+    private static void readAgesInPage(MemorySegment page, int row, long[] neighbours, int from, int to, Probe scratch, byte[] ages) {
+        int agesAt = Page.agesAt(page, row);
+        int agesEnd = Page.agesAt(page, row + 1);
+        if (agesAt == agesEnd) {
+            return;
+        }
+        RunReader runs = scratch.runs;
+        LongList unpacked = scratch.unpacked;
+        Page.loadRuns(page, row, runs);
+        unpacked.size = 0;
+        int later = 0;
+        for (long start = 0; runs.next(); start = runs.limit()) {
+            if (start > neighbours[to - 1]) {
+                later += runs.count();
+            } else if (runs.limit() > neighbours[from]) {
+                runs.unpack(unpacked);
+            }
+        }
+        for (int i = from, place = 0; i < to; i++) {
+            place = LongList.lowerBound(unpacked.values, place, unpacked.size, neighbours[i]);
+            if (place < unpacked.size && unpacked.values[place] == neighbours[i]) {
+                ages[i] = (byte) Page.age(page, agesAt, agesEnd, later + unpacked.size - place);
+            }
+        }
+    }
+
     private static void flipInRuns(Probe probe, int from, int to) {
         RunReader runs = probe.runs;
         long[] numbers = probe.numbers.values;

@@ -78,9 +78,8 @@ final class Hubs {
     void noteDepartures(Entries departing) {
         for (long hub : hubs) {
             long key = sharding.key(hub);
-            int leaving = group.owns(key) ? departing.row(key).length : 0;
-            if (leaving > 0) {
-                long left = rows.take(group.shardOf(key), key).degree(0) - leaving;
+            if (group.owns(key)) {
+long left = rows.take(group.shardOf(key), key).degree(0) - departing.row(key).length;
                 if (left * group.grouping.groups() * SHRUNK_TO_ONE_IN <= group.grouping.hubRow()) {
                     noted.add(hub);
                 }

@@ -12,13 +12,14 @@ import java.util.zip.CRC32C;
  *
  * <pre>
  * 0     4       6            8                  8 + 8 * rows
- * | CRC | rows  | run bytes  | directory        | runs, row after row | zeros |
+ * | CRC | rows  | run bytes  | directory        | runs, row after row | ends of ages | ages | zeros |
  *
  * directory word = key (bits 0-49) | where the row's runs start, counted from the first run (bits 50-63)
  * </pre>
  *
- * Keys ascend. The last row may go on in the next page. The header says where the runs end, so that retention can put
- * a column of ages behind them, one for each entry in order, without moving anything else.
+ * Keys ascend. The last row may go on in the next page. Behind the runs, two bytes for each row say where its {@link Ages}
+ * end. They belong to the row's last entries in the page, one byte each. A page without ages has only zeros there, as
+ * far as it has room.
  */
 final class Page {
     static final int BYTES = 4096;
@@ -53,12 +54,13 @@ final class Page {
         return page.byteSize() == BYTES && page.get(INT, 0) == (crc(body(page)) ^ salt);
     }
 
-    static ByteBuffer of(LongList directory, RunWriter runs) {
+    static ByteBuffer of(LongList directory, RunWriter runs, AgeColumn ages) {
         ByteBuffer page = blank().putChar((char) directory.size).putChar((char) runs.size);
         for (int row = 0; row < directory.size; row++) {
             page.putLong(directory.values[row]);
         }
-        return page.put(runs.bytes, 0, runs.size);
+        ages.writeTo(page.put(runs.bytes, 0, runs.size));
+return page;
     }
 
     static long directoryWord(long key, int runsStart) {
@@ -98,6 +100,23 @@ final class Page {
         int rows = rows(page);
         int start = row < rows ? (int) (directoryWord(page, row) >>> Sharding.KEY_BITS) : page.get(CHAR, RUN_BYTES_AT);
         return DIRECTORY_AT + Long.BYTES * rows + start;
+    }
+
+    /** Where a row's ages start. Given the number of rows, it says where the last one's end. */
+    static int agesAt(MemorySegment page, int row) {
+        int ends = runsAt(page, rows(page));
+        int first = ends + Character.BYTES * rows(page);
+        if (first >= BYTES) {
+            return BYTES;
+        }
+        int at = first + (row == 0 ? 0 : page.get(CHAR, ends + Character.BYTES * (row - 1L)));
+        Corrupt.unless(at <= BYTES, "a row's ages lie outside its page");
+        return at;
+    }
+
+    /** @param fromEnd 1 for the row's last entry in the page */
+    static int age(MemorySegment page, int agesAt, int agesEnd, int fromEnd) {
+        return fromEnd > agesEnd - agesAt ? Ages.NONE : page.get(ValueLayout.JAVA_BYTE, agesEnd - fromEnd) & Ages.MASK;
     }
 
     private static long directoryWord(MemorySegment page, int row) {

@@ -111,32 +111,14 @@ public final class Pass {
             group.lastCredited = credits.size();
         }
         hubs.finish();
-        List<Changes> log = new ArrayList<>();
-        Map<Shard, Changes> latest = new IdentityHashMap<>();
-        describe(changing, Changes.Cause.EDGES, log, latest);
-        describe(hubs.lost, Changes.Cause.MOVE_OUT, log, latest);
-        describe(hubs.gained, Changes.Cause.MOVE_IN, log, latest);
-        return new Outcome(credits, log);
+        ChangeList log = new ChangeList(group, half).add(Changes.Cause.EDGES, changing).add(Changes.Cause.MOVE_OUT, hubs.lost).add(Changes.Cause.MOVE_IN, hubs.gained);
+return new Outcome(credits, log.toList());
     }
 
     private List<Message> offer() {
         changing = deduplicator.run();
         hubs.announceTurns(outbox);
         return send(Due.OFFERS);
-    }
-
-    /** Adds a record for each range of keys that has entries. A shard may get several, since it has slices too. */
-    private void describe(Entries entries, Changes.Cause cause, List<Changes> log, Map<Shard, Changes> latest) {
-        for (int from = 0, to; from < entries.size(); from = to) {
-            long key = entries.key(from);
-            to = entries.rowStart(from, group.sharding.firstKey(group.sharding.shardOfKey(key) + 1));
-            Shard shard = group.shardOf(key);
-            Changes previous = latest.get(shard);
-            long checksum = previous == null ? shard.digest().checksum() : previous.checksumAfter();
-            FileIdentity identity = shard.file().identity();
-            log.add(new Changes(identity.shard(), half, cause, identity.classes(), checksum, entries.copy(from, to)));
-            latest.put(shard, log.getLast());
-        }
     }
 
     private Due start(boolean allowed) {

@@ -19,7 +19,8 @@ public final class Rewrite {
     private final ShardFile source;
     private final PageReader reader;
     private final @Nullable Delta delta;
-    private final Digest expected;
+    private final AgeCursor ages;
+private final Digest expected;
     private final Filter filter;
     private final ShardWriter writer;
     private final LongList deltaRow = new LongList();
@@ -37,20 +38,20 @@ public final class Rewrite {
     private Rewrite(
             ShardFile source,
             PageReader reader,
-            @Nullable Delta delta,
-            Digest expected,
+            @Nullable Delta delta, Delta ages, Digest expected,
             Filter filter,
             ShardWriter writer) {
         this.source = source;
         this.reader = reader;
         this.delta = delta;
+this.ages = new AgeCursor(ages);
         this.expected = expected;
         this.filter = filter;
         this.writer = writer;
     }
 
-    static Rewrite merging(ShardFile source, PageReader reader, Delta delta, Digest expected, ShardWriter writer) {
-        return new Rewrite(source, reader, delta, expected, (_, _) -> true, writer);
+    static Rewrite merging(ShardFile source, PageReader reader, Delta delta, Delta ages, Digest expected, ShardWriter writer) {
+        return new Rewrite(source, reader, delta, ages, expected, (_, _) -> true, writer);
     }
 
     /** Copies some of a file's classes, for a site that takes over only those. */
@@ -62,7 +63,7 @@ public final class Rewrite {
         FileIdentity identity = new FileIdentity(old.sharding(), old.shard(), classes, old.epoch());
         Filter filter = (key, neighbour) -> old.sharding().number(key) > Numbers.MAX
                 || identity.holds(homes.edgeClass(old.sharding().number(key), neighbour));
-        return new Rewrite(source, reader, null, source.digest(), filter, new ShardWriter(identity, sink));
+        return new Rewrite(source, reader, null, new Delta(), source.digest(), filter, new ShardWriter(identity, sink));
     }
 
     /** Does the next piece of work. Returns false once the new file is complete, and must then not be called again. */
@@ -87,7 +88,7 @@ public final class Rewrite {
         return false;
     }
 
-    private void merge(long key, long neighbour) {
+    private void merge(long key, long neighbour, int age) {
         while (deltaKey < key || deltaKey == key && deltaRow.values[nextInDeltaRow] < neighbour) {
             emitFromDelta();
         }
@@ -95,12 +96,12 @@ public final class Rewrite {
         if (removed) {
             skipInDelta();
         } else {
-            emit(key, neighbour);
+            emit(key, neighbour, age);
         }
     }
 
     private void emitFromDelta() {
-        emit(deltaKey, deltaRow.values[nextInDeltaRow]);
+        emit(deltaKey, deltaRow.values[nextInDeltaRow], Ages.NONE);
         skipInDelta();
     }
 
@@ -122,11 +123,12 @@ public final class Rewrite {
         }
     }
 
-    private void emit(long key, long neighbour) {
+    private void emit(long key, long neighbour, int storedAge) {
+int age = storedAge ^ ages.differenceAt(key, neighbour);
         entries++;
-        checksum += Digest.hash(key, neighbour);
+        checksum += Digest.hash(key, neighbour) + Digest.hashOfAge(key, neighbour, age);
         if (filter.keeps(key, neighbour)) {
-            writer.add(key, neighbour);
+            writer.add(key, neighbour, age);
         }
     }
 }

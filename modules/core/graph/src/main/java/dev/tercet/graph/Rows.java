@@ -100,6 +100,25 @@ final class Rows {
         probe.finishSearches();
     }
 
+    /** Sets the {@link Ages} of the entries that were taken, in an array that has a zero for each of all the entries. */
+    void readAges(Entries entries, byte[] ages) {
+        for (int row = 0; row < size; row++) {
+            shards[row].stored().want(keys[row], pagesBefore[row], entries.neighbours, from(row), to(row));
+            prefetch.add(shards[row].activeAges().firstSlot(keys[row]));
+        }
+        prefetchPages();
+        for (int row = 0; row < size; row++) {
+            Delta active = shards[row].activeAges();
+            active.prefetchRow(active.find(keys[row]), prefetch);
+        }
+        prefetch.run();
+        for (int row = 0; row < size; row++) {
+            Shard shard = shards[row];
+            shard.stored().readAges(keys[row], pagesBefore[row], entries.neighbours, from(row), to(row), probe, ages);
+            shard.adjustAges(keys[row], entries.neighbours.values, from(row), to(row), ages);
+        }
+    }
+
     /** Marks those of the probe's numbers that are in one row. It reads only the pages that could have them. */
     void markPresent(int row) {
         probe.clearMarks();

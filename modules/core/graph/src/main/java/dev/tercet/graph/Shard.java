@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class Shard implements AutoCloseable {
-    private record Frozen(Delta delta, FileIdentity identity, Digest digest) {}
+    private record Frozen(Delta delta, Delta ages, FileIdentity identity, Digest digest) {}
 
     private static final Delta NO_DELTA = new Delta();
 
@@ -19,6 +19,7 @@ public final class Shard implements AutoCloseable {
     private FileRows stored;
     private @Nullable Frozen frozen;
     private Delta active;
+private Delta activeAges = new Delta();
     private Digest digest;
 
     public Shard(ShardFile file, PageCache cache) {
@@ -39,7 +40,7 @@ public final class Shard implements AutoCloseable {
 
     /** The native memory of the deltas, which a rewrite gives back. */
     public long deltaBytes() {
-        return active.bytes() + (frozen == null ? 0 : frozen.delta.bytes());
+        return active.bytes() + activeAges.bytes() + (frozen == null ? 0 : frozen.delta.bytes() + frozen.ages.bytes());
     }
 
     /** The heap memory that finds pages: 24 bytes for each. */
@@ -80,8 +81,9 @@ public final class Shard implements AutoCloseable {
             throw new IllegalStateException("the shard is frozen already");
         }
         FileIdentity old = file().identity();
-        frozen = new Frozen(active, new FileIdentity(old.sharding(), old.shard(), old.classes(), epoch), digest);
+        frozen = new Frozen(active, activeAges, new FileIdentity(old.sharding(), old.shard(), old.classes(), epoch), digest);
         active = new Delta();
+activeAges = new Delta();
     }
 
     /**
@@ -90,7 +92,7 @@ public final class Shard implements AutoCloseable {
      */
     public Rewrite rewrite(PageReader reader, PageSink sink) {
         Frozen source = requireFrozen();
-        return Rewrite.merging(file(), reader, source.delta, source.digest, new ShardWriter(source.identity, sink));
+        return Rewrite.merging(file(), reader, source.delta, source.ages, source.digest, new ShardWriter(source.identity, sink));
     }
 
     /** Replaces the file and the frozen delta by the rewritten file, which may also come from a replica. */
@@ -104,6 +106,7 @@ public final class Shard implements AutoCloseable {
         stored = new FileRows(rewritten, cache);
         frozen = null;
         source.delta.close();
+source.ages.close();
     }
 
     /** Reads through another cache from now on, so that the old one can be closed. */
@@ -117,8 +120,10 @@ public final class Shard implements AutoCloseable {
     public void close() {
         stored.forget();
         active.close();
+activeAges.close();
         if (frozen != null) {
             frozen.delta.close();
+frozen.ages.close();
         }
     }
 
@@ -128,6 +133,18 @@ public final class Shard implements AutoCloseable {
 
     Delta active() {
         return active;
+    }
+
+    Delta activeAges() {
+        return activeAges;
+    }
+
+    /** Brings the ages that the file has for a range of a row's ascending neighbours up to date. */
+    void adjustAges(long key, long[] neighbours, int from, int to, byte[] ages) {
+        if (frozen != null) {
+            frozen.ages.adjustAges(frozen.ages.find(key), neighbours, from, to, ages);
+        }
+        activeAges.adjustAges(activeAges.find(key), neighbours, from, to, ages);
     }
 
     /** Empty unless a rewrite is due. */
@@ -148,6 +165,9 @@ public final class Shard implements AutoCloseable {
     private void flip(Changes changes, int sign) {
         Entries entries = changes.entries();
         active.flip(entries, sign);
+        if (changes.isOfAges()) {
+            activeAges.flip(changes.ageCells(), sign);
+        }
         digest = new Digest(digest.entries() + (long) sign * entries.size(), digest.checksum() + sign * changes.sum());
     }
 

@@ -19,7 +19,7 @@ public final class ShardFile {
     static final int BATCH_PAGES = 64;
 
     interface EntryVisitor {
-        void visit(long key, long neighbour);
+        void visit(long key, long neighbour, int age);
     }
 
     private interface PageVisitor {
@@ -114,8 +114,10 @@ public final class ShardFile {
                     runs.unpack(neighbours);
                 }
                 long key = Page.key(bytes, row);
+int agesAt = Page.agesAt(bytes, row);
+int agesEnd = Page.agesAt(bytes, row + 1);
                 for (int i = 0; i < neighbours.size; i++) {
-                    visitor.visit(key, neighbours.values[i]);
+                    visitor.visit(key, neighbours.values[i], Page.age(bytes, agesAt, agesEnd, neighbours.size - i));
                 }
             }
         });

@@ -55,6 +55,11 @@ public final class ShardGroup {
         return members[sharding.shardOfKey(key)];
     }
 
+    /** The row of a subscriber or of a number that keeps books, as far as this group has it. */
+    long[] row(long number) {
+        return shardOf(sharding.key(number)).neighbours(number);
+    }
+
     boolean owns(long key) {
         return grouping.groupOfKey(key) == index;
     }

@@ -8,7 +8,9 @@ public final class ShardWriter {
     private final FileIdentity identity;
     private final PageSink sink;
     private final long[] run = new long[RunWriter.MAX_NUMBERS];
-    private final LongList directory = new LongList();
+    private final byte[] runAges = new byte[RunWriter.MAX_NUMBERS];
+private final AgeColumn ages = new AgeColumn();
+private final LongList directory = new LongList();
     private final RunWriter runs = new RunWriter();
     private final LongList fences = new LongList();
     private int runSize;
@@ -26,6 +28,10 @@ public final class ShardWriter {
 
     /** Entries must come in ascending order of key, and then of neighbour. */
     public void add(long nextKey, long neighbour) {
+add(nextKey, neighbour, Ages.NONE);
+}
+
+void add(long nextKey, long neighbour, int age) {
         boolean sameRow = runSize > 0 && nextKey == key;
         boolean fits = sameRow ? neighbour > run[runSize - 1] : nextKey > key && nextKey <= Sharding.KEY_MASK;
         if (!fits || !Numbers.isValid(neighbour)) {
@@ -35,9 +41,10 @@ public final class ShardWriter {
             flushRun();
         }
         key = nextKey;
-        run[runSize++] = neighbour;
+        runAges[runSize] = (byte) age;
+run[runSize++] = neighbour;
         entries++;
-        checksum += Digest.hash(key, neighbour);
+        checksum += Digest.hash(key, neighbour) + Digest.hashOfAge(key, neighbour, age);
     }
 
     /** Writes the fences and the trailer. */
@@ -63,7 +70,7 @@ public final class ShardWriter {
             boolean listed = directory.size > 0 && (directory.values[directory.size - 1] & Sharding.KEY_MASK) == key;
             int room = Page.BYTES - Page.DIRECTORY_AT - Long.BYTES * (directory.size + (listed ? 0 : 1)) - runs.size;
             int to = runSize;
-            while (to > from && RunWriter.bytesOf(run, from, to) > room) {
+            while (to > from && RunWriter.bytesOf(run, from, to) + ages.bytesWith(runAges, from, to, !listed) > room) {
                 to--;
             }
             if (to > from) {
@@ -88,14 +95,16 @@ public final class ShardWriter {
             leadingEntries += to - from;
         }
         runs.writeRun(run, from, to);
+ages.add(runAges, from, to, !listed);
     }
 
     private void flushPage() {
         fences.add(directory.values[0] & Sharding.KEY_MASK);
         fences.add(Fences.tail(leadingNeighbour, leadingEntries));
-        append(Page.of(directory, runs));
+        append(Page.of(directory, runs, ages));
         directory.size = 0;
         runs.clear();
+ages.clear();
         leadingEntries = 0;
     }
 

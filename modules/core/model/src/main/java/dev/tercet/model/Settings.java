@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param delayWeight what 100 ms of round trip adds to the price of a byte, for the planner
  * @param locality what the first plan expects: from 1, a carrier's mostly local traffic, to 0, none at all
  * @param parts of each duty. In a file, 0 leaves it to {@link Topology#parts}; the cluster's record has the result.
+ * @param retentionS how long an edge stays after its last record, or 0 for ever. It only founds a cluster.
+ * @param erasureS how soon after an erasure the number must have left the disks
  */
 public record Settings(
         Integer epochMs,
@@ -23,8 +25,12 @@ public record Settings(
         Double delayWeight,
         Double locality,
         Integer parts,
-        Integer shardsPerPart) {
+        Integer shardsPerPart, Long retentionS, Long erasureS) {
     public static final int MAX_PARTS = 64;
+
+/** Short enough not to delay answers with a lump of departures. Part of the rule by which edges leave. */
+private static final int STEP_MILLIS = 500;
+
     public static final Settings DEFAULT = new Settings(null, null, null, null, null);
 
     /** Broadcast and central routing are baselines, which show how much traffic the plan saves. */
@@ -46,7 +52,7 @@ public record Settings(
             @Nullable Double delayWeight,
             @Nullable Double locality,
             @Nullable Integer parts,
-            @Nullable Integer shardsPerPart) {
+            @Nullable Integer shardsPerPart, @Nullable Long retentionS, @Nullable Long erasureS) {
         this.epochMs = Objects.requireNonNullElse(epochMs, 100);
         this.lanesPerSite = Objects.requireNonNullElse(lanesPerSite, 2);
         this.backlogMb = Objects.requireNonNullElse(backlogMb, 4096L);
@@ -56,6 +62,8 @@ public record Settings(
         this.locality = Objects.requireNonNullElse(locality, 1.0);
         this.parts = Objects.requireNonNullElse(parts, 0);
         this.shardsPerPart = Objects.requireNonNullElse(shardsPerPart, 16);
+this.retentionS = Objects.requireNonNullElse(retentionS, 0L);
+this.erasureS = Objects.requireNonNullElse(erasureS, 86_400L);
     }
 
     public Settings(
@@ -64,7 +72,7 @@ public record Settings(
             @Nullable Long backlogMb,
             @Nullable Integer historyS,
             @Nullable Routing routing) {
-        this(epochMs, lanesPerSite, backlogMb, historyS, routing, null, null, null, null);
+        this(epochMs, lanesPerSite, backlogMb, historyS, routing, null, null, null, null, null, null);
     }
 
     public Settings withEpochs(int otherEpochMs, int otherLanesPerSite) {
@@ -77,7 +85,7 @@ public record Settings(
                 delayWeight,
                 locality,
                 parts,
-                shardsPerPart);
+                shardsPerPart, retentionS, erasureS);
     }
 
     public Settings withParts(int otherParts, int otherShardsPerPart) {
@@ -90,17 +98,26 @@ public record Settings(
                 delayWeight,
                 locality,
                 otherParts,
-                otherShardsPerPart);
+                otherShardsPerPart, retentionS, erasureS);
     }
 
     public Settings withLocality(double other) {
         return new Settings(
-                epochMs, lanesPerSite, backlogMb, historyS, routing, delayWeight, other, parts, shardsPerPart);
+                epochMs, lanesPerSite, backlogMb, historyS, routing, delayWeight, other, parts, shardsPerPart, retentionS, erasureS);
     }
 
     public Settings withRouting(Routing other) {
         return new Settings(
-                epochMs, lanesPerSite, backlogMb, historyS, other, delayWeight, locality, parts, shardsPerPart);
+                epochMs, lanesPerSite, backlogMb, historyS, other, delayWeight, locality, parts, shardsPerPart, retentionS, erasureS);
+    }
+
+    public Settings withForgetting(long otherRetentionS, long otherErasureS) {
+        return new Settings(epochMs, lanesPerSite, backlogMb, historyS, routing, delayWeight, locality, parts, shardsPerPart, otherRetentionS, otherErasureS);
+    }
+
+    /** The least time from one step of departures to the next. */
+    public long stepEpochs() {
+        return Math.max(1, STEP_MILLIS / epochMs);
     }
 
     /** An epoch's stamp is the moment it ends, so a sealed epoch never lies in the future. */

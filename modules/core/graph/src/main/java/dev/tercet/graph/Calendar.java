@@ -1,0 +1,125 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.RetentionPolicy;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Sweep;
+import java.math.BigInteger;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which of the {@link Ages} a record gives its edge, and when an edge of a given age is due to leave. An age names
+ * the era in which the edge was last seen, and the visit of that era's {@link Sweep} that would have removed it.
+ *
+ * <pre>
+ * age = 1 + the era's slot * 36 + the visit's number modulo 36
+ * </pre>
+ */
+public final class Calendar {
+    /** A window has a little over 30 periods. */
+    private static final int VISITS = 36;
+
+    private record Era(Sweep sweep, int slot, long through) {}
+
+    private final RetentionPolicy policy;
+    private final Grouping grouping;
+    private final long stepEpochs;
+    private final @Nullable Era[] bySlot = new Era[RetentionPolicy.SLOTS + 1];
+    private final @Nullable Era present;
+
+    /** Edges that were there when retention was turned on count as last seen in this epoch. */
+    private final long turnedOn;
+
+    public Calendar(RetentionPolicy policy, Settings settings, Grouping grouping) {
+        this.policy = policy;
+        this.grouping = grouping;
+        stepEpochs = settings.stepEpochs();
+        List<RetentionPolicy.Era> eras = policy.eras().subList(policy.unbrokenFrom(), policy.eras().size());
+        Era last = null;
+        for (int i = 0; i < eras.size(); i++) {
+            long through = i + 1 < eras.size() ? eras.get(i + 1).from() - 1 : Long.MAX_VALUE;
+            last = new Era(Sweep.of(eras.get(i).seconds(), settings), eras.get(i).slot(), through);
+            bySlot[last.slot] = last;
+        }
+        present = last;
+        turnedOn = eras.isEmpty() ? 0 : eras.getFirst().from() - 1;
+    }
+
+    boolean isOn() {
+        return present != null;
+    }
+
+    /** They stay when retention is turned off, but nobody keeps them up to date. */
+    boolean mayHaveAges() {
+        return !policy.eras().isEmpty();
+    }
+
+    long stepEpochs() {
+        return stepEpochs;
+    }
+
+    Sweep sweep() {
+        return present().sweep;
+    }
+
+    /** The last epoch at which an edge can be left, if no record has come after the given one. */
+    long lastDeparture(long lastRecord) {
+        long seen = Math.max(lastRecord, policy.eras().getLast().from());
+        return seen == 0 ? 0 : seen + sweep().window() + sweep().period();
+    }
+
+    /** @param key of the smaller end */
+    int ageOf(long key, long larger, long epoch) {
+        Sweep sweep = sweep();
+        return 1 + present().slot * VISITS + Math.floorMod(sweep.lastVisit(phase(sweep, key, larger), epoch), VISITS);
+    }
+
+    /** @param epoch one of the edge's visits */
+    boolean isDue(long key, long larger, int age, long epoch) {
+        return epoch > lastSeen(key, larger, age, epoch) + sweep().window();
+    }
+
+    /** Each group goes through its own range of keys, so all have their share of every step. */
+    int stepOf(Sweep sweep, long key) {
+        long place = key * grouping.groups() & Sharding.KEY_MASK;
+        return (int) Math.unsignedMultiplyHigh(place << Long.SIZE - Sharding.KEY_BITS, sweep.steps());
+    }
+
+    int lapOf(Sweep sweep, long larger) {
+        return sweep.laps() == 1 ? 0 : (int) (grouping.sharding().key(larger) % sweep.laps());
+    }
+
+    /** The group's first key that belongs to this step or a later one. */
+    long firstKey(int group, int step) {
+        BigInteger cells = BigInteger.valueOf((long) grouping.groups() * sweep().steps());
+        return BigInteger.valueOf((long) group * sweep().steps() + step)
+                .shiftLeft(Sharding.KEY_BITS)
+                .add(cells.subtract(BigInteger.ONE))
+                .divide(cells)
+                .longValueExact();
+    }
+
+    /** The latest epoch that could have given the edge this age. */
+    long lastSeen(long key, long larger, int age, long now) {
+        Era era = age == Ages.NONE ? null : bySlot[(age - 1) / VISITS];
+        if (era == null) {
+            return isOn() ? turnedOn : now;
+        }
+        long phase = phase(era.sweep, key, larger);
+        long latest = Math.min(now, era.through);
+        long newest = era.sweep.lastVisit(phase, latest);
+        long visit = newest - Math.floorMod(newest - (age - 1), VISITS);
+        return Math.min(latest, phase + visit * era.sweep.period() - era.sweep.window() - 1);
+    }
+
+    private long phase(Sweep sweep, long key, long larger) {
+        return sweep.phase(stepOf(sweep, key), lapOf(sweep, larger));
+    }
+
+    private Era present() {
+        if (present == null) {
+            throw new IllegalStateException("retention is off");
+        }
+        return present;
+    }
+}

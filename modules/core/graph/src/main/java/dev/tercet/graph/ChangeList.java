@@ -1,0 +1,57 @@
+package dev.tercet.graph;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns sorted entries into records of the change log, each of which continues the last one of its shard. */
+final class ChangeList {
+    private final ShardGroup group;
+    private final HalfEpoch half;
+    private final List<Changes> log = new ArrayList<>();
+    private final Map<Shard, Changes> latest = new IdentityHashMap<>();
+
+    ChangeList(ShardGroup group, HalfEpoch half) {
+        this.group = group;
+        this.half = half;
+    }
+
+    ChangeList add(Changes.Cause cause, Entries entries) {
+        return add(cause, entries, new byte[0]);
+    }
+
+    /** Leaves out the entries whose age stays the same. */
+    ChangeList addAges(Entries entries, byte[] before, byte[] after) {
+        Entries changed = new Entries(entries.size());
+        byte[] ages = new byte[2 * entries.size()];
+        for (int i = 0; i < entries.size(); i++) {
+            ages[2 * changed.size()] = before[i];
+            ages[2 * changed.size() + 1] = after[i];
+            changed.addIf(before[i] == after[i] ? 0 : 1, entries.key(i), entries.neighbour(i));
+        }
+        return add(Changes.Cause.AGES, changed, ages);
+    }
+
+    List<Changes> toList() {
+        return log;
+    }
+
+    /** Adds a record for each range of keys that has entries. A shard may get several, since it has slices too. */
+    private ChangeList add(Changes.Cause cause, Entries entries, byte[] ages) {
+        int width = cause == Changes.Cause.AGES ? 2 : 0;
+        for (int from = 0, to; from < entries.size(); from = to) {
+            long key = entries.key(from);
+            to = entries.rowStart(from, group.sharding.firstKey(group.sharding.shardOfKey(key) + 1));
+            Shard shard = group.shardOf(key);
+            Changes previous = latest.get(shard);
+            long checksum = previous == null ? shard.digest().checksum() : previous.checksumAfter();
+            FileIdentity identity = shard.file().identity();
+            log.add(new Changes(identity.shard(), half, cause, identity.classes(), checksum, entries.copy(from, to),
+                    Arrays.copyOfRange(ages, width * from, width * to)));
+            latest.put(shard, log.getLast());
+        }
+        return this;
+    }
+}

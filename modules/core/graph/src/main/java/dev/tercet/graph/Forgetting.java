@@ -1,0 +1,149 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.Credits;
+import dev.tercet.model.Edges;
+import dev.tercet.model.Erasure;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * What erasures and retention add to one group's epoch. Its caller takes these steps in order, and all groups of the
+ * duty take the same rounds. With retention off and no erasure under way, none of the steps does any work.
+ *
+ * <pre>
+ * {@link #depart}   finds the edges that are due, and takes them through a pass of departures
+ * {@link #admit}    sifts the epoch's records, and renews their edges' ages
+ *           then the caller runs the pass of arrivals, and applies its changes
+ * {@link #finish}   moves ages after their entries, and brings the agenda up to date
+ * </pre>
+ */
+public final class Forgetting {
+    /** One group, and its way to the duty's other groups. */
+    public interface Team {
+        <T> T compute(Function<ShardGroup, T> work);
+
+        /** Sends one message to each group, and returns one from each. */
+        List<byte[]> swap(List<byte[]> messages);
+
+        /** Runs a whole pass, without applying its changes. */
+        Pass.Outcome pass(HalfEpoch half, Function<ShardGroup, Edges> edges);
+
+        void apply(List<Changes> changes);
+    }
+
+    private static final int EXPIRED = 0;
+    private static final int ERASED = 1;
+
+    private final Team team;
+    private final Calendar calendar;
+    private final long epoch;
+    private final Agenda before;
+    private final Erasures erasures;
+    private Agenda agenda;
+
+    /** @param begun the erasures that the lanes have in this epoch */
+    public Forgetting(Team team, Calendar calendar, Agenda before, long epoch, List<Erasure> begun) {
+        this.team = team;
+        this.calendar = calendar;
+        this.epoch = epoch;
+        this.before = before;
+        this.agenda = before.beginning(begun, epoch);
+        this.erasures = new Erasures(agenda.erasures(), epoch, calendar.stepEpochs());
+    }
+
+    public Credits depart() {
+        boolean sweeps = before.nextSweep(epoch - 1, calendar) == epoch;
+        if (!sweeps && !erasures.hasStep()) {
+            return Credits.NONE;
+        }
+        List<byte[]> received = team.swap(team.compute(group -> propose(group, sweeps)));
+        Parcel due = team.compute(_ -> Parcel.decode(received));
+        if (!due.wereAnySent() && !erasures.hasStep()) {
+            return Credits.NONE;
+        }
+        HalfEpoch half = HalfEpoch.departuresOf(epoch);
+        Pass.Outcome outcome = team.pass(half, group -> decide(group, due));
+        team.apply(outcome.changes());
+        moveAges(half, outcome.changes());
+        return outcome.credits();
+    }
+
+    /** Returns what gives the records for the pass of arrivals. */
+    public Function<ShardGroup, Edges> admit(Function<ShardGroup, Edges> records) {
+        Function<ShardGroup, Edges> sifted = group -> erasures.admit(group, records.apply(group));
+        if (!calendar.isOn()) {
+            return sifted;
+        }
+        agenda = agenda.activeAt(epoch);
+        record Begun(Ages ages, Edges records, List<byte[]> forwarded) {}
+        Begun begun = team.compute(group -> {
+            Ages ages = new Ages(group, calendar, HalfEpoch.arrivalsOf(epoch));
+            Edges admitted = sifted.apply(group);
+            return new Begun(ages, admitted, ages.hasHubs() ? ages.forward(admitted) : List.of());
+        });
+        List<byte[]> forwarded = begun.ages.hasHubs() ? team.swap(begun.forwarded) : List.of();
+        Ages.Renewal renewal = team.compute(_ -> begun.ages.renew(begun.records, forwarded));
+        team.apply(renewal.changes());
+        return _ -> renewal.uncertain();
+    }
+
+    /** Returns the agenda after this epoch. */
+    public Agenda finish(List<Changes> ofArrivals) {
+        HalfEpoch half = HalfEpoch.arrivalsOf(epoch);
+        moveAges(half, ofArrivals);
+        if (agenda.erasures().isEmpty() && agenda.equals(before)) {
+            return before;
+        }
+        team.apply(team.compute(group -> {
+            agenda = new Agenda(erasures.unfinished(group), agenda.activeThrough());
+            Entries lost = new Entries();
+            Entries gained = erasures.spared;
+            before.compare(agenda, group, lost, gained);
+            lost.sort();
+            gained.sort();
+            return new ChangeList(group, half).add(Changes.Cause.MOVE_OUT, lost).add(Changes.Cause.MOVE_IN, gained).toList();
+        }));
+        return agenda;
+    }
+
+    /** A pass takes each edge at its smaller end's group, which need not be the one that finds it due. */
+    private List<byte[]> propose(ShardGroup group, boolean sweeps) {
+        List<Parcel> parcels = Parcel.forEachOf(group.grouping);
+        if (sweeps) {
+            new Ages(group, calendar, HalfEpoch.departuresOf(epoch))
+                    .forEachDue((key, larger, _) -> parcels.get(group.grouping.groupOfKey(key)).add(key, larger, EXPIRED));
+        }
+        erasures.forEachDue(group, (key, larger, _) -> parcels.get(group.grouping.groupOfKey(key)).add(key, larger, ERASED));
+        return Parcel.encode(parcels);
+    }
+
+    private Edges decide(ShardGroup group, Parcel due) {
+        Edges departing = new Edges(due.entries.size());
+        for (int i = 0; i < due.entries.size(); i++) {
+            long smaller = group.sharding.number(due.entries.key(i));
+            if (due.value(i) == EXPIRED || erasures.removes(group, smaller, due.entries.neighbour(i))) {
+                departing.add(smaller, due.entries.neighbour(i));
+            }
+        }
+        return departing;
+    }
+
+    /** Entries move only when the list of hubs changes, and every group sees that among its own changes. */
+    private void moveAges(HalfEpoch half, List<Changes> ofPass) {
+        if (!calendar.mayHaveAges() || !half.departures() && ofPass.stream().noneMatch(Changes::isMove)) {
+            return;
+        }
+        record Released(List<Changes> changes, List<byte[]> moved) {}
+        Released released = team.compute(group -> {
+            List<Parcel> moved = Parcel.forEachOf(group.grouping);
+            List<Changes> changes = new Ages(group, calendar, half).release(ofPass, moved);
+            boolean turned = ofPass.stream().anyMatch(some -> some.flipped(group.sharding, Hubs.LIST).length > 0);
+            return new Released(changes, turned ? Parcel.encode(moved) : List.of());
+        });
+        team.apply(released.changes);
+        if (!released.moved.isEmpty()) {
+            List<byte[]> received = team.swap(released.moved);
+            team.apply(team.compute(group -> new Ages(group, calendar, half).adopt(received)));
+        }
+    }
+}

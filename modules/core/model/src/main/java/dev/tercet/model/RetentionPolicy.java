@@ -1,0 +1,98 @@
+package dev.tercet.model;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * How long edges stay. An edge's age is stored in the terms of the setting under which it was last seen, so earlier
+ * settings are kept for as long as such an edge may be left.
+ *
+ * @param eras oldest first, each ending where the next begins. There are none if retention has never been on.
+ */
+public record RetentionPolicy(List<Era> eras) {
+    public static final RetentionPolicy NONE = new RetentionPolicy(List.of());
+
+    /** Ten years. */
+    public static final long MAX_SECONDS = 3_653L * 86_400;
+
+    /** An age is one byte, which has room for this many settings. */
+    public static final int SLOTS = 7;
+
+    private static final long NOT_YET_KNOWN = -1;
+
+    /**
+     * @param seconds how long an edge stays after its last record, or 0 for ever
+     * @param from the first epoch
+     * @param slot tells this era's ages from those of the others
+     */
+    public record Era(long seconds, long from, int slot) {}
+
+    /** For a new cluster. Edges that it starts with count as last seen just before the epoch. */
+    public static RetentionPolicy first(long seconds, long from) {
+        return seconds == 0 ? NONE : new RetentionPolicy(List.of(new Era(seconds, from, 0)));
+    }
+
+    public long seconds() {
+        return eras.isEmpty() ? 0 : eras.getLast().seconds;
+    }
+
+    /** Whether the newest era starts with the rules that carry it, and has yet to be told that epoch. */
+    public boolean lacksStart() {
+        return !eras.isEmpty() && eras.getLast().from == NOT_YET_KNOWN;
+    }
+
+    public RetentionPolicy startingAt(long epoch) {
+        if (!lacksStart()) {
+            return this;
+        }
+        List<Era> all = new ArrayList<>(eras);
+        Era last = all.removeLast();
+        all.add(new Era(last.seconds, epoch, last.slot));
+        return new RetentionPolicy(List.copyOf(all));
+    }
+
+    /**
+     * Adds an era that still {@link #lacksStart}, and drops those whose edges have all left or been seen again.
+     *
+     * @param watermark T, as an epoch
+     * @throws TercetException CONFLICT if there have been too many changes lately
+     */
+    public RetentionPolicy changedTo(long seconds, long watermark, Settings settings) {
+        List<Era> kept = new ArrayList<>(eras.subList(firstNeeded(watermark, settings), eras.size()));
+        int slot = seconds == 0 ? 0 : freeSlot(kept);
+        kept.add(new Era(seconds, NOT_YET_KNOWN, slot));
+        return new RetentionPolicy(List.copyOf(kept));
+    }
+
+    /** The first era since which retention has been on without a break. Older ages say nothing, since repeats went unnoticed. */
+    public int unbrokenFrom() {
+        int first = eras.size();
+        while (first > 0 && eras.get(first - 1).seconds > 0) {
+            first--;
+        }
+        return first;
+    }
+
+    private int firstNeeded(long watermark, Settings settings) {
+        if (seconds() == 0) {
+            return 0;
+        }
+        Sweep sweep = Sweep.of(seconds(), settings);
+        int first = 0;
+        for (int next = Math.max(1, unbrokenFrom()); next < eras.size(); next++) {
+            long due = Math.max(eras.get(next).from + sweep.window(), eras.getLast().from);
+            first = watermark > due + sweep.period() ? next : first;
+        }
+        return first;
+    }
+
+    private static int freeSlot(List<Era> eras) {
+        return IntStream.range(0, SLOTS)
+                .filter(slot -> eras.stream().noneMatch(era -> era.seconds > 0 && era.slot == slot))
+                .findFirst()
+                .orElseThrow(() -> new TercetException(
+                        ErrorCode.CONFLICT,
+                        "edges may be left from " + SLOTS + " settings of retention; wait until the oldest have gone"));
+    }
+}
