@@ -4,7 +4,9 @@ import dev.tercet.model.Erasure;
 import dev.tercet.model.Numbers;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The departures that a duty has ahead of it. Every group has the same agenda, so all know without talking in which
@@ -14,6 +16,8 @@ import java.util.List;
  * @param activeThrough while retention is on, no record has come after this epoch. So sweeps end once the graph is empty.
  */
 public record Agenda(List<Pending> erasures, long activeThrough) {
+    public static final Agenda EMPTY = new Agenda(List.of(), 0);
+
     private static final long ACTIVE = Numbers.MAX + 1_000;
 
     /** Lists the slots that are in use. Each has the four rows that {@link Pending#row} names. */
@@ -54,7 +58,8 @@ public record Agenda(List<Pending> erasures, long activeThrough) {
     public static Agenda read(ShardGroup group) {
         List<Pending> erasures = new ArrayList<>();
         for (long slot : group.row(SLOTS)) {
-            Erasure erasure = new Erasure(group.row(Pending.row(slot, NUMBER))[0], (int) group.row(Pending.row(slot, STEPS))[0]);
+            Erasure erasure =
+                    new Erasure(group.row(Pending.row(slot, NUMBER))[0], (int) group.row(Pending.row(slot, STEPS))[0]);
             erasures.add(new Pending(slot, group.row(Pending.row(slot, EPOCH))[0], erasure));
         }
         return new Agenda(erasures, Arrays.stream(group.row(ACTIVE)).sum());
@@ -70,7 +75,9 @@ public record Agenda(List<Pending> erasures, long activeThrough) {
     }
 
     long nextSweep(long after, Calendar calendar) {
-        long next = calendar.isOn() ? after + 1 + Math.floorMod(-after - 1, calendar.sweep().stride()) : Long.MAX_VALUE;
+        long next = calendar.isOn()
+                ? after + 1 + Math.floorMod(-after - 1, calendar.sweep().stride())
+                : Long.MAX_VALUE;
         return calendar.isOn() && next <= calendar.lastDeparture(activeThrough) ? next : Long.MAX_VALUE;
     }
 
@@ -93,13 +100,18 @@ public record Agenda(List<Pending> erasures, long activeThrough) {
             Arrays.stream(group.row(ACTIVE)).forEach(old -> lost.add(sharding.key(ACTIVE), old));
             gained.add(sharding.key(ACTIVE), next.activeThrough);
         }
+        Set<Pending> had = new HashSet<>(erasures);
+        Set<Pending> kept = new HashSet<>(next.erasures);
         for (Pending pending : erasures) {
-            if (!next.erasures.contains(pending)) {
+            if (!kept.contains(pending)) {
                 describe(pending, sharding, lost);
-                Arrays.stream(group.row(pending.sparedRow())).forEach(contact -> lost.add(sharding.key(pending.sparedRow()), contact));
+                Arrays.stream(group.row(pending.sparedRow()))
+                        .forEach(contact -> lost.add(sharding.key(pending.sparedRow()), contact));
             }
         }
-        next.erasures.stream().filter(pending -> !erasures.contains(pending)).forEach(pending -> describe(pending, sharding, gained));
+        next.erasures.stream()
+                .filter(pending -> !had.contains(pending))
+                .forEach(pending -> describe(pending, sharding, gained));
     }
 
     private static void describe(Pending pending, Sharding sharding, Entries entries) {

@@ -54,7 +54,8 @@ final class Ages {
         List<Parcel> parcels = Parcel.forEachOf(group.grouping);
         for (int i = 0; i < records.size(); i++) {
             if (isHub(records.first(i)) && holds(records, i)) {
-                parcels.get(group.grouping.groupOf(records.second(i))).add(sharding.key(records.first(i)), records.second(i), NONE);
+                parcels.get(group.grouping.groupOf(records.second(i)))
+                        .add(sharding.key(records.first(i)), records.second(i), NONE);
             }
         }
         return Parcel.encode(parcels);
@@ -81,7 +82,8 @@ final class Ages {
                 uncertain.add(sharding.number(seen.key(i)), seen.neighbour(i));
             }
         }
-        return new Renewal(new ChangeList(group, half).addAges(seen, before, after).toList(), uncertain);
+        return new Renewal(
+                new ChangeList(group, half).addAges(seen, before, after).toList(), uncertain);
     }
 
     /**
@@ -108,7 +110,9 @@ final class Ages {
     List<Changes> adopt(List<byte[]> messages) {
         Parcel moved = Parcel.decode(messages);
         byte[] ages = moved.sort();
-        return new ChangeList(group, half).addAges(moved.entries, new byte[ages.length], ages).toList();
+        return new ChangeList(group, half)
+                .addAges(moved.entries, new byte[ages.length], ages)
+                .toList();
     }
 
     /** Visits the edges of this group that are due at this epoch's step of the sweep. */
@@ -181,7 +185,10 @@ final class Ages {
     private Entries ofSmallerEnds(Entries entries) {
         Entries kept = new Entries(entries.size());
         for (int i = 0; i < entries.size(); i++) {
-            kept.addIf(sharding.number(entries.key(i)) < entries.neighbour(i) ? 1 : 0, entries.key(i), entries.neighbour(i));
+            kept.addIf(
+                    sharding.number(entries.key(i)) < entries.neighbour(i) ? 1 : 0,
+                    entries.key(i),
+                    entries.neighbour(i));
         }
         return kept;
     }

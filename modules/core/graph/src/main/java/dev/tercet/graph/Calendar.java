@@ -34,11 +34,13 @@ public final class Calendar {
         this.policy = policy;
         this.grouping = grouping;
         stepEpochs = settings.stepEpochs();
-        List<RetentionPolicy.Era> eras = policy.eras().subList(policy.unbrokenFrom(), policy.eras().size());
+        List<RetentionPolicy.Era> eras =
+                policy.eras().subList(policy.unbrokenFrom(), policy.eras().size());
         Era last = null;
         for (int i = 0; i < eras.size(); i++) {
             long through = i + 1 < eras.size() ? eras.get(i + 1).from() - 1 : Long.MAX_VALUE;
-            last = new Era(Sweep.of(eras.get(i).seconds(), settings), eras.get(i).slot(), through);
+            last = new Era(
+                    Sweep.of(eras.get(i).seconds(), settings), eras.get(i).slot(), through);
             bySlot[last.slot] = last;
         }
         present = last;
@@ -52,6 +54,10 @@ public final class Calendar {
     /** They stay when retention is turned off, but nobody keeps them up to date. */
     boolean mayHaveAges() {
         return !policy.eras().isEmpty();
+    }
+
+    Sharding sharding() {
+        return grouping.sharding();
     }
 
     long stepEpochs() {

@@ -48,7 +48,13 @@ final class ChangeList {
             Changes previous = latest.get(shard);
             long checksum = previous == null ? shard.digest().checksum() : previous.checksumAfter();
             FileIdentity identity = shard.file().identity();
-            log.add(new Changes(identity.shard(), half, cause, identity.classes(), checksum, entries.copy(from, to),
+            log.add(new Changes(
+                    identity.shard(),
+                    half,
+                    cause,
+                    identity.classes(),
+                    checksum,
+                    entries.copy(from, to),
                     Arrays.copyOfRange(ages, width * from, width * to)));
             latest.put(shard, log.getLast());
         }

@@ -15,9 +15,9 @@ public final class Changes {
     enum Cause {
         EDGES,
         MOVE_OUT,
-MOVE_IN,
-AGES
-}
+        MOVE_IN,
+        AGES
+    }
 
     private final int shard;
     private final HalfEpoch half;
@@ -25,11 +25,11 @@ AGES
     private final long classes;
     private final long checksumBefore;
     private final Entries entries;
-    
-/** The old and the new age of each entry, if only those change. */
-private final byte[] ages;
 
-private final long sum;
+    /** The old and the new age of each entry, if only those change. */
+    private final byte[] ages;
+
+    private final long sum;
 
     Changes(int shard, HalfEpoch half, Cause cause, long classes, long checksumBefore, Entries entries) {
         this(shard, half, cause, classes, checksumBefore, entries, new byte[0]);
@@ -47,8 +47,10 @@ private final long sum;
         for (int i = 0; i < entries.size(); i++) {
             long key = entries.key(i);
             long neighbour = entries.neighbour(i);
-            hashes += cause != Cause.AGES ? Digest.hash(key, neighbour)
-                : Digest.hashOfAge(key, neighbour, ages[2 * i + 1] & Ages.MASK) - Digest.hashOfAge(key, neighbour, ages[2 * i] & Ages.MASK);
+            hashes += cause != Cause.AGES
+                    ? Digest.hash(key, neighbour)
+                    : Digest.hashOfAge(key, neighbour, ages[2 * i + 1] & Ages.MASK)
+                            - Digest.hashOfAge(key, neighbour, ages[2 * i] & Ages.MASK);
         }
         sum = hashes;
     }
@@ -87,10 +89,10 @@ private final long sum;
                 .field(size(), Integer.BYTES)
                 .list(entries.keys.values, 0, size())
                 .list(entries.neighbours.values, 0, size());
-for (byte age : ages) {
-out.field(age & Ages.MASK, 1);
-}
-return out.seal();
+        for (byte age : ages) {
+            out.field(age & Ages.MASK, 1);
+        }
+        return out.seal();
     }
 
     public static Changes decode(byte[] bytes) {
@@ -111,7 +113,7 @@ return out.seal();
         }
         Corrupt.unless(in.remaining() == 0 && entries.isWellFormed(), "changes are out of order, or too long");
         return new Changes(shard, half, Cause.values()[cause], classes, checksumBefore, entries, ages);
-}
+    }
 
     /** 1 if the shard gains the entries, and -1 if it loses them. */
     int sign() {

@@ -176,7 +176,9 @@ final class Delta implements AutoCloseable {
                 low += isBefore ? (int) step : 0;
                 step = isBefore ? 2 * step : step / 2;
             }
-            for (long cell; low < count && (cell = Raw.get(cells + (long) Long.BYTES * low)) >>> Ages.BITS == neighbours[i]; low++) {
+            for (long cell;
+                    low < count && (cell = Raw.get(cells + (long) Long.BYTES * low)) >>> Ages.BITS == neighbours[i];
+                    low++) {
                 ages[i] ^= (byte) cell;
             }
         }

@@ -29,7 +29,8 @@ final class Erasures {
         this.epoch = epoch;
         this.stepEpochs = stepEpochs;
         this.numbers = all.stream().mapToLong(Pending::number).sorted().toArray();
-        all.forEach(pending -> byNumber.computeIfAbsent(pending.number(), _ -> new ArrayList<>()).add(pending));
+        all.forEach(pending -> byNumber.computeIfAbsent(pending.number(), _ -> new ArrayList<>())
+                .add(pending));
     }
 
     boolean hasStep() {
@@ -41,10 +42,12 @@ final class Erasures {
         long[] hubs = group.row(Hubs.LIST);
         for (Pending pending : all) {
             long number = pending.number();
-            if (hasStep(pending) && (group.grouping.groupOf(number) == group.index || Arrays.binarySearch(hubs, number) >= 0)) {
+            if (hasStep(pending)
+                    && (group.grouping.groupOf(number) == group.index || Arrays.binarySearch(hubs, number) >= 0)) {
                 for (long contact : group.row(number)) {
                     if (pending.epochOf(contact, stepEpochs) == epoch) {
-                        visitor.edge(group.sharding.key(Math.min(number, contact)), Math.max(number, contact), Ages.NONE);
+                        visitor.edge(
+                                group.sharding.key(Math.min(number, contact)), Math.max(number, contact), Ages.NONE);
                     }
                 }
             }
@@ -53,7 +56,11 @@ final class Erasures {
 
     /** Only the smaller end's group can tell, since it is the one that gets the edge's records. */
     boolean removes(ShardGroup group, long smaller, long larger) {
-        return anyOf(smaller, larger, (pending, contact) -> pending.epochOf(contact, stepEpochs) == epoch && !isSpared(group, pending, contact));
+        return anyOf(
+                smaller,
+                larger,
+                (pending, contact) ->
+                        pending.epochOf(contact, stepEpochs) == epoch && !isSpared(group, pending, contact));
     }
 
     /** Drops the records that share their epoch with an erasure of either end, and spares the edges of later ones. */
@@ -76,8 +83,9 @@ final class Erasures {
     List<Pending> unfinished(ShardGroup group) {
         long[] hubs = all.isEmpty() ? new long[0] : group.row(Hubs.LIST);
         return all.stream()
-                .filter(pending -> epoch < pending.lastEpoch(stepEpochs)
-                        + (Arrays.binarySearch(hubs, pending.number()) >= 0 ? SETTLING_STEPS * stepEpochs : 0))
+                .filter(pending -> epoch
+                        < pending.lastEpoch(stepEpochs)
+                                + (Arrays.binarySearch(hubs, pending.number()) >= 0 ? SETTLING_STEPS * stepEpochs : 0))
                 .toList();
     }
 
@@ -91,7 +99,9 @@ final class Erasures {
 
     private boolean isSpared(ShardGroup group, Pending pending, long contact) {
         return pending.epoch() < epoch
-                && Arrays.binarySearch(sparedBefore.computeIfAbsent(pending, _ -> group.row(pending.sparedRow())), contact) >= 0;
+                && Arrays.binarySearch(
+                                sparedBefore.computeIfAbsent(pending, _ -> group.row(pending.sparedRow())), contact)
+                        >= 0;
     }
 
     private boolean anyOf(long a, long b, BiPredicate<Pending, Long> test) {

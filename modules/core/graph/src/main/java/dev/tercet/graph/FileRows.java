@@ -161,7 +161,8 @@ final class FileRows {
     }
 
     /** Runs that end before the first of the neighbours are skipped, since ages are counted from the row's end. */
-    private static void readAgesInPage(MemorySegment page, int row, long[] neighbours, int from, int to, Probe scratch, byte[] ages) {
+    private static void readAgesInPage(
+            MemorySegment page, int row, long[] neighbours, int from, int to, Probe scratch, byte[] ages) {
         int agesAt = Page.agesAt(page, row);
         int agesEnd = Page.agesAt(page, row + 1);
         if (agesAt == agesEnd) {

@@ -13,8 +13,8 @@ import java.util.function.Function;
  * <pre>
  * {@link #depart}   finds the edges that are due, and takes them through a pass of departures
  * {@link #admit}    sifts the epoch's records, and renews their edges' ages
- *           then the caller runs the pass of arrivals, and applies its changes
- * {@link #finish}   moves ages after their entries, and brings the agenda up to date
+ *           then the caller runs the pass of arrivals
+ * {@link #finish}   applies its changes, moves ages after their entries, and brings the agenda up to date
  * </pre>
  */
 public final class Forgetting {
@@ -87,12 +87,19 @@ public final class Forgetting {
         return _ -> renewal.uncertain();
     }
 
-    /** Returns the agenda after this epoch. */
-    public Agenda finish(List<Changes> ofArrivals) {
+    /** Whether {@link #finish} will exchange messages. Entries move only when every group's list of hubs changes. */
+    public boolean takesRound(List<Changes> ofPass) {
+        return calendar.mayHaveAges()
+                && ofPass.stream().anyMatch(some -> some.flipped(calendar.sharding(), Hubs.LIST).length > 0);
+    }
+
+    /** Applies the changes of the arrivals. */
+    public void finish(List<Changes> ofArrivals) {
         HalfEpoch half = HalfEpoch.arrivalsOf(epoch);
+        team.apply(ofArrivals);
         moveAges(half, ofArrivals);
         if (agenda.erasures().isEmpty() && agenda.equals(before)) {
-            return before;
+            return;
         }
         team.apply(team.compute(group -> {
             agenda = new Agenda(erasures.unfinished(group), agenda.activeThrough());
@@ -101,8 +108,15 @@ public final class Forgetting {
             before.compare(agenda, group, lost, gained);
             lost.sort();
             gained.sort();
-            return new ChangeList(group, half).add(Changes.Cause.MOVE_OUT, lost).add(Changes.Cause.MOVE_IN, gained).toList();
+            return new ChangeList(group, half)
+                    .add(Changes.Cause.MOVE_OUT, lost)
+                    .add(Changes.Cause.MOVE_IN, gained)
+                    .toList();
         }));
+    }
+
+    /** After {@link #finish}, that of the next epoch. */
+    public Agenda agenda() {
         return agenda;
     }
 
@@ -111,9 +125,12 @@ public final class Forgetting {
         List<Parcel> parcels = Parcel.forEachOf(group.grouping);
         if (sweeps) {
             new Ages(group, calendar, HalfEpoch.departuresOf(epoch))
-                    .forEachDue((key, larger, _) -> parcels.get(group.grouping.groupOfKey(key)).add(key, larger, EXPIRED));
+                    .forEachDue((key, larger, _) ->
+                            parcels.get(group.grouping.groupOfKey(key)).add(key, larger, EXPIRED));
         }
-        erasures.forEachDue(group, (key, larger, _) -> parcels.get(group.grouping.groupOfKey(key)).add(key, larger, ERASED));
+        erasures.forEachDue(
+                group,
+                (key, larger, _) -> parcels.get(group.grouping.groupOfKey(key)).add(key, larger, ERASED));
         return Parcel.encode(parcels);
     }
 
@@ -128,20 +145,20 @@ public final class Forgetting {
         return departing;
     }
 
-    /** Entries move only when the list of hubs changes, and every group sees that among its own changes. */
     private void moveAges(HalfEpoch half, List<Changes> ofPass) {
-        if (!calendar.mayHaveAges() || !half.departures() && ofPass.stream().noneMatch(Changes::isMove)) {
+        boolean turned = takesRound(ofPass);
+        if (!turned && !(calendar.mayHaveAges() && half.departures())) {
             return;
         }
         record Released(List<Changes> changes, List<byte[]> moved) {}
         Released released = team.compute(group -> {
             List<Parcel> moved = Parcel.forEachOf(group.grouping);
             List<Changes> changes = new Ages(group, calendar, half).release(ofPass, moved);
-            boolean turned = ofPass.stream().anyMatch(some -> some.flipped(group.sharding, Hubs.LIST).length > 0);
+
             return new Released(changes, turned ? Parcel.encode(moved) : List.of());
         });
         team.apply(released.changes);
-        if (!released.moved.isEmpty()) {
+        if (turned) {
             List<byte[]> received = team.swap(released.moved);
             team.apply(team.compute(group -> new Ages(group, calendar, half).adopt(received)));
         }

@@ -79,7 +79,7 @@ final class Hubs {
         for (long hub : hubs) {
             long key = sharding.key(hub);
             if (group.owns(key)) {
-long left = rows.take(group.shardOf(key), key).degree(0) - departing.row(key).length;
+                long left = rows.take(group.shardOf(key), key).degree(0) - departing.row(key).length;
                 if (left * group.grouping.groups() * SHRUNK_TO_ONE_IN <= group.grouping.hubRow()) {
                     noted.add(hub);
                 }

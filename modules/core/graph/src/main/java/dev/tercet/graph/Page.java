@@ -60,7 +60,7 @@ final class Page {
             page.putLong(directory.values[row]);
         }
         ages.writeTo(page.put(runs.bytes, 0, runs.size));
-return page;
+        return page;
     }
 
     static long directoryWord(long key, int runsStart) {

@@ -2,10 +2,7 @@ package dev.tercet.graph;
 
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
-import java.util.ArrayList;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * One group's way through one half-epoch. In each round, every group sends one message to every group, itself included.
@@ -111,8 +108,11 @@ public final class Pass {
             group.lastCredited = credits.size();
         }
         hubs.finish();
-        ChangeList log = new ChangeList(group, half).add(Changes.Cause.EDGES, changing).add(Changes.Cause.MOVE_OUT, hubs.lost).add(Changes.Cause.MOVE_IN, hubs.gained);
-return new Outcome(credits, log.toList());
+        ChangeList log = new ChangeList(group, half)
+                .add(Changes.Cause.EDGES, changing)
+                .add(Changes.Cause.MOVE_OUT, hubs.lost)
+                .add(Changes.Cause.MOVE_IN, hubs.gained);
+        return new Outcome(credits, log.toList());
     }
 
     private List<Message> offer() {

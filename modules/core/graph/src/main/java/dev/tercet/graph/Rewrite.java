@@ -20,7 +20,7 @@ public final class Rewrite {
     private final PageReader reader;
     private final @Nullable Delta delta;
     private final AgeCursor ages;
-private final Digest expected;
+    private final Digest expected;
     private final Filter filter;
     private final ShardWriter writer;
     private final LongList deltaRow = new LongList();
@@ -38,19 +38,22 @@ private final Digest expected;
     private Rewrite(
             ShardFile source,
             PageReader reader,
-            @Nullable Delta delta, Delta ages, Digest expected,
+            @Nullable Delta delta,
+            Delta ages,
+            Digest expected,
             Filter filter,
             ShardWriter writer) {
         this.source = source;
         this.reader = reader;
         this.delta = delta;
-this.ages = new AgeCursor(ages);
+        this.ages = new AgeCursor(ages);
         this.expected = expected;
         this.filter = filter;
         this.writer = writer;
     }
 
-    static Rewrite merging(ShardFile source, PageReader reader, Delta delta, Delta ages, Digest expected, ShardWriter writer) {
+    static Rewrite merging(
+            ShardFile source, PageReader reader, Delta delta, Delta ages, Digest expected, ShardWriter writer) {
         return new Rewrite(source, reader, delta, ages, expected, (_, _) -> true, writer);
     }
 
@@ -124,7 +127,7 @@ this.ages = new AgeCursor(ages);
     }
 
     private void emit(long key, long neighbour, int storedAge) {
-int age = storedAge ^ ages.differenceAt(key, neighbour);
+        int age = storedAge ^ ages.differenceAt(key, neighbour);
         entries++;
         checksum += Digest.hash(key, neighbour) + Digest.hashOfAge(key, neighbour, age);
         if (filter.keeps(key, neighbour)) {

@@ -19,7 +19,7 @@ public final class Shard implements AutoCloseable {
     private FileRows stored;
     private @Nullable Frozen frozen;
     private Delta active;
-private Delta activeAges = new Delta();
+    private Delta activeAges = new Delta();
     private Digest digest;
 
     public Shard(ShardFile file, PageCache cache) {
@@ -81,9 +81,10 @@ private Delta activeAges = new Delta();
             throw new IllegalStateException("the shard is frozen already");
         }
         FileIdentity old = file().identity();
-        frozen = new Frozen(active, activeAges, new FileIdentity(old.sharding(), old.shard(), old.classes(), epoch), digest);
+        frozen = new Frozen(
+                active, activeAges, new FileIdentity(old.sharding(), old.shard(), old.classes(), epoch), digest);
         active = new Delta();
-activeAges = new Delta();
+        activeAges = new Delta();
     }
 
     /**
@@ -92,7 +93,8 @@ activeAges = new Delta();
      */
     public Rewrite rewrite(PageReader reader, PageSink sink) {
         Frozen source = requireFrozen();
-        return Rewrite.merging(file(), reader, source.delta, source.ages, source.digest, new ShardWriter(source.identity, sink));
+        return Rewrite.merging(
+                file(), reader, source.delta, source.ages, source.digest, new ShardWriter(source.identity, sink));
     }
 
     /** Replaces the file and the frozen delta by the rewritten file, which may also come from a replica. */
@@ -106,7 +108,7 @@ activeAges = new Delta();
         stored = new FileRows(rewritten, cache);
         frozen = null;
         source.delta.close();
-source.ages.close();
+        source.ages.close();
     }
 
     /** Reads through another cache from now on, so that the old one can be closed. */
@@ -120,10 +122,10 @@ source.ages.close();
     public void close() {
         stored.forget();
         active.close();
-activeAges.close();
+        activeAges.close();
         if (frozen != null) {
             frozen.delta.close();
-frozen.ages.close();
+            frozen.ages.close();
         }
     }
 

@@ -114,8 +114,8 @@ public final class ShardFile {
                     runs.unpack(neighbours);
                 }
                 long key = Page.key(bytes, row);
-int agesAt = Page.agesAt(bytes, row);
-int agesEnd = Page.agesAt(bytes, row + 1);
+                int agesAt = Page.agesAt(bytes, row);
+                int agesEnd = Page.agesAt(bytes, row + 1);
                 for (int i = 0; i < neighbours.size; i++) {
                     visitor.visit(key, neighbours.values[i], Page.age(bytes, agesAt, agesEnd, neighbours.size - i));
                 }

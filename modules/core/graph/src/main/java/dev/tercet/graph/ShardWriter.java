@@ -9,8 +9,8 @@ public final class ShardWriter {
     private final PageSink sink;
     private final long[] run = new long[RunWriter.MAX_NUMBERS];
     private final byte[] runAges = new byte[RunWriter.MAX_NUMBERS];
-private final AgeColumn ages = new AgeColumn();
-private final LongList directory = new LongList();
+    private final AgeColumn ages = new AgeColumn();
+    private final LongList directory = new LongList();
     private final RunWriter runs = new RunWriter();
     private final LongList fences = new LongList();
     private int runSize;
@@ -28,10 +28,10 @@ private final LongList directory = new LongList();
 
     /** Entries must come in ascending order of key, and then of neighbour. */
     public void add(long nextKey, long neighbour) {
-add(nextKey, neighbour, Ages.NONE);
-}
+        add(nextKey, neighbour, Ages.NONE);
+    }
 
-void add(long nextKey, long neighbour, int age) {
+    void add(long nextKey, long neighbour, int age) {
         boolean sameRow = runSize > 0 && nextKey == key;
         boolean fits = sameRow ? neighbour > run[runSize - 1] : nextKey > key && nextKey <= Sharding.KEY_MASK;
         if (!fits || !Numbers.isValid(neighbour)) {
@@ -42,7 +42,7 @@ void add(long nextKey, long neighbour, int age) {
         }
         key = nextKey;
         runAges[runSize] = (byte) age;
-run[runSize++] = neighbour;
+        run[runSize++] = neighbour;
         entries++;
         checksum += Digest.hash(key, neighbour) + Digest.hashOfAge(key, neighbour, age);
     }
@@ -95,7 +95,7 @@ run[runSize++] = neighbour;
             leadingEntries += to - from;
         }
         runs.writeRun(run, from, to);
-ages.add(runAges, from, to, !listed);
+        ages.add(runAges, from, to, !listed);
     }
 
     private void flushPage() {
@@ -104,7 +104,7 @@ ages.add(runAges, from, to, !listed);
         append(Page.of(directory, runs, ages));
         directory.size = 0;
         runs.clear();
-ages.clear();
+        ages.clear();
         leadingEntries = 0;
     }
 

@@ -27,7 +27,8 @@ public record Erasure(long number, int steps) {
 
     /** Empty if the list is. */
     public static byte[] encode(List<Erasure> erasures) {
-        PackedWriter out = new PackedWriter(8 + 12 * erasures.size()).varint(VERSION).varint(erasures.size());
+        PackedWriter out =
+                new PackedWriter(8 + 12 * erasures.size()).varint(VERSION).varint(erasures.size());
         erasures.forEach(erasure -> out.varint(erasure.number).varint(erasure.steps));
         return erasures.isEmpty() ? new byte[0] : Sections.of(TAG, out.toArray(), out.size());
     }

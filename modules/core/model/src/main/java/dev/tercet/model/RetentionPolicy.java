@@ -60,8 +60,8 @@ public record RetentionPolicy(List<Era> eras) {
      */
     public RetentionPolicy changedTo(long seconds, long watermark, Settings settings) {
         List<Era> kept = new ArrayList<>(eras.subList(firstNeeded(watermark, settings), eras.size()));
-        int slot = seconds == 0 ? 0 : freeSlot(kept);
-        kept.add(new Era(seconds, NOT_YET_KNOWN, slot));
+        // Turning retention off needs a free slot too, since none becomes free while it is off.
+        kept.add(new Era(seconds, NOT_YET_KNOWN, freeSlot(kept)));
         return new RetentionPolicy(List.copyOf(kept));
     }
 

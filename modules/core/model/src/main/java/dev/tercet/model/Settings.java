@@ -25,11 +25,13 @@ public record Settings(
         Double delayWeight,
         Double locality,
         Integer parts,
-        Integer shardsPerPart, Long retentionS, Long erasureS) {
+        Integer shardsPerPart,
+        Long retentionS,
+        Long erasureS) {
     public static final int MAX_PARTS = 64;
 
-/** Short enough not to delay answers with a lump of departures. Part of the rule by which edges leave. */
-private static final int STEP_MILLIS = 500;
+    /** Short enough not to delay answers with a lump of departures. Part of the rule by which edges leave. */
+    private static final int STEP_MILLIS = 500;
 
     public static final Settings DEFAULT = new Settings(null, null, null, null, null);
 
@@ -52,7 +54,9 @@ private static final int STEP_MILLIS = 500;
             @Nullable Double delayWeight,
             @Nullable Double locality,
             @Nullable Integer parts,
-            @Nullable Integer shardsPerPart, @Nullable Long retentionS, @Nullable Long erasureS) {
+            @Nullable Integer shardsPerPart,
+            @Nullable Long retentionS,
+            @Nullable Long erasureS) {
         this.epochMs = Objects.requireNonNullElse(epochMs, 100);
         this.lanesPerSite = Objects.requireNonNullElse(lanesPerSite, 2);
         this.backlogMb = Objects.requireNonNullElse(backlogMb, 4096L);
@@ -62,8 +66,8 @@ private static final int STEP_MILLIS = 500;
         this.locality = Objects.requireNonNullElse(locality, 1.0);
         this.parts = Objects.requireNonNullElse(parts, 0);
         this.shardsPerPart = Objects.requireNonNullElse(shardsPerPart, 16);
-this.retentionS = Objects.requireNonNullElse(retentionS, 0L);
-this.erasureS = Objects.requireNonNullElse(erasureS, 86_400L);
+        this.retentionS = Objects.requireNonNullElse(retentionS, 0L);
+        this.erasureS = Objects.requireNonNullElse(erasureS, 86_400L);
     }
 
     public Settings(
@@ -85,7 +89,9 @@ this.erasureS = Objects.requireNonNullElse(erasureS, 86_400L);
                 delayWeight,
                 locality,
                 parts,
-                shardsPerPart, retentionS, erasureS);
+                shardsPerPart,
+                retentionS,
+                erasureS);
     }
 
     public Settings withParts(int otherParts, int otherShardsPerPart) {
@@ -98,21 +104,54 @@ this.erasureS = Objects.requireNonNullElse(erasureS, 86_400L);
                 delayWeight,
                 locality,
                 otherParts,
-                otherShardsPerPart, retentionS, erasureS);
+                otherShardsPerPart,
+                retentionS,
+                erasureS);
     }
 
     public Settings withLocality(double other) {
         return new Settings(
-                epochMs, lanesPerSite, backlogMb, historyS, routing, delayWeight, other, parts, shardsPerPart, retentionS, erasureS);
+                epochMs,
+                lanesPerSite,
+                backlogMb,
+                historyS,
+                routing,
+                delayWeight,
+                other,
+                parts,
+                shardsPerPart,
+                retentionS,
+                erasureS);
     }
 
     public Settings withRouting(Routing other) {
         return new Settings(
-                epochMs, lanesPerSite, backlogMb, historyS, other, delayWeight, locality, parts, shardsPerPart, retentionS, erasureS);
+                epochMs,
+                lanesPerSite,
+                backlogMb,
+                historyS,
+                other,
+                delayWeight,
+                locality,
+                parts,
+                shardsPerPart,
+                retentionS,
+                erasureS);
     }
 
     public Settings withForgetting(long otherRetentionS, long otherErasureS) {
-        return new Settings(epochMs, lanesPerSite, backlogMb, historyS, routing, delayWeight, locality, parts, shardsPerPart, otherRetentionS, otherErasureS);
+        return new Settings(
+                epochMs,
+                lanesPerSite,
+                backlogMb,
+                historyS,
+                routing,
+                delayWeight,
+                locality,
+                parts,
+                shardsPerPart,
+                otherRetentionS,
+                otherErasureS);
     }
 
     /** The least time from one step of departures to the next. */

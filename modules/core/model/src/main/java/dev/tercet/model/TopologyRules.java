@@ -131,7 +131,9 @@ final class TopologyRules {
         require(settings.shardsPerPart() >= 1 && settings.shardsPerPart() <= 256, "shards_per_part must be 1 to 256");
         require(settings.backlogMb() >= 1, "backlog_mb must be 1 or more");
         require(settings.historyS() >= 1, "history_s must be 1 or more");
-        require(settings.retentionS() >= 0 && settings.retentionS() <= RetentionPolicy.MAX_SECONDS, "retention_s must be 0 to " + RetentionPolicy.MAX_SECONDS);
+        require(
+                settings.retentionS() >= 0 && settings.retentionS() <= RetentionPolicy.MAX_SECONDS,
+                "retention_s must be 0 to " + RetentionPolicy.MAX_SECONDS);
         require(settings.erasureS() >= 600, "erasure_s must be 600 or more");
         require(isAmount(settings.delayWeight()), "delay_weight must be 0 or more");
         require(settings.locality() >= 0 && settings.locality() <= 1, "locality must be 0 to 1");

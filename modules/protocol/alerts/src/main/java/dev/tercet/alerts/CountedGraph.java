@@ -17,7 +17,7 @@ record CountedGraph(ClusterState state, Answerer answerer) implements Graph {
 
     @Override
     public long retentionS() {
-        return state.record().newestRules().retentionS();
+        return state.record().newestRules().retention().seconds();
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.tercet.feed.Share;
 import dev.tercet.graph.Grouping;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
+import dev.tercet.model.Erasure;
 import dev.tercet.model.PackedReader;
 import dev.tercet.model.PackedWriter;
 import dev.tercet.platform.Platform;
@@ -19,11 +20,12 @@ import java.util.concurrent.CompletableFuture;
  * Splits a lane's records among a duty's parts. It runs on the node through which the lane reaches this site, and
  * remembers its latest results, so a record is decoded once for each duty however many parts there are.
  *
- * <p>If an epoch has any record for the duty, every part gets a share, even an empty one. That is how all parts agree
+ * <p>If an epoch has any erasure, or any record for the duty, every part gets a share, even an empty one. That is how all parts agree
  * on the epochs in which they exchange messages.
  *
  * <pre>
- * share  = varint: count | record*
+ * share  = varint: count | erasure* | varint: count | record*
+ * erasure = varint: number | varint: steps
  * record = varint: change of the smaller number, zigzag | varint: larger number - smaller number
  * </pre>
  */
@@ -62,10 +64,10 @@ final class Dealer implements Share.Dealer {
 
     static Edges unpack(List<byte[]> shares) {
         Edges records = new Edges(shares.stream()
-                .mapToInt(share -> (int) new PackedReader(share).varint())
+                .mapToInt(share -> (int) recordsOf(share).varint())
                 .sum());
         for (byte[] share : shares) {
-            PackedReader in = new PackedReader(share);
+            PackedReader in = recordsOf(share);
             long smaller = 0;
             for (long left = in.varint(); left > 0; left--) {
                 long zigzag = in.varint();
@@ -76,8 +78,30 @@ final class Dealer implements Share.Dealer {
         return records;
     }
 
-    static byte[] pack(Edges records) {
-        PackedWriter out = new PackedWriter(16 + 8 * records.size()).varint(records.size());
+    static List<Erasure> erasures(List<byte[]> shares) {
+        List<Erasure> erasures = new ArrayList<>();
+        shares.forEach(share -> erasures.addAll(readErasures(new PackedReader(share))));
+        return erasures;
+    }
+
+    private static PackedReader recordsOf(byte[] share) {
+        PackedReader in = new PackedReader(share);
+        readErasures(in);
+        return in;
+    }
+
+    private static List<Erasure> readErasures(PackedReader in) {
+        List<Erasure> erasures = new ArrayList<>();
+        for (long left = in.varint(); left > 0; left--) {
+            erasures.add(new Erasure(in.varint(), (int) in.varint()));
+        }
+        return erasures;
+    }
+
+    static byte[] pack(List<Erasure> erasures, Edges records) {
+        PackedWriter out = new PackedWriter(16 + 8 * records.size()).varint(erasures.size());
+        erasures.forEach(erasure -> out.varint(erasure.number()).varint(erasure.steps()));
+        out.varint(records.size());
         long smaller = 0;
         for (int i = 0; i < records.size(); i++) {
             long change = records.first(i) - smaller;
@@ -112,8 +136,11 @@ final class Dealer implements Share.Dealer {
     private List<byte[]> split(byte[] payload, long classes) {
         Edges records = new Edges(0);
         EdgeCodec.decode(payload, classes, records);
-        return records.size() == 0
+        List<Erasure> erasures = Erasure.decode(payload);
+        return records.size() == 0 && erasures.isEmpty()
                 ? List.of()
-                : grouping.deal(records).stream().map(Dealer::pack).toList();
+                : grouping.deal(records).stream()
+                        .map(share -> pack(erasures, share))
+                        .toList();
     }
 }

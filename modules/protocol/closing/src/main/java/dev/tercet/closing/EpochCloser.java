@@ -1,5 +1,9 @@
 package dev.tercet.closing;
 
+import dev.tercet.graph.Agenda;
+import dev.tercet.graph.Calendar;
+import dev.tercet.graph.Changes;
+import dev.tercet.graph.Forgetting;
 import dev.tercet.graph.HalfEpoch;
 import dev.tercet.graph.Message;
 import dev.tercet.graph.Pass;
@@ -15,7 +19,10 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one part through one epoch, in step with the duty's other parts. */
-final class EpochCloser {
+final class EpochCloser implements Forgetting.Team {
+    /** @param credits the whole duty's, for this part's subscribers */
+    record Closed(byte[] credits, Agenda agenda) {}
+
     /** What one step of a pass leaves: either messages to send, or the outcome. */
     private record Step(Pass pass, List<Message> messages, List<byte[]> encoded, Pass.@Nullable Outcome outcome) {}
 
@@ -37,25 +44,52 @@ final class EpochCloser {
     }
 
     /**
-     * Stages the epoch's changes in the store, and returns the whole duty's credits for this part's subscribers.
+     * Stages the epoch's changes in the store.
      *
-     * @param shares this part's records, as the {@link Dealer} of each lane packed them
+     * @param shares this part's records, as the {@link Dealer} of each lane packed them. There are none in
+     *     an epoch that only has a step of departures.
      */
-    byte[] close(List<byte[]> shares) {
-        Pass.Outcome arrivals = run(HalfEpoch.arrivalsOf(epoch), _ -> Dealer.unpack(shares));
-        List<byte[]> own = scheduler.offload(() -> codec.split(arrivals.credits(), Credits.NONE));
-        List<byte[]> all = exchange.swap(Round.lastOf(epoch), own, () -> store.stage(arrivals.changes()));
-        return scheduler.offload(() -> codec.sum(all));
+    Closed close(List<byte[]> shares, Agenda agenda, Calendar calendar) {
+        Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, Dealer.erasures(shares));
+        Credits departures = forgetting.depart();
+        Pass.Outcome arrivals = shares.isEmpty()
+                ? new Pass.Outcome(Credits.NONE, List.of())
+                : pass(HalfEpoch.arrivalsOf(epoch), forgetting.admit(_ -> Dealer.unpack(shares)));
+        List<byte[]> own = scheduler.offload(() -> codec.split(arrivals.credits(), departures));
+        List<byte[]> all;
+        if (forgetting.takesRound(arrivals.changes())) {
+            forgetting.finish(arrivals.changes());
+            all = exchange.swap(Round.lastOf(epoch), own);
+        } else {
+            all = exchange.swap(Round.lastOf(epoch), own, () -> forgetting.finish(arrivals.changes()));
+        }
+        return new Closed(scheduler.offload(() -> codec.sum(all)), forgetting.agenda());
     }
 
-    private Pass.Outcome run(HalfEpoch half, Function<ShardGroup, Edges> edges) {
+    @Override
+    public <T> T compute(Function<ShardGroup, T> work) {
+        return store.compute(work);
+    }
+
+    @Override
+    public List<byte[]> swap(List<byte[]> messages) {
+        return exchange.swap(new Round(epoch, rounds++), messages);
+    }
+
+    @Override
+    public void apply(List<Changes> changes) {
+        store.stage(changes);
+    }
+
+    @Override
+    public Pass.Outcome pass(HalfEpoch half, Function<ShardGroup, Edges> edges) {
         Step step = store.compute(group -> {
             Pass pass = group.begin(half);
             return step(pass, pass.deduplicate(edges.apply(group)));
         });
         while (step.outcome == null) {
             Step sent = step;
-            List<byte[]> received = exchange.swap(new Round(epoch, rounds++), sent.encoded);
+            List<byte[]> received = swap(sent.encoded);
             step = store.compute(_ -> step(sent.pass, sent.pass.exchange(decode(received, sent.messages))));
         }
         return step.outcome;

@@ -2,13 +2,17 @@ package dev.tercet.closing;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Rules;
 import dev.tercet.cluster.RulesInForce;
 import dev.tercet.feed.Chunk;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Feeds;
 import dev.tercet.feed.Merge;
 import dev.tercet.feed.Share;
+import dev.tercet.graph.Agenda;
+import dev.tercet.graph.Calendar;
 import dev.tercet.model.CreditCodec;
+import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.Regions;
@@ -53,6 +57,7 @@ final class Leader {
     private @Nullable Exchange exchange;
     private long start;
     private long work;
+    private Agenda agenda = Agenda.EMPTY;
 
     Leader(Surroundings node, Part part, Scope scope, PartStore store, CreditLog credits) {
         this.platform = node.platform();
@@ -136,10 +141,11 @@ final class Leader {
         exchange = opened;
         started.fire();
         try (Merge lanes = readLanes()) {
+            agenda = store.compute(Agenda::read);
             while (opened.isOpen()) {
                 awaitNextRules()
-                        .ifPresent(inForce ->
-                                compute(opened, lanes.next(Long.MAX_VALUE, pollMillis(), inForce.through())));
+                        .ifPresent(inForce -> compute(
+                                opened, inForce.rules(), lanes.next(Long.MAX_VALUE, pollMillis(), inForce.through())));
             }
         } catch (Exchange.Abandoned abandoned) {
             // The next seek drops whatever was staged.
@@ -162,17 +168,33 @@ final class Leader {
         return platform.tuning().deadlines().pollMillis;
     }
 
-    private void compute(Exchange opened, Merge.Step step) {
+    private void compute(Exchange opened, Rules rules, Merge.Step step) {
+        Calendar calendar = new Calendar(rules.retention(), state.record().settings(), store.grouping());
         for (Merge.Epoch next : step.epochs()) {
-            long epoch = next.epoch();
-            byte[] sum = new EpochCloser(platform.scheduler(), store, opened, codec, part.index(), epoch)
-                    .close(next.payloads());
-            commit(new Chunk(epoch, sum.length == 0 ? List.of() : List.of(new Chunk.Item(epoch, sum))));
-            work += next.payloads().stream().mapToLong(share -> share.length).sum();
+            departThrough(opened, calendar, next.epoch() - 1);
+            close(opened, calendar, next);
         }
+        departThrough(opened, calendar, step.through());
         if (step.through() > store.position()) {
             commit(Chunk.empty(step.through()));
         }
+    }
+
+    /** Closes the epochs that have a step of departures, but nothing from the lanes. */
+    private void departThrough(Exchange opened, Calendar calendar, long last) {
+        for (long epoch; (epoch = agenda.nextStep(store.position(), calendar)) <= last; ) {
+            close(opened, calendar, new Merge.Epoch(epoch, List.of()));
+        }
+    }
+
+    private void close(Exchange opened, Calendar calendar, Merge.Epoch next) {
+        long epoch = next.epoch();
+        EpochCloser.Closed closed = new EpochCloser(platform.scheduler(), store, opened, codec, part.index(), epoch)
+                .close(next.payloads(), agenda, calendar);
+        agenda = closed.agenda();
+        byte[] sum = closed.credits();
+        commit(new Chunk(epoch, sum.length == 0 ? List.of() : List.of(new Chunk.Item(epoch, sum))));
+        work += next.payloads().stream().mapToLong(share -> share.length).sum();
     }
 
     /** The credits go first, because the tallies are waiting for them. */
@@ -185,7 +207,7 @@ final class Leader {
     private Merge readLanes() {
         ClusterRecord record = state.record();
         Share share = new Share(record.layout().plan().counted(part.duty()), part.index());
-        long classes = share.classes() | classesOfSite(record);
+        long classes = share.classes() | classesOfSite(record) | 1L << Erasure.TAG;
         Merge merge = feeds.merge(scope, store.position());
         for (int site = 0; site < record.sites(); site++) {
             for (int lane = 0; lane < record.settings().lanesPerSite(); lane++) {

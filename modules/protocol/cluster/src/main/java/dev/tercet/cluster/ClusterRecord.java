@@ -2,14 +2,18 @@ package dev.tercet.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.model.Build;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
+import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -86,7 +90,8 @@ public record ClusterRecord(
                 layout,
                 Pending.NONE,
                 List.of(),
-                List.of(Rules.FIRST));
+                List.of(Rules.FIRST.withRetention(
+                        RetentionPolicy.first(fixed.retentionS(), firstEpoch == 0 ? 0 : firstEpoch + 1))));
     }
 
     /** The next version, like the other changes below. So one write takes one of these calls. */
@@ -125,11 +130,12 @@ public record ClusterRecord(
     }
 
     /**
-     * Appends the rules under the next number. The publisher then gives them an epoch.
+     * Changes the newest rules, and appends the result under the next number. The publisher then gives it an epoch.
      *
      * @param schedule any that was published: the rules that it has dropped are dropped here too
      */
-    public ClusterRecord withRules(Rules next, Schedule schedule) {
+    public ClusterRecord withRules(UnaryOperator<Rules> change, Schedule schedule) {
+        Rules next = change.apply(newestRulesIn(schedule));
         List<Rules> all = Stream.concat(
                         rules.stream(), Stream.of(next.numbered(newestRules().number() + 1)))
                 .filter(some -> some.number() >= schedule.oldest())
@@ -147,6 +153,19 @@ public record ClusterRecord(
                 pending,
                 revocations,
                 all);
+    }
+
+    /** Fails with NOT_READY if they change retention, and have no epoch yet. That lasts for a moment. */
+    public Rules newestRulesIn(Schedule schedule) {
+        Rules newest = newestRules();
+        if (!newest.retention().lacksStart()) {
+            return newest;
+        }
+        if (schedule.newest() != newest.number()) {
+            throw new TercetException(
+                    ErrorCode.NOT_READY, "the last change of retention has not been given an epoch yet");
+        }
+        return newest.startingAt(schedule.startOf(newest.number()));
     }
 
     /** They may not be in force yet. */

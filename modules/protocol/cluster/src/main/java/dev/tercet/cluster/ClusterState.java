@@ -65,8 +65,10 @@ public final class ClusterState {
         int index = number - record.rules().getFirst().number();
         return index < 0 || index >= record.rules().size()
                 ? Optional.empty()
-                : Optional.of(
-                        new RulesInForce(record.rules().get(index), schedule.startOf(number), schedule.endOf(number)));
+                : Optional.of(new RulesInForce(
+                        record.rules().get(index).startingAt(schedule.startOf(number)),
+                        schedule.startOf(number),
+                        schedule.endOf(number)));
     }
 
     /** T as a stamp. {@link Progress#watermark} has it as an epoch. */

@@ -42,14 +42,15 @@ class DocumentFormatTest {
                       "nodes":[{"name":"b-1","host":"b-1","port":7000,"http_port":7100}]}],
                    "links":[{"between":["a","b"],"round_trip_ms":40.0,"mbit_s":1000.0}],
                    "settings":{"epoch_ms":100,"lanes_per_site":2,"backlog_mb":4096,"history_s":960,
-                               "routing":"plan","delay_weight":1.0,"locality":1.0,"parts":1,"shards_per_part":16}},
+                               "routing":"plan","delay_weight":1.0,"locality":1.0,"parts":1,"shards_per_part":16,
+                    "retention_s":0,"erasure_s":86400}},
                  "lives":[0,0],"retired":[],
                  "layout":{"plan":{"owners":[0,0,1,1],"homes":[0,1],"shadows":[1,0],"partners":[[1],[0]]},
                            "hosts":[[["a-1"]],[["b-1"]]]},
                  "pending":{"moves":[{"part":[1,0],"goal":["b-1","a-1"],"filling":["b-1"]}],
                             "leaving":["a-2"],"given_up":["b-2"]},
                  "revocations":[{"id_or_name":"id"},{"id_or_name":"nils","issued_up_to":5}],
-                "rules":[{"number":0,"retention_s":0}]}""");
+                "rules":[{"number":0,"retention":{"eras":[]}}]}""");
     }
 
     private static void assertFormat(Object document, String json) {

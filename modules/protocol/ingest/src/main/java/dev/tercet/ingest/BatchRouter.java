@@ -4,6 +4,7 @@ import dev.tercet.api.Ingest;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.EdgeCodec;
+import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
@@ -73,10 +74,18 @@ final class BatchRouter {
      */
     Ingest.Receipt save(Ingest.Batch batch) {
         Deadline deadline = Deadline.after(scheduler, tuning.replyMillis);
-        StoredBatch stored = encode(batch, deadline.minus(tuning.confirmMillis));
+        return save(encode(batch, deadline.minus(tuning.confirmMillis)), batch.producer(), deadline);
+    }
+
+    long erase(List<Erasure> erasures) {
+        return save(StoredBatch.of(erasures), null, Deadline.after(scheduler, tuning.replyMillis))
+                .stamp();
+    }
+
+    private Ingest.Receipt save(StoredBatch stored, @Nullable String producer, Deadline deadline) {
         TercetException doubt = null;
         while (true) {
-            LaneId lane = laneFor(batch.producer());
+            LaneId lane = laneFor(producer);
             try {
                 return new Ingest.Receipt(deliver(lane, stored, deadline), stored.records());
             } catch (TercetException failure) {

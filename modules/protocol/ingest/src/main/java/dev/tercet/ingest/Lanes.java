@@ -8,6 +8,7 @@ import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.feed.Feeds;
 import dev.tercet.log.ReplicatedLog;
+import dev.tercet.model.Erasure;
 import dev.tercet.model.Regions;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
@@ -88,6 +89,11 @@ public final class Lanes implements Ingest {
     @Override
     public long stampOf(String site, String producer, long sequence) {
         return lookup.stampOf(site, producer, sequence);
+    }
+
+    /** Saves the erasures like a batch without a producer, and returns their stamp. */
+    public long erase(List<Erasure> erasures) {
+        return router.erase(erasures);
     }
 
     /** What is too full for more batches to be taken, in words. */

@@ -4,11 +4,13 @@ import dev.tercet.api.Ingest;
 import dev.tercet.log.LogRecord;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
+import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * an epoch seals all earlier ones. A record without bytes is only a seal.
  *
  * <pre>
- * record = version (1 byte) | named (1) | id (16) | content hash (8) | records (4) | edges, as Sections
+ * record = version (1 byte) | named (1) | id (16) | content hash (8) | records (4) | edges or erasures, as Sections
  * </pre>
  *
  * @param id null for a batch without a producer
@@ -37,6 +39,14 @@ record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] b
                 .putLong(id == null ? 0 : id.batch());
         out.putLong(contentHash).putInt(batch.records().size()).put(edges);
         return new StoredBatch(id, contentHash, batch.records().size(), out.array());
+    }
+
+    static StoredBatch of(List<Erasure> erasures) {
+        byte[] section = Erasure.encode(erasures);
+        return decode(ByteBuffer.allocate(HEADER_BYTES + section.length)
+                .put(VERSION)
+                .put(HEADER_BYTES, section)
+                .array());
     }
 
     static StoredBatch decode(byte[] bytes) {

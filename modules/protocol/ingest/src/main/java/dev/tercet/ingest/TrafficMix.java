@@ -1,6 +1,7 @@
 package dev.tercet.ingest;
 
 import dev.tercet.model.EdgeCodec;
+import dev.tercet.model.Erasure;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Sections;
 import dev.tercet.platform.Scheduler;
@@ -28,7 +29,8 @@ final class TrafficMix {
             Arrays.setAll(edgesByClass, edgeClass -> edgesByClass[edgeClass] / 2);
             sinceMillis += ageMillis / 2;
         }
-        Sections.forEach(edges, Sections.ALL, (tag, _, _, _) -> edgesByClass[tag] += EdgeCodec.count(edges, 1L << tag));
+        Sections.forEach(
+                edges, ~(1L << Erasure.TAG), (tag, _, _, _) -> edgesByClass[tag] += EdgeCodec.count(edges, 1L << tag));
     }
 
     /** It is a rate, because lanes have been with their leaders for different times. */
