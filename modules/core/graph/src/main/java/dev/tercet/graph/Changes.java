@@ -73,6 +73,14 @@ public final class Changes {
         return entries().row(sharding.key(subscriber));
     }
 
+    /** Visits the entries that come or go. */
+    public void forEach(Excerpt.Visitor visitor) {
+        Entries flipped = entries();
+        for (int i = 0; i < flipped.size(); i++) {
+            visitor.entry(flipped.key(i), flipped.neighbour(i));
+        }
+    }
+
     /** Whether no edge arrives or departs, since entries only move between shards, or get other ages. */
     public boolean isMove() {
         return cause != Cause.EDGES;

@@ -1,5 +1,6 @@
 package dev.tercet.reads;
 
+import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Shard;
@@ -46,13 +47,29 @@ final class EdgeReads {
     }
 
     Visit take(IntFunction<Shard> shards, int mostEntries) {
-        int number = ask.part().index() * grouping.shardsPerGroup() + shard;
+        int number = firstShard() + shard;
         Excerpt excerpt = Excerpt.ofRows(shards.apply(number), after, (int) Math.min(entriesLeft, mostEntries));
         Visit visit = new Visit(number, excerpt, epoch, epoch, _ -> false);
         stretches.add(new Stretch(shard, visit, excerpt.through()));
         entriesLeft -= Math.max(1, excerpt.neighbours().length);
         moveTo(shard, excerpt.through());
         return visit;
+    }
+
+    /** Whether the pages before this one have read any of the shard. */
+    boolean hasReached(int number) {
+        return number <= firstShard() + ask.shard();
+    }
+
+    /** Visits those of the changed entries that the pages before this one list, or would list now. */
+    void forEachEarlier(Changes changes, Excerpt.Visitor visitor) {
+        Excerpt.Place start = new Excerpt.Place(ask.key(), ask.neighbour());
+        boolean wasReadWhole = changes.shard() < firstShard() + ask.shard();
+        changes.forEach((key, neighbour) -> {
+            if ((wasReadWhole || new Excerpt.Place(key, neighbour).compareTo(start) <= 0) && isListed(key, neighbour)) {
+                visitor.entry(key, neighbour);
+            }
+        });
     }
 
     GraphCalls.ScannedEdges reply() {
@@ -80,14 +97,22 @@ final class EdgeReads {
     private List<Excerpt.Place> counted(Excerpt excerpt) {
         List<Excerpt.Place> counted = new ArrayList<>();
         excerpt.forEach((key, neighbour) -> {
-            long number = grouping.sharding().number(key);
-            if (number < neighbour
-                    && plan.edgeCounter(homes.of(number), homes.of(neighbour))
-                            == ask.part().duty()) {
+            if (isListed(key, neighbour)) {
                 counted.add(new Excerpt.Place(key, neighbour));
             }
         });
         return counted;
+    }
+
+    private boolean isListed(long key, long neighbour) {
+        long number = grouping.sharding().number(key);
+        return number < neighbour
+                && plan.edgeCounter(homes.of(number), homes.of(neighbour))
+                        == ask.part().duty();
+    }
+
+    private int firstShard() {
+        return ask.part().index() * grouping.shardsPerGroup();
     }
 
     private void moveTo(int inShard, Excerpt.Place place) {

@@ -49,6 +49,14 @@ public final class GraphCalls {
     /** @param next the shard, counted within the part, the key and the neighbour to go on from; null at the end */
     public record ScannedEdges(long[] ends, long @Nullable [] next) {}
 
+    /** For the edges that a scan up to that place has listed, or would list now, and that changed after {@code since}. */
+    public record ScanChanges(ScanEdges upTo, long since) {}
+
+    /** @param through it has all changes up to this epoch; an edge is listed each time that it arrived or departed */
+    public record ChangedEdges(long[] ends, long through) {}
+
+    public static final Rpc<ScanChanges, ChangedEdges> CHANGES =
+            new Rpc<>("graph.changes", ScanChanges.class, ChangedEdges.class);
     public static final Rpc<ListTriangles, Triangles> TRIANGLES =
             new Rpc<>("duty.triangles", ListTriangles.class, Triangles.class);
     public static final Rpc<ListEdges, EdgeList> EDGES = new Rpc<>("duty.edges", ListEdges.class, EdgeList.class);

@@ -47,6 +47,11 @@ public final class GraphClient {
         return hedge.call(nearest.graphs(ask.part(), ask.epoch()), GraphCalls.SCAN, _ -> ask, withPart);
     }
 
+    public GraphCalls.ChangedEdges changes(GraphCalls.ScanChanges ask) {
+        return hedge.call(
+                nearest.graphs(ask.upTo().part(), ask.upTo().epoch()), GraphCalls.CHANGES, _ -> ask, withPart);
+    }
+
     RowQuestion.Reply rows(Part part, RowQuestion question) {
         var ask = new RowQuestion.Ask(part, question);
         return hedge.call(nearest.graphs(part, question.epoch()), RowQuestion.RPC, _ -> ask, withPart);

@@ -3,6 +3,7 @@ package dev.tercet.reads;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Shard;
+import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
@@ -14,6 +15,7 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.QueryTuning;
 import dev.tercet.store.PartStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -24,6 +26,9 @@ import java.util.function.IntFunction;
  * for no longer than one turn.
  */
 final class PartReader {
+    /** A range of changes is read in this many stretches, after any of which a reply may end. */
+    private static final int STRETCHES = 32;
+
     private final Scheduler scheduler;
     private final QueryTuning tuning;
     private final long pollMillis;
@@ -74,6 +79,32 @@ final class PartReader {
             }
             scans.show(store, visits);
             return scheduler.offload(reads::reply);
+        });
+    }
+
+    /** Ends with the stretch of epochs that takes it past the limit. */
+    GraphCalls.ChangedEdges changes(GraphCalls.ScanChanges ask) {
+        long epoch = ask.upTo().epoch();
+        return admit(epoch, store -> {
+            EdgeReads reads = new EdgeReads(
+                    store.grouping(), state.homes(), state.record().layout().plan(), ask.upTo(), epoch);
+            Edges changed = new Edges(0);
+            long stretch = Math.ceilDiv(epoch - ask.since(), STRETCHES);
+            long through = ask.since();
+            while (through < epoch && changed.size() < ask.upTo().limit()) {
+                long after = through;
+                through = Math.min(epoch, after + stretch);
+                store.scan(
+                        after,
+                        through,
+                        reads::hasReached,
+                        changes -> reads.forEachEarlier(
+                                changes,
+                                (key, neighbour) -> changed.add(store.sharding().number(key), neighbour)));
+            }
+            long[] ends = new long[2 * changed.size()];
+            Arrays.setAll(ends, end -> end % 2 == 0 ? changed.first(end / 2) : changed.second(end / 2));
+            return new GraphCalls.ChangedEdges(ends, through);
         });
     }
 

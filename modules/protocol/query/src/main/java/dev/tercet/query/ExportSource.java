@@ -1,12 +1,14 @@
 package dev.tercet.query;
 
+import dev.tercet.api.ExportTable;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What an export needs from the graph's storage. Every row at the epoch is on exactly one page, in any order, whichever
  * nodes are asked. A page may be short or empty. If that can no longer be kept to, a call fails with HISTORY_GONE.
  *
- * <p>A position means something only to the source. It is empty for the first page. It comes back from a client, so it
+ * <p>A position means something only to the source. It comes back from a client, so it
  * may be anything.
  */
 interface ExportSource {
@@ -15,6 +17,15 @@ interface ExportSource {
      * @param next the position after this page; null after the last
      */
     record Page(long[] values, long @Nullable [] next) {}
+
+    /** Where one of so many shares begins. Each row is in exactly one share. */
+    long[] start(ExportTable table, int share, int shares);
+
+    /**
+     * The position from which an export of edges goes on at a later epoch. Its next pages list each earlier edge of its
+     * share once for every time that it has arrived or departed since. Empty while an earlier move is under way.
+     */
+    Optional<long[]> moved(long[] position, long fromEpoch);
 
     /** Rows of number, triangles and contacts, for those who have a contact. */
     Page subscribers(long epoch, long[] after, int limit);

@@ -6,6 +6,9 @@ import dev.tercet.api.Moment;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -13,8 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pages through a whole table at one watermark. The cursor holds the watermark and the position, so it is good at any
  * node, and an abandoned export costs the cluster nothing.
+ *
+ * <p>The cursor {@code 2/8} begins the third of eight shares, which can be read side by side. An export of edges that is
+ * asked for a page at a later stamp moves there, by first listing again those of its edges that have changed.
  */
 final class Exporter {
+    private static final Pattern SHARE = Pattern.compile("(\\d{1,4})/(\\d{1,4})");
+
     private record Cursor(ExportTable table, long stamp, long[] position) {
         static Cursor parse(ExportTable table, String text) {
             try {
@@ -46,11 +54,23 @@ final class Exporter {
     }
 
     Answers.ExportPage page(ExportTable table, int limit, @Nullable String cursorText, Moment moment) {
-        Cursor cursor = cursorText == null ? null : Cursor.parse(table, cursorText);
-        Watermarks.Mark mark = watermarks.resolve(
-                cursor == null ? moment : new Moment(moment.local(), 0, cursor.stamp, moment.timeoutMs()));
+        Matcher share = SHARE.matcher(cursorText == null ? "0/1" : cursorText);
+        Watermarks.Mark mark;
+        long[] after;
+        if (share.matches()) {
+            int index = Integer.parseInt(share.group(1));
+            int shares = Integer.parseInt(share.group(2));
+            if (index >= shares) {
+                throw badCursor();
+            }
+            mark = watermarks.resolve(moment);
+            after = source.start(table, index, shares);
+        } else {
+            Cursor cursor = movedTo(moment, Cursor.parse(table, Objects.requireNonNull(cursorText)));
+            mark = resolve(cursor, moment);
+            after = cursor.position;
+        }
         watermarks.requireHistory(mark.stamp());
-        long[] after = cursor == null ? new long[0] : cursor.position;
         ExportSource.Page page = switch (table) {
             case SUBSCRIBERS -> source.subscribers(mark.epoch(), after, limit);
             case EDGES -> source.edges(mark.epoch(), after, limit);
@@ -64,6 +84,20 @@ final class Exporter {
                 table.columns(),
                 rows,
                 next == null ? null : new Cursor(table, mark.stamp(), next).text());
+    }
+
+    private Cursor movedTo(Moment moment, Cursor cursor) {
+        Long at = moment.at();
+        if (cursor.table != ExportTable.EDGES || at == null || at <= cursor.stamp) {
+            return cursor;
+        }
+        return source.moved(cursor.position, resolve(cursor, moment).epoch())
+                .map(position -> new Cursor(cursor.table, at, position))
+                .orElse(cursor);
+    }
+
+    private Watermarks.Mark resolve(Cursor cursor, Moment moment) {
+        return watermarks.resolve(new Moment(moment.local(), 0, cursor.stamp, moment.timeoutMs()));
     }
 
     static TercetException badCursor() {

@@ -1,5 +1,6 @@
 package dev.tercet.query;
 
+import dev.tercet.api.ExportTable;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.Part;
 import dev.tercet.reads.GraphCalls;
@@ -7,6 +8,7 @@ import dev.tercet.reads.GraphClient;
 import dev.tercet.tally.TallyCalls;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiFunction;
 
 /**
@@ -14,11 +16,17 @@ import java.util.function.BiFunction;
  * replicas keep the same order, so an export goes on through moves and failures.
  *
  * <pre>
- * position = index among all parts | the part's own position
+ * position = index among all parts | step to the share's next part | the part's own position | move?
+ * move     = the epoch moved from | the part whose changes are being listed | the epoch that those have reached
  * </pre>
  */
 final class PartScan implements ExportSource {
     private static final int KEY_BITS = 50;
+    private static final int HEAD = 2;
+    private static final int SUBSCRIBER_FIELDS = 2;
+    private static final int EDGE_FIELDS = 3;
+    private static final int MOVE_AT = HEAD + EDGE_FIELDS;
+    private static final int MOVE_FIELDS = 3;
 
     private final ClusterState state;
     private final TallyClient tallies;
@@ -31,8 +39,22 @@ final class PartScan implements ExportSource {
     }
 
     @Override
+    public long[] start(ExportTable table, int share, int shares) {
+        return startOf(share, shares, table == ExportTable.EDGES ? EDGE_FIELDS : SUBSCRIBER_FIELDS);
+    }
+
+    @Override
+    public Optional<long[]> moved(long[] position, long fromEpoch) {
+        if (position.length != MOVE_AT) {
+            return Optional.empty();
+        }
+        requireValid(position, MOVE_AT);
+        return Optional.of(withMove(position, fromEpoch, position[0] % position[1], fromEpoch));
+    }
+
+    @Override
     public Page subscribers(long epoch, long[] after, int limit) {
-        return page(after, 2, (part, from) -> {
+        return page(after, SUBSCRIBER_FIELDS, (part, from) -> {
             TallyCalls.Scanned found = tallies.scan(new TallyCalls.AskScan(part, epoch, from[0], from[1], limit));
             return new Page(found.rows(), found.next());
         });
@@ -40,36 +62,83 @@ final class PartScan implements ExportSource {
 
     @Override
     public Page edges(long epoch, long[] after, int limit) {
-        return page(after, 3, (part, from) -> {
-            if (from[0] >= state.record().settings().shardsPerPart() || from[1] >>> KEY_BITS != 0) {
-                throw Exporter.badCursor();
-            }
-            GraphCalls.ScannedEdges found =
-                    graphs.scan(new GraphCalls.ScanEdges(part, epoch, (int) from[0], from[1], from[2], limit));
+        if (after.length > MOVE_AT) {
+            return changes(epoch, after, limit);
+        }
+        return page(after, EDGE_FIELDS, (part, from) -> {
+            GraphCalls.ScannedEdges found = graphs.scan(scanFrom(part, epoch, from, limit));
             return new Page(found.ends(), found.next());
         });
     }
 
-    /** @param width how many numbers a part's own position has. It begins at zeros. */
-    private Page page(long[] after, int width, BiFunction<Part, long[], Page> ask) {
-        List<Part> parts = state.record().layout().allParts();
-        long[] position = after.length == 0 ? startOf(0, width) : after.clone();
-        if (position.length != 1 + width
-                || position[0] >= parts.size()
-                || Arrays.stream(position).anyMatch(field -> field < 0)) {
+    private Page changes(long epoch, long[] position, int limit) {
+        requireValid(position, MOVE_AT + MOVE_FIELDS);
+        long fromEpoch = position[MOVE_AT];
+        long index = position[MOVE_AT + 1];
+        long since = position[MOVE_AT + 2];
+        if (index > position[0] || position[0] >= parts().size() || since > epoch) {
             throw Exporter.badCursor();
         }
-        int index = (int) position[0];
-        Page page = ask.apply(parts.get(index), Arrays.copyOfRange(position, 1, position.length));
+        Part part = parts().get((int) index);
+        GraphCalls.ScanEdges upTo = index == position[0]
+                ? scanFrom(part, epoch, Arrays.copyOfRange(position, HEAD, MOVE_AT), limit)
+                : new GraphCalls.ScanEdges(
+                        part, epoch, state.record().settings().shardsPerPart(), 0, 0, limit);
+        GraphCalls.ChangedEdges found = graphs.changes(new GraphCalls.ScanChanges(upTo, since));
+        if (found.through() < epoch) {
+            return new Page(found.ends(), withMove(position, fromEpoch, index, found.through()));
+        }
+        return new Page(
+                found.ends(),
+                index < position[0]
+                        ? withMove(position, fromEpoch, index + position[1], fromEpoch)
+                        : Arrays.copyOf(position, MOVE_AT));
+    }
+
+    private GraphCalls.ScanEdges scanFrom(Part part, long epoch, long[] from, int limit) {
+        if (from[0] >= state.record().settings().shardsPerPart() || from[1] >>> KEY_BITS != 0) {
+            throw Exporter.badCursor();
+        }
+        return new GraphCalls.ScanEdges(part, epoch, (int) from[0], from[1], from[2], limit);
+    }
+
+    /** @param width how many numbers a part's own position has. It begins at zeros. */
+    private Page page(long[] after, int width, BiFunction<Part, long[], Page> ask) {
+        requireValid(after, HEAD + width);
+        List<Part> parts = parts();
+        if (after[0] >= parts.size()) {
+            return new Page(new long[0], null);
+        }
+        Page page = ask.apply(parts.get((int) after[0]), Arrays.copyOfRange(after, HEAD, after.length));
         long[] withinPart = page.next();
         if (withinPart == null) {
-            return new Page(page.values(), index + 1 < parts.size() ? startOf(index + 1, width) : null);
+            boolean isLast = after[1] >= parts.size() - after[0];
+            return new Page(page.values(), isLast ? null : startOf(after[0] + after[1], after[1], width));
         }
-        System.arraycopy(withinPart, 0, position, 1, width);
+        long[] position = after.clone();
+        System.arraycopy(withinPart, 0, position, HEAD, width);
         return new Page(page.values(), position);
     }
 
-    private static long[] startOf(int part, int width) {
-        return Arrays.copyOf(new long[] {part}, 1 + width);
+    private List<Part> parts() {
+        return state.record().layout().allParts();
+    }
+
+    private static void requireValid(long[] position, int length) {
+        if (position.length != length
+                || position[1] == 0
+                || Arrays.stream(position).anyMatch(field -> field < 0)) {
+            throw Exporter.badCursor();
+        }
+    }
+
+    private static long[] withMove(long[] position, long... move) {
+        long[] moving = Arrays.copyOf(position, MOVE_AT + MOVE_FIELDS);
+        System.arraycopy(move, 0, moving, MOVE_AT, MOVE_FIELDS);
+        return moving;
+    }
+
+    private static long[] startOf(long part, long step, int width) {
+        return Arrays.copyOf(new long[] {part, step}, HEAD + width);
     }
 }

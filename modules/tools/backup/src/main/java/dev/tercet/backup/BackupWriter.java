@@ -1,6 +1,7 @@
 package dev.tercet.backup;
 
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,51 +22,58 @@ public final class BackupWriter implements AutoCloseable {
     private static final int MAX_CHAIN = 31;
 
     private final Location location;
-    private final long watermark;
     private final Progress progress;
     private final Sorter edges;
     private final Sorter counts;
-    private long edgeCount;
-    private long subscriberCount;
+    private long subscribers;
     private long corners;
+    private long ends;
+    /** The hashes of all edges' ends, according to the subscribers' contacts. */
+    private long endHashes;
 
-    /** @param scratch a folder with room for about one full backup */
-    public BackupWriter(Location location, long watermark, Path scratch, Progress progress) {
+    /** @param scratch a folder with room for about two full backups */
+    public BackupWriter(Location location, Path scratch, Progress progress) {
         this.location = location;
-        this.watermark = watermark;
         this.progress = progress;
         this.edges = new Sorter(scratch);
         this.counts = new Sorter(scratch);
     }
 
-    public void addEdge(long smaller, long larger) {
+    /** Adds the edge, or removes it if it has been added. */
+    void toggleEdge(long smaller, long larger) {
         edges.add(smaller, larger);
-        edgeCount++;
     }
 
-    public void addSubscriber(long number, long triangles, long contacts) {
+    void addSubscriber(long number, long triangles, long contacts) {
         counts.add(2 * number, contacts);
         counts.add(2 * number + 1, triangles);
-        subscriberCount++;
+        subscribers++;
         corners += triangles;
+        ends += contacts;
+        endHashes += contacts * hash(number);
+    }
+
+    void requireTotals(long triangles, long edgeCount) {
+        require(corners == 3 * triangles && ends == 2 * edgeCount, "the subscribers do not add up to the whole graph");
     }
 
     /**
      * @param full whether to store everything, even if there is an earlier backup
      * @param warnings is told if an earlier backup is damaged, so that this one has to be full
      */
-    public Manifest finish(boolean full, Consumer<String> warnings) {
+    public Manifest finish(long watermark, boolean full, Consumer<String> warnings) {
+        requireEdgesToMatchContacts();
         if (location.read(Manifest.name(watermark)).isPresent()) {
-            return existing();
+            return existing(watermark);
         }
         try {
-            return store(full ? Optional.empty() : base());
+            return store(watermark, full ? Optional.empty() : base(watermark));
         } catch (TercetException e) {
             if (e.code() != ErrorCode.CORRUPT) {
                 throw e;
             }
             warnings.accept("Taking a full backup instead of building on an earlier one, since " + e.getMessage());
-            return store(Optional.empty());
+            return store(watermark, Optional.empty());
         }
     }
 
@@ -75,8 +83,28 @@ public final class BackupWriter implements AutoCloseable {
         counts.close();
     }
 
+    /** The graph and the tallies are kept apart, so each subscriber's edges are a check of the whole reading. */
+    private void requireEdgesToMatchContacts() {
+        progress.begin("checking the edges", ends / 2);
+        long sum = 0;
+        for (Pairs sorted = counting(edges.sorted()); sorted.next(); ) {
+            sum += hash(sorted.first) + hash(sorted.second);
+        }
+        require(sum == endHashes, "the edges do not match the subscribers' contacts");
+    }
+
+    private static long hash(long number) {
+        return Numbers.hash(number, 1);
+    }
+
+    private static void require(boolean holds, String problem) {
+        if (!holds) {
+            throw new TercetException(ErrorCode.INTERNAL, problem + ", so no backup was stored");
+        }
+    }
+
     /** T has not moved since the last backup. That one is never overwritten, but it must be whole and the same. */
-    private Manifest existing() {
+    private Manifest existing(long watermark) {
         Backup backup = Backup.open(location, watermark);
         backup.verify(progress);
         Checksummed own = new Checksummed(edges.sorted());
@@ -89,7 +117,7 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     /** The newest backup that was finished, unless its differences have outgrown the full backup below them. */
-    private Optional<Backup> base() {
+    private Optional<Backup> base(long watermark) {
         return Backup.watermarks(location).reversed().stream()
                 .filter(earlier -> earlier < watermark
                         && location.read(Manifest.name(earlier)).isPresent())
@@ -99,22 +127,26 @@ public final class BackupWriter implements AutoCloseable {
                         && base.bytes() <= 2 * base.chain().getFirst().bytes());
     }
 
-    private Manifest store(Optional<Backup> base) {
-        progress.begin("storing the backup", edgeCount + 2 * subscriberCount);
+    private Manifest store(long watermark, Optional<Backup> base) {
+        progress.begin("storing the backup", ends / 2 + 2 * subscribers);
         Manifest manifest = new Manifest(
                 Manifest.FORMAT,
                 watermark,
                 corners / 3,
-                edgeCount,
+                ends / 2,
                 base.map(earlier -> earlier.manifest().watermark()).orElse(null),
-                store("edges", edges, Manifest::edgeTable, base),
-                store("counts", counts, Manifest::countTable, base));
+                store(watermark, "edges", edges, Manifest::edgeTable, base),
+                store(watermark, "counts", counts, Manifest::countTable, base));
         location.write(Manifest.name(watermark), manifest.encode());
         return manifest;
     }
 
     private Manifest.Table store(
-            String name, Sorter pairs, Function<Manifest, Manifest.Table> table, Optional<Backup> base) {
+            long watermark,
+            String name,
+            Sorter pairs,
+            Function<Manifest, Manifest.Table> table,
+            Optional<Backup> base) {
         List<Manifest.File> files = new ArrayList<>();
         PairCodec.Writer writer = new PairCodec.Writer(FILE_BYTES, bytes -> {
             files.add(new Manifest.File(name + "-" + files.size(), bytes.length, Manifest.sha256(bytes)));

@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * The symmetric difference of two ascending sets of pairs: those that are in exactly one. This takes an incremental
- * backup, applies one, and merges runs that have no pair in common.
+ * backup, applies one, and merges sorted runs.
  */
 final class Difference extends Pairs {
     private final Pairs left;

@@ -4,7 +4,7 @@ import dev.tercet.model.PairSort;
 import java.nio.file.Path;
 import java.util.Arrays;
 
-/** Sorts any number of distinct pairs in bounded memory. */
+/** Sorts any number of pairs in bounded memory. Two equal pairs cancel each other. */
 final class Sorter implements PairSink, AutoCloseable {
     /** 32 MB, and as much again while they are sorted. */
     static final int RUN_PAIRS = 1 << 21;
@@ -42,7 +42,11 @@ final class Sorter implements PairSink, AutoCloseable {
     private void spill() {
         PairSort.sort(pairs, count);
         for (int i = 0; i < count; i++) {
-            spool.add(pairs[2 * i], pairs[2 * i + 1]);
+            if (i + 1 < count && Arrays.equals(pairs, 2 * i, 2 * i + 2, pairs, 2 * i + 2, 2 * i + 4)) {
+                i++;
+            } else {
+                spool.add(pairs[2 * i], pairs[2 * i + 1]);
+            }
         }
         spool.endRun();
         count = 0;

@@ -124,12 +124,14 @@ class BackupTest {
     @Test
     void moreEdgesThanOneRunOrOneFileHolds() {
         long count = Sorter.RUN_PAIRS + 1_000;
-        try (BackupWriter writer = new BackupWriter(location, 100, scratch, new Progress())) {
+        try (BackupWriter writer = new BackupWriter(location, scratch, new Progress())) {
             for (long i = 0; i < count; i++) {
                 long smaller = 1 + i * 1_000_003 % count;
-                writer.addEdge(smaller, farFrom(smaller));
+                writer.toggleEdge(smaller, farFrom(smaller));
+                writer.addSubscriber(smaller, 0, 1);
+                writer.addSubscriber(farFrom(smaller), 0, 1);
             }
-            assertThat(writer.finish(false, _ -> {}).edgeTable().files()).hasSizeGreaterThan(1);
+            assertThat(writer.finish(100, false, _ -> {}).edgeTable().files()).hasSizeGreaterThan(1);
         }
         long[] expected = {1};
         Backup.open(location, null)
@@ -141,14 +143,25 @@ class BackupTest {
         assertThat(expected[0]).isEqualTo(count + 1);
     }
 
+    @Test
+    void edgesThatDoNotMatchTheTalliesAreNotStored() {
+        try (BackupWriter writer = new BackupWriter(location, scratch, new Progress())) {
+            writer.toggleEdge(5, 301);
+            writer.addSubscriber(5, 0, 1);
+            writer.addSubscriber(300, 0, 1);
+            assertThatThrownBy(() -> writer.finish(100, false, _ -> {})).hasMessageContaining("do not match");
+        }
+        assertThat(folder).isEmptyDirectory();
+    }
+
     /** A change here makes existing backups unreadable. */
     @Test
     void goldenBytes() throws IOException {
-        try (BackupWriter writer = new BackupWriter(location, 100, scratch, new Progress())) {
-            writer.addEdge(5, 300);
+        try (BackupWriter writer = new BackupWriter(location, scratch, new Progress())) {
+            writer.toggleEdge(5, 300);
             writer.addSubscriber(5, 0, 1);
             writer.addSubscriber(300, 0, 1);
-            writer.finish(false, _ -> {});
+            writer.finish(100, false, _ -> {});
         }
         assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("100/edges-0"))))
                 .isEqualTo("0ad804");
@@ -160,7 +173,7 @@ class BackupTest {
     }
 
     private static long farFrom(long number) {
-        return 10_000_000 + number * number * 7 % 900_000_000;
+        return (1 + number * number * 7 % 90_000) * 10_000_000 + number;
     }
 
     private void assertRefused(Path file) {

@@ -57,10 +57,10 @@ final class Model {
     }
 
     Manifest backUp(Location location, long watermark, Path scratch) {
-        try (BackupWriter writer = new BackupWriter(location, watermark, scratch, new Progress())) {
-            edges().reversed().forEach(edge -> writer.addEdge(edge.getFirst(), edge.getLast()));
+        try (BackupWriter writer = new BackupWriter(location, scratch, new Progress())) {
+            edges().reversed().forEach(edge -> writer.toggleEdge(edge.getFirst(), edge.getLast()));
             rows.forEach((number, row) -> writer.addSubscriber(number, triangles(number), row.size()));
-            return writer.finish(false, warnings::add);
+            return writer.finish(watermark, false, warnings::add);
         }
     }
 

@@ -18,6 +18,8 @@ import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import java.io.IOException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -29,12 +31,17 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Whole engines on the simulated runtime, whose disks were each filled by a restore of their own. */
+@Tag("slow")
 class RestoreTest {
-    private final Topology topology = Topologies.of(3, 2, Settings.DEFAULT.withParts(2, 3));
+    private static final int HISTORY_S = 60;
+
+    private final Topology topology =
+            Topologies.of(3, 2, new Settings(null, null, null, HISTORY_S, null).withParts(2, 3));
     private final World world = new World(1, topology);
     private final Model graph = new Model();
     private final Map<String, Engine> engines = new TreeMap<>();
@@ -69,7 +76,7 @@ class RestoreTest {
         assertExact();
         assertThat(ask(answers -> answers.count(Moment.asOf(watermark))).triangles())
                 .isEqualTo(graph.triangles());
-        assertThat(ask(answers -> answers.surges(300, 10, moment)).subscribers())
+        assertThat(ask(answers -> answers.surges(HISTORY_S, 10, moment)).subscribers())
                 .isEmpty();
         long number = Model.number(1);
         assertThat(ask(answers -> answers.triangles(number, 1_000, null, moment))
@@ -82,6 +89,34 @@ class RestoreTest {
         startAll();
         ingest(graph.grow(2_000));
         assertExact();
+    }
+
+    @Test
+    void aBackupThatOutlastsTheHistoryIsExactAtItsWatermark() {
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        long beganMillis = world.nowMillis();
+        TreeMap<Long, List<List<Long>>> edgesByStamp = new TreeMap<>(Map.of(0L, graph.edges()));
+        int[] calls = {0};
+        Answers growing = (Answers) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Answers.class}, (_, method, arguments) -> {
+                    if (++calls[0] == 300) {
+                        world.machine("c-2").kill();
+                    } else if (calls[0] % 10 == 0) {
+                        ingest(graph.grow(20));
+                        edgesByStamp.put(moment.minWatermark(), graph.edges());
+                    }
+                    world.runFor(80);
+                    return ask(answers -> invoke(method, answers, arguments));
+                });
+        Progress progress = new Progress();
+        try (BackupWriter writer = new BackupWriter(location, folder, progress)) {
+            long taken = new ClusterReader(List.of(growing, growing), Runnable::run, 4, progress).into(writer, moment);
+            writer.finish(taken, false, _ -> {});
+            assertThat(taken - beganMillis).isGreaterThan(1_000L * HISTORY_S);
+            assertThat(Model.edgesOf(Backup.open(location, taken)))
+                    .isEqualTo(edgesByStamp.floorEntry(taken).getValue());
+        }
     }
 
     @Test
@@ -179,6 +214,14 @@ class RestoreTest {
         } while (cursor[0] != null);
         rows.sort(Comparator.comparing((List<Long> row) -> row.getFirst()).thenComparing(row -> row.get(1)));
         return rows;
+    }
+
+    private static Object invoke(Method method, Answers answers, Object[] arguments) {
+        try {
+            return method.invoke(answers, arguments);
+        } catch (ReflectiveOperationException e) {
+            throw new LinkageError(method.getName(), e);
+        }
     }
 
     private <T> T ask(Function<Answers, T> question) {

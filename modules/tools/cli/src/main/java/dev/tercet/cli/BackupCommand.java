@@ -1,20 +1,22 @@
 package dev.tercet.cli;
 
 import dev.tercet.api.Answers;
-import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.backup.Backup;
 import dev.tercet.backup.BackupWriter;
+import dev.tercet.backup.ClusterReader;
 import dev.tercet.backup.Location;
 import dev.tercet.backup.Manifest;
 import dev.tercet.backup.Progress;
+import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,6 +57,9 @@ final class BackupCommand implements Callable<Void> {
     @Option(names = "--full", description = "Store everything, so that earlier backups may be deleted.")
     private boolean full;
 
+    @Option(names = "--streams", paramLabel = "N", description = "How many shares are read at once. Default: 12.")
+    private int streams = 12;
+
     @Mixin
     private Target target;
 
@@ -65,14 +70,17 @@ final class BackupCommand implements Callable<Void> {
     private Output output;
 
     @Override
-    public Void call() throws IOException {
+    public Void call() {
         if (to == null) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "say where the backup goes: --to " + LOCATION);
+        }
+        if (streams < 1) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "--streams must be at least 1");
         }
         try (Location location = Location.of(to)) {
             // A place that cannot be reached should fail now, not after the cluster has been read.
             location.folders();
-            Result result = Result.of(Backup.open(location, take(location).watermark()));
+            Result result = Result.of(Backup.open(location, take(location)));
             output.print(result, () -> "The " + result.text());
         }
         return null;
@@ -100,30 +108,18 @@ final class BackupCommand implements Callable<Void> {
         }
     }
 
-    private Manifest take(Location location) throws IOException {
-        Answers.Count whole = target.ask(client -> client.count(start(client.status())));
+    private long take(Location location) {
+        Status status = target.ask(TercetClient::status);
+        // A fresh cluster's backup has all that was acknowledged before the command. One whose T is held back has less.
+        Moment start = status.state() == Status.State.FRESH ? Moment.atLeast(status.now()) : Moment.LATEST;
         Progress progress = new Progress();
-        try (BackupWriter writer = new BackupWriter(location, whole.watermark(), scratch.folder(), progress)) {
-            copy(ExportTable.SUBSCRIBERS, whole, row -> writer.addSubscriber(row[0], row[1], row[2]));
-            copy(ExportTable.EDGES, whole, row -> writer.addEdge(row[0], row[1]));
-            try (JobProgress shown = new JobProgress(output, progress::shareDone, progress::stage)) {
-                shown.start();
-                return writer.finish(full, output::note);
-            }
-        }
-    }
-
-    /** A fresh cluster's backup has all that was acknowledged before the command. One whose T is held back has less. */
-    private static Moment start(Status status) {
-        return status.state() == Status.State.FRESH ? Moment.atLeast(status.now()) : Moment.LATEST;
-    }
-
-    private void copy(ExportTable table, Answers.Count whole, TableCopy.Rows rows) throws IOException {
-        TableCopy copy = new TableCopy(target.client(TIMEOUT), table, whole);
-        try (JobProgress shown = new JobProgress(
-                output, copy::shareDone, () -> Words.number(copy.rows()) + " " + table.id() + " read")) {
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+                BackupWriter writer = new BackupWriter(location, scratch.folder(), progress);
+                JobProgress shown = new JobProgress(output, progress::shareDone, progress::stage)) {
             shown.start();
-            copy.into(rows);
+            List<Answers> clients = List.copyOf(target.clients(streams, TIMEOUT));
+            long watermark = new ClusterReader(clients, threads, Answers.MAX_EXPORT_ROWS, progress).into(writer, start);
+            return writer.finish(watermark, full, output::note).watermark();
         }
     }
 }

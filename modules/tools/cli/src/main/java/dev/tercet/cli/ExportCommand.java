@@ -66,7 +66,7 @@ final class ExportCommand implements Callable<Void> {
                 if (!quiet) {
                     progress.start();
                 }
-                copy.into(file::add);
+                copy.into(file);
             }
             Files.move(partial, out, StandardCopyOption.ATOMIC_MOVE);
         } finally {

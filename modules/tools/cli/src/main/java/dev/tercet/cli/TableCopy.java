@@ -11,10 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Copies a table page by page, and holds its sums against the whole graph's counts at the same watermark. */
 final class TableCopy {
-    interface Rows {
-        void add(long[] row) throws IOException;
-    }
-
     private final Answers cluster;
     private final ExportTable table;
     private final Answers.Count whole;
@@ -30,12 +26,12 @@ final class TableCopy {
         this.whole = whole;
     }
 
-    void into(Rows sink) throws IOException {
+    void into(TableFile file) throws IOException {
         String cursor = null;
         do {
             Answers.ExportPage page = page(cursor);
             for (long[] row : page.rows()) {
-                sink.add(row);
+                file.add(row);
                 count(row);
             }
             cursor = page.next();

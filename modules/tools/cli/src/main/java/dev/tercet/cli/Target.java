@@ -10,6 +10,8 @@ import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -70,6 +72,20 @@ final class Target {
     TercetClient client(Duration defaultTimeout) {
         TercetClient client = new TercetClient(nodes(null)).withPatience(timeout(defaultTimeout));
         return site == null ? client : client.atSite(site);
+    }
+
+    /** Each begins with another node. */
+    List<TercetClient> clients(int count, Duration defaultTimeout) {
+        List<NodeClient> nodes = new ArrayList<>(nodes(null));
+        if (site != null && directory() != null) {
+            nodes.removeIf(node -> !site.equals(node.site()));
+        }
+        List<TercetClient> clients = new ArrayList<>();
+        while (clients.size() < count) {
+            clients.add(new TercetClient(List.copyOf(nodes)).withPatience(timeout(defaultTimeout)));
+            Collections.rotate(nodes, -1);
+        }
+        return clients;
     }
 
     Duration timeout(Duration unlessGiven) {

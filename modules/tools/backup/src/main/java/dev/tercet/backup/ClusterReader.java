@@ -1,0 +1,130 @@
+package dev.tercet.backup;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
+import dev.tercet.api.Moment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Reads a running cluster at one watermark, in several shares at once.
+ *
+ * <p>A large graph takes longer to read than the cluster keeps its history. So the edges are read in rounds, and each
+ * round moves the export to the newest T: the cluster then first sends those of the edges so far that have changed.
+ * The subscribers are far fewer, and are read last.
+ */
+public final class ClusterReader {
+    private static final int PAGES_A_ROUND = 100;
+
+    private final List<Answers> clients;
+    private final Executor executor;
+    private final int pageRows;
+    private final Progress progress;
+    private volatile boolean hasFailed;
+
+    /** @param clients one for each share */
+    public ClusterReader(List<Answers> clients, Executor executor, int pageRows, Progress progress) {
+        this.clients = clients;
+        this.executor = executor;
+        this.pageRows = pageRows;
+        this.progress = progress;
+    }
+
+    /** Returns the watermark at which the writer now has everything. It is not before {@code start}. */
+    public long into(BackupWriter writer, Moment start) {
+        Answers.Count whole = clients.getFirst().count(start);
+        progress.begin("reading edges", whole.edges());
+        List<Share> edges = shares(ExportTable.EDGES, row -> {
+            writer.toggleEdge(row[0], row[1]);
+            progress.advance(1);
+        });
+        while (!round(edges, whole.watermark(), PAGES_A_ROUND)) {
+            whole = clients.getFirst().count(Moment.atLeast(whole.watermark()));
+        }
+        edges.forEach(Share::finish);
+
+        progress.begin("reading subscribers", 2 * whole.edges());
+        List<Share> subscribers = shares(ExportTable.SUBSCRIBERS, row -> {
+            writer.addSubscriber(row[0], row[1], row[2]);
+            progress.advance(row[2]);
+        });
+        round(subscribers, whole.watermark(), Integer.MAX_VALUE);
+        subscribers.forEach(Share::finish);
+        writer.requireTotals(whole.triangles(), whole.edges());
+        return whole.watermark();
+    }
+
+    private List<Share> shares(ExportTable table, Consumer<long[]> sink) {
+        return IntStream.range(0, clients.size())
+                .mapToObj(index -> new Share(table, index, sink))
+                .toList();
+    }
+
+    /** Returns whether every share has reached its end. */
+    private boolean round(List<Share> shares, long watermark, int pages) {
+        List<CompletableFuture<Boolean>> ended = new ArrayList<>();
+        shares.forEach(share -> ended.add(CompletableFuture.supplyAsync(() -> share.read(watermark, pages), executor)));
+        try {
+            CompletableFuture.allOf(ended.toArray(CompletableFuture[]::new)).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
+        }
+        return ended.stream().allMatch(CompletableFuture::join);
+    }
+
+    private final class Share {
+        private final ExportTable table;
+        private final Answers client;
+        private final Consumer<long[]> sink;
+        private String cursor;
+        /** Held back, since it has no cursor with which to move it to a later T. Such a round reads it again. */
+        private long[][] lastPage = {};
+
+        Share(ExportTable table, int index, Consumer<long[]> sink) {
+            this.table = table;
+            this.client = clients.get(index);
+            this.sink = sink;
+            this.cursor = index + "/" + clients.size();
+        }
+
+        boolean read(long watermark, int pages) {
+            for (int read = 0; read < pages && !hasFailed; read++) {
+                Answers.ExportPage page = fetch(watermark);
+                String next = page.next();
+                if (next == null) {
+                    lastPage = page.rows();
+                    return true;
+                }
+                deliver(page.rows());
+                cursor = next;
+            }
+            return false;
+        }
+
+        void finish() {
+            deliver(lastPage);
+        }
+
+        private Answers.ExportPage fetch(long watermark) {
+            try {
+                return client.export(table, pageRows, cursor, Moment.asOf(watermark));
+            } catch (RuntimeException e) {
+                hasFailed = true;
+                throw e;
+            }
+        }
+
+        private void deliver(long[][] rows) {
+            synchronized (ClusterReader.this) {
+                for (long[] row : rows) {
+                    sink.accept(row);
+                }
+            }
+        }
+    }
+}
