@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.KeyOrder;
 import dev.tercet.model.offheap.Memory;
 import java.util.Arrays;
 
@@ -73,6 +74,17 @@ final class Delta implements AutoCloseable {
         } else {
             prefetch.add(row(slot), end);
         }
+    }
+
+    void prefetchRows(long[] keys, int from, int to, Prefetch prefetch) {
+        for (int i = from; i < to; i++) {
+            prefetch.add(firstSlot(keys[i]));
+        }
+        prefetch.run();
+        for (int i = from; i < to; i++) {
+            prefetchRow(find(keys[i]), prefetch);
+        }
+        prefetch.run();
     }
 
     /** Flips the row's differences in an ascending list. */
@@ -153,7 +165,7 @@ final class Delta implements AutoCloseable {
             }
         }
         long[] sorted = keys.toArray();
-        Arrays.sort(sorted);
+        KeyOrder.sort(sorted, sorted.length);
         return sorted;
     }
 

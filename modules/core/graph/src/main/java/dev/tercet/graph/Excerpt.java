@@ -51,9 +51,7 @@ public final class Excerpt {
 
     /** Asks the cache for the start of a row, so that the reads of several rows form a batch. */
     public static void want(Shard shard, long key, long after) {
-        LongList first = new LongList(1);
-        first.add(after + 1);
-        shard.stored().want(key, shard.stored().pageBefore(key), first, 0, 1);
+        shard.stored().row(key).want(new long[] {after + 1}, 0, 1);
     }
 
     /** The next neighbours in one row. */
@@ -154,7 +152,7 @@ public final class Excerpt {
     private void takeRow(Shard shard, Place from, int most) {
         LongList row = new LongList();
         LongList scratch = new LongList();
-        long last = shard.stored().appendRange(from.key, from.neighbour, most, row);
+        long last = shard.stored().row(from.key).appendRange(from.neighbour, most, row);
         shard.frozen().overlay(shard.frozen().find(from.key), row, scratch);
         shard.active().overlay(shard.active().find(from.key), row, scratch);
         int start = LongList.lowerBound(row.values, 0, row.size, from.neighbour + 1);
@@ -173,13 +171,13 @@ public final class Excerpt {
 
     private void probe(Shard shard, long[] numbers, int from) {
         long key = after.key;
-        int before = shard.stored().pageBefore(key);
+        FileRow stored = shard.stored().row(key);
         Probe probe = new Probe();
         probe.numbers.addAll(numbers, from, numbers.length);
         int size = probe.numbers.size;
         probe.clearMarks();
-        shard.stored().want(key, before, probe.numbers, 0, size);
-        shard.stored().flip(key, before, probe, 0, size);
+        stored.want(probe.numbers.values, 0, size);
+        stored.flip(probe, 0, size);
         shard.frozen().search(shard.frozen().find(key), probe, 0, size);
         shard.active().search(shard.active().find(key), probe, 0, size);
         probe.finishSearches();

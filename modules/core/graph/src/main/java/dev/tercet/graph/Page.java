@@ -20,17 +20,17 @@ import java.util.zip.CRC32C;
  * Keys ascend. The last row may go on in the next page. Behind the runs, two bytes for each row say where its {@link Ages}
  * end. They belong to the row's last entries in the page, one byte each. A page without ages has only zeros there, as
  * far as it has room.
+ *
+ * <p>A data page is read at its native address. Whatever its bytes are, nothing here leads outside it.
  */
 final class Page {
     static final int BYTES = 4096;
     static final int CRC_BYTES = 4;
     static final int DIRECTORY_AT = 8;
 
-    private static final int ROWS_AT = 4;
-    private static final int RUN_BYTES_AT = 6;
-    private static final ValueLayout.OfLong LONG = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    private static final int ROWS_SHIFT = 32;
+    private static final int RUN_BYTES_SHIFT = 48;
     private static final ValueLayout.OfInt INT = ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
-    private static final ValueLayout.OfChar CHAR = ValueLayout.JAVA_CHAR_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private Page() {}
 
@@ -67,18 +67,18 @@ final class Page {
         return key | (long) runsStart << Sharding.KEY_BITS;
     }
 
-    static int rows(MemorySegment page) {
-        int rows = page.get(CHAR, ROWS_AT);
+    static int rows(long page) {
+        int rows = (char) (Raw.get(page) >>> ROWS_SHIFT);
         Corrupt.unless(DIRECTORY_AT + Long.BYTES * rows <= BYTES, "a page's directory is too long");
         return rows;
     }
 
-    static long key(MemorySegment page, int row) {
-        return directoryWord(page, row) & Sharding.KEY_MASK;
+    static long key(long page, int row) {
+        return wordOf(page, row) & Sharding.KEY_MASK;
     }
 
     /** The key's place in the directory, or -1. */
-    static int find(MemorySegment page, long key) {
+    static int find(long page, long key) {
         int row = 0;
         int rows = rows(page);
         for (int length = rows; length > 1; length -= length >>> 1) {
@@ -88,39 +88,47 @@ final class Page {
         return rows > 0 && key(page, row) == key ? row : -1;
     }
 
-    static void loadRuns(MemorySegment page, int row, RunReader runs) {
+    static void loadRuns(long page, int row, RunReader runs) {
+        Corrupt.unless(row < rows(page), "a page lacks a row that its fence names");
         int start = runsAt(page, row);
         int end = runsAt(page, row + 1);
-        Corrupt.unless(start < end && end <= BYTES, "a row lies outside its page");
-        runs.load(page, start, end - start);
+        Corrupt.unless(start < end, "a row ends before it starts");
+        runs.load(page + start, end - start);
     }
 
     /** Where a row's runs start. Given the number of rows, it says where the last one's end. */
-    static int runsAt(MemorySegment page, int row) {
+    static int runsAt(long page, int row) {
         int rows = rows(page);
-        int start = row < rows ? (int) (directoryWord(page, row) >>> Sharding.KEY_BITS) : page.get(CHAR, RUN_BYTES_AT);
-        return DIRECTORY_AT + Long.BYTES * rows + start;
+        long start = row < rows ? wordOf(page, row) >>> Sharding.KEY_BITS : Raw.get(page) >>> RUN_BYTES_SHIFT;
+        int at = DIRECTORY_AT + Long.BYTES * rows + (int) start;
+        Corrupt.unless(at <= BYTES, "a row lies outside its page");
+        return at;
     }
 
     /** Where a row's ages start. Given the number of rows, it says where the last one's end. */
-    static int agesAt(MemorySegment page, int row) {
+    static int agesAt(long page, int row) {
         int ends = runsAt(page, rows(page));
         int first = ends + Character.BYTES * rows(page);
         if (first >= BYTES) {
             return BYTES;
         }
-        int at = first + (row == 0 ? 0 : page.get(CHAR, ends + Character.BYTES * (row - 1L)));
+        int at = first + (row == 0 ? 0 : fieldBefore(page, ends + Character.BYTES * row, Character.SIZE));
         Corrupt.unless(at <= BYTES, "a row's ages lie outside its page");
         return at;
     }
 
     /** @param fromEnd 1 for the row's last entry in the page */
-    static int age(MemorySegment page, int agesAt, int agesEnd, int fromEnd) {
-        return fromEnd > agesEnd - agesAt ? Ages.NONE : page.get(ValueLayout.JAVA_BYTE, agesEnd - fromEnd) & Ages.MASK;
+    static int age(long page, int agesAt, int agesEnd, int fromEnd) {
+        return fromEnd > agesEnd - agesAt ? Ages.NONE : fieldBefore(page, agesEnd - fromEnd + 1, Ages.BITS);
     }
 
-    private static long directoryWord(MemorySegment page, int row) {
-        return page.get(LONG, DIRECTORY_AT + (long) Long.BYTES * row);
+    /** Reads the word that ends with the field, since the one that starts with it could reach past the page. */
+    private static int fieldBefore(long page, int end, int bits) {
+        return (int) (Raw.get(page + end - Long.BYTES) >>> Long.SIZE - bits);
+    }
+
+    private static long wordOf(long page, int row) {
+        return Raw.get(page + DIRECTORY_AT + (long) Long.BYTES * row);
     }
 
     private static int crc(ByteBuffer body) {

@@ -1,6 +1,5 @@
 package dev.tercet.graph;
 
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -82,8 +81,8 @@ public final class PageCache implements AutoCloseable {
         }
     }
 
-    /** The bytes are valid until the next call of this cache. */
-    MemorySegment page(Table table, int page) {
+    /** The page's address, which holds until the next call of this cache. */
+    long page(Table table, int page) {
         if (table.frames[page] == Table.ABSENT) {
             if (queue.size > pages.length / 2) {
                 // Only a batch that failed can have left so many frames waiting.
@@ -100,14 +99,13 @@ public final class PageCache implements AutoCloseable {
             }
         }
         used[frame] = true;
-        return memory.page(frame);
+        return address(frame);
     }
 
-    /** Reads nothing, and does not count as a use. */
-    @Nullable
-    MemorySegment peek(Table table, int page) {
+    /** Reads nothing, and does not count as a use. Zero if the page is absent. */
+    long peek(Table table, int page) {
         int frame = table.frames[page];
-        return frame == Table.ABSENT || loading[frame] ? null : memory.page(frame);
+        return frame == Table.ABSENT || loading[frame] ? 0 : address(frame);
     }
 
     /** Frees the frames of a file that is no longer in use. */
@@ -117,6 +115,13 @@ public final class PageCache implements AutoCloseable {
                 vacate(frame);
             }
         }
+    }
+
+    private long address(int frame) {
+        if (memory.memory().byteSize() == 0) {
+            throw new IllegalStateException("the page cache is closed");
+        }
+        return memory.memory().address() + (long) frame * Page.BYTES;
     }
 
     private void enqueue(Table table, int page) {

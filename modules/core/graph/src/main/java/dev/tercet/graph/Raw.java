@@ -3,14 +3,16 @@ package dev.tercet.graph;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
-/** Unchecked access to native memory by address. No address that is used here comes from a file or a message. */
+/** Unchecked access to native memory by address. Offsets that come from a file are checked by {@link Page} first. */
 final class Raw {
     @SuppressWarnings("restricted")
     private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
-    // Handles, because a segment's own accessors add layers that use up the compiler's inlining budget.
-    private static final VarHandle LONG = ValueLayout.JAVA_LONG_UNALIGNED.varHandle();
+    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+    // A handle, because a segment's own accessors add layers that use up the compiler's inlining budget.
+    private static final VarHandle LONG = WORD.varHandle();
 
     private Raw() {}
 
@@ -23,11 +25,11 @@ final class Raw {
     }
 
     static void read(long address, long[] into, int at, int words) {
-        MemorySegment.copy(ALL, ValueLayout.JAVA_LONG_UNALIGNED, address, into, at, words);
+        MemorySegment.copy(ALL, WORD, address, into, at, words);
     }
 
-    static void write(long[] from, int words, long address) {
-        MemorySegment.copy(from, 0, ALL, ValueLayout.JAVA_LONG_UNALIGNED, address, words);
+    static void read(long address, byte[] into, int bytes) {
+        MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, into, 0, bytes);
     }
 
     static void copy(long from, long to, long words) {

@@ -16,24 +16,29 @@ public final class Rewrite {
         boolean keeps(long key, long neighbour);
     }
 
+    private static final LongList NO_AGES = new LongList(0);
+
     private final ShardFile source;
     private final PageReader reader;
     private final @Nullable Delta delta;
     private final AgeCursor ages;
     private final Digest expected;
-    private final Filter filter;
+    private final @Nullable Filter filter;
     private final ShardWriter writer;
     private final LongList deltaRow = new LongList();
     private final LongList scratch = new LongList();
+    private final Prefetch prefetch = new Prefetch();
     private long[] deltaKeys = {};
     private int nextDeltaKey;
     private int nextInDeltaRow;
-    /** The key of the delta's next entry, or the largest long if there is none. */
+    /** The key of the delta's next row, or the largest long if there is none. */
     private long deltaKey = Long.MAX_VALUE;
 
     private int nextPage;
-    private long entries;
-    private long checksum;
+    /** Of the entries that the filter has dropped. */
+    private long droppedEntries;
+
+    private long droppedChecksum;
 
     private Rewrite(
             ShardFile source,
@@ -41,7 +46,7 @@ public final class Rewrite {
             @Nullable Delta delta,
             Delta ages,
             Digest expected,
-            Filter filter,
+            @Nullable Filter filter,
             ShardWriter writer) {
         this.source = source;
         this.reader = reader;
@@ -52,9 +57,8 @@ public final class Rewrite {
         this.writer = writer;
     }
 
-    static Rewrite merging(
-            ShardFile source, PageReader reader, Delta delta, Delta ages, Digest expected, ShardWriter writer) {
-        return new Rewrite(source, reader, delta, ages, expected, (_, _) -> true, writer);
+    static Rewrite merging(ShardFile source, PageReader reader, Delta delta, Delta ages, Digest expected, ShardWriter writer) {
+        return new Rewrite(source, reader, delta, ages, expected, null, writer);
     }
 
     /** Copies some of a file's classes, for a site that takes over only those. */
@@ -81,57 +85,61 @@ public final class Rewrite {
         if (end < source.dataPages()) {
             return true;
         }
-        while (deltaKey != Long.MAX_VALUE) {
-            emitFromDelta();
-        }
+        emitDeltaBefore(Long.MAX_VALUE);
+        Digest written = writer.digest();
         Corrupt.unless(
-                expected.equals(new Digest(entries, checksum)),
+                expected.equals(new Digest(written.entries() + droppedEntries, written.checksum() + droppedChecksum)),
                 "the entries of shard " + source.identity().shard() + " do not match its running checksum");
         writer.finish();
         return false;
     }
 
-    private void merge(long key, long neighbour, int age) {
-        while (deltaKey < key || deltaKey == key && deltaRow.values[nextInDeltaRow] < neighbour) {
-            emitFromDelta();
+    /** The delta's neighbours beyond this piece of the row are left for the next piece, or the next row. */
+    private void merge(long key, LongList neighbours, LongList storedAges) {
+        emitDeltaBefore(key);
+        if (deltaKey == key) {
+            long last = neighbours.values[neighbours.size - 1];
+            int end = LongList.lowerBound(deltaRow.values, nextInDeltaRow, deltaRow.size, last + 1);
+            neighbours.flip(deltaRow.values, nextInDeltaRow, end);
+            nextInDeltaRow = end;
         }
-        boolean removed = deltaKey == key && deltaRow.values[nextInDeltaRow] == neighbour;
-        if (removed) {
-            skipInDelta();
-        } else {
-            emit(key, neighbour, age);
-        }
+        emit(key, neighbours.values, 0, neighbours.size, storedAges);
     }
 
-    private void emitFromDelta() {
-        emit(deltaKey, deltaRow.values[nextInDeltaRow], Ages.NONE);
-        skipInDelta();
-    }
-
-    private void skipInDelta() {
-        if (++nextInDeltaRow == deltaRow.size) {
+    private void emitDeltaBefore(long key) {
+        while (deltaKey < key) {
+            emit(deltaKey, deltaRow.values, nextInDeltaRow, deltaRow.size, NO_AGES);
             loadDeltaRow();
         }
     }
 
     private void loadDeltaRow() {
         deltaKey = Long.MAX_VALUE;
-        deltaRow.size = 0;
-        // A long row may be empty, if its tail cancels its body.
-        while (deltaRow.size == 0 && delta != null && nextDeltaKey < deltaKeys.length) {
-            long key = deltaKeys[nextDeltaKey++];
-            delta.overlay(delta.find(key), deltaRow, scratch);
-            deltaKey = deltaRow.size == 0 ? Long.MAX_VALUE : key;
+        if (delta != null && nextDeltaKey < deltaKeys.length) {
+            if (nextDeltaKey % Rows.BATCH == 0) {
+                delta.prefetchRows(deltaKeys, nextDeltaKey, Math.min(deltaKeys.length, nextDeltaKey + Rows.BATCH), prefetch);
+            }
+            deltaKey = deltaKeys[nextDeltaKey++];
+            deltaRow.size = 0;
+            delta.overlay(delta.find(deltaKey), deltaRow, scratch);
             nextInDeltaRow = 0;
         }
     }
 
-    private void emit(long key, long neighbour, int storedAge) {
-        int age = storedAge ^ ages.differenceAt(key, neighbour);
-        entries++;
-        checksum += Digest.hash(key, neighbour) + Digest.hashOfAge(key, neighbour, age);
-        if (filter.keeps(key, neighbour)) {
-            writer.add(key, neighbour, age);
+    private void emit(long key, long[] neighbours, int from, int to, LongList storedAges) {
+        byte[] rowAges = ages.of(key, neighbours, from, to, storedAges);
+        int kept = filter == null ? to : from;
+        for (int i = from; filter != null && i < to; i++) {
+            if (filter.keeps(key, neighbours[i])) {
+                if (rowAges != null) {
+                    rowAges[kept] = rowAges[i];
+                }
+                neighbours[kept++] = neighbours[i];
+            } else {
+                droppedEntries++;
+                droppedChecksum += Digest.hash(key, neighbours[i]) + Digest.hashOfAge(key, neighbours[i], rowAges == null ? Ages.NONE : rowAges[i] & Ages.MASK);
+            }
         }
+        writer.add(key, neighbours, rowAges, from, kept);
     }
 }

@@ -1,6 +1,5 @@
 package dev.tercet.graph;
 
-import java.lang.foreign.MemorySegment;
 
 /**
  * A batch of rows, as they stand in all their layers. Finding a row is a chain of loads that each wait for the last.
@@ -20,7 +19,7 @@ final class Rows {
     private final long[] keys = new long[BATCH];
     private final long[] activeSlots = new long[BATCH];
     private final long[] frozenSlots = new long[BATCH];
-    private final int[] pagesBefore = new int[BATCH];
+    private final FileRow[] stored = new FileRow[BATCH];
     /** Where each row's entries start among those that were given. One more cell has the end of the last. */
     private final int[] starts = new int[BATCH + 1];
 
@@ -79,7 +78,7 @@ final class Rows {
             if (!shard.frozen().isEmpty()) {
                 shard.frozen().prefetchRow(frozenSlots[row], prefetch);
             }
-            shard.stored().wantRow(keys[row], pagesBefore[row], SHORT_ROW_PAGES);
+            stored[row].want(SHORT_ROW_PAGES);
         }
         prefetchPages();
     }
@@ -91,7 +90,7 @@ final class Rows {
         probe.numbers.addAll(entries.neighbours.values, start, starts[size]);
         probe.clearMarks();
         for (int row = 0; row < size; row++) {
-            shards[row].stored().want(keys[row], pagesBefore[row], probe.numbers, from(row) - start, to(row) - start);
+            stored[row].want(probe.numbers.values, from(row) - start, to(row) - start);
         }
         prefetchPages();
         for (int row = 0; row < size; row++) {
@@ -103,7 +102,7 @@ final class Rows {
     /** Sets the {@link Ages} of the entries that were taken, in an array that has a zero for each of all the entries. */
     void readAges(Entries entries, byte[] ages) {
         for (int row = 0; row < size; row++) {
-            shards[row].stored().want(keys[row], pagesBefore[row], entries.neighbours, from(row), to(row));
+            stored[row].want(entries.neighbours.values, from(row), to(row));
             prefetch.add(shards[row].activeAges().firstSlot(keys[row]));
         }
         prefetchPages();
@@ -114,7 +113,7 @@ final class Rows {
         prefetch.run();
         for (int row = 0; row < size; row++) {
             Shard shard = shards[row];
-            shard.stored().readAges(keys[row], pagesBefore[row], entries.neighbours, from(row), to(row), probe, ages);
+            stored[row].readAges(entries.neighbours.values, from(row), to(row), probe, ages);
             shard.adjustAges(keys[row], entries.neighbours.values, from(row), to(row), ages);
         }
     }
@@ -122,14 +121,14 @@ final class Rows {
     /** Marks those of the probe's numbers that are in one row. It reads only the pages that could have them. */
     void markPresent(int row) {
         probe.clearMarks();
-        shards[row].stored().want(keys[row], pagesBefore[row], probe.numbers, 0, probe.numbers.size);
+        stored[row].want(probe.numbers.values, 0, probe.numbers.size);
         flipPresent(row, 0, probe.numbers.size);
         probe.finishSearches();
     }
 
     long degree(int row) {
         Shard shard = shards[row];
-        return shard.stored().degree(keys[row], pagesBefore[row], probe.runs)
+        return stored[row].degree(probe.runs)
                 + shard.frozen().netChange(frozenSlots[row])
                 + shard.active().netChange(activeSlots[row]);
     }
@@ -138,7 +137,7 @@ final class Rows {
     LongList read(int row, LongList list) {
         Shard shard = shards[row];
         list.size = 0;
-        shard.stored().appendRow(keys[row], pagesBefore[row], probe.runs, list);
+        stored[row].appendTo(list, probe.runs);
         if (!shard.frozen().isEmpty()) {
             shard.frozen().overlay(frozenSlots[row], list, probe.unpacked);
         }
@@ -148,7 +147,7 @@ final class Rows {
 
     private void flipPresent(int row, int from, int to) {
         Shard shard = shards[row];
-        shard.stored().flip(keys[row], pagesBefore[row], probe, from, to);
+        stored[row].flip(probe, from, to);
         if (!shard.frozen().isEmpty()) {
             shard.frozen().search(frozenSlots[row], probe, from, to);
         }
@@ -166,29 +165,24 @@ final class Rows {
         for (int row = 0; row < size; row++) {
             activeSlots[row] = shards[row].active().find(keys[row]);
             frozenSlots[row] = shards[row].frozen().find(keys[row]);
-            pagesBefore[row] = shards[row].stored().pageBefore(keys[row]);
+        }
+        for (int row = 0; row < size; row++) {
+            if (stored[row] == null) {
+                stored[row] = shards[row].stored().row(keys[row]);
+            } else {
+                stored[row].aim(shards[row].stored(), keys[row]);
+            }
         }
     }
 
     /** First the directories of the pages that are in the cache, and then the rows to which they point. */
     private void prefetchPages() {
-        boolean any = false;
         for (int row = 0; row < size; row++) {
-            MemorySegment page = shards[row].stored().peek(pagesBefore[row]);
-            if (page != null) {
-                prefetch.add(
-                        page.address(), page.address() + shards[row].stored().usualDirectoryBytes());
-                any = true;
-            }
+            stored[row].prefetchDirectory(prefetch);
         }
         prefetch.run();
-        for (int row = 0; row < size && any; row++) {
-            MemorySegment page = shards[row].stored().peek(pagesBefore[row]);
-            int place = page == null ? -1 : Page.find(page, keys[row]);
-            if (page != null && place >= 0) {
-                int end = Math.min(Page.BYTES, Page.runsAt(page, place + 1));
-                prefetch.add(page.address() + Math.min(end, Page.runsAt(page, place)), page.address() + end);
-            }
+        for (int row = 0; row < size; row++) {
+            stored[row].prefetchRuns(prefetch);
         }
         prefetch.run();
     }

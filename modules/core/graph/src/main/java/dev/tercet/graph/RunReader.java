@@ -1,8 +1,6 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Numbers;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 
 /** A cursor over the runs of {@link RunWriter}. It fails with CORRUPT rather than read past their end. */
 final class RunReader {
@@ -20,11 +18,11 @@ final class RunReader {
     private int upperAt;
 
     /** Takes a copy of the runs, and stands before the first. */
-    void load(MemorySegment source, long offset, int length) {
+    void load(long address, int length) {
         if (length + Long.BYTES > bytes.length) {
             bytes = new byte[2 * length + Long.BYTES];
         }
-        MemorySegment.copy(source, ValueLayout.JAVA_BYTE, offset, bytes, 0, length);
+        Raw.read(address, bytes, length);
         end = length;
         nextAt = 0;
     }

@@ -50,17 +50,6 @@ final class RunWriter {
         return bits + 7 >>> 3;
     }
 
-    /** Appends the numbers as any number of runs. */
-    void writeAll(long[] numbers, int from, int to) {
-        int start = from;
-        for (int i = from + 1; i <= to; i++) {
-            if (i == to || !canFollow(numbers[i - 1], numbers[i], i - start)) {
-                writeRun(numbers, start, i);
-                start = i;
-            }
-        }
-    }
-
     void writeRun(long[] numbers, int from, int to) {
         int start = size;
         size += bytesOf(numbers, from, to);
@@ -75,9 +64,14 @@ final class RunWriter {
             int upperAt = writeLower(numbers, from, to, width, start + COLUMNS_AT);
             bytes[start + HEAD_BYTES] = (byte) followers;
             bytes[start + HEAD_BYTES + 1] = (byte) (size - upperAt);
+            long word = 0;
+            int wordAt = 0;
             for (int i = 0; i < followers; i++) {
                 int bit = i + (int) (numbers[from + 1 + i] - first >>> width);
-                bytes[upperAt + (bit >>> 3)] |= (byte) (1 << (bit & 7));
+                // The word is kept in a register, since reading back what was just written would stall.
+                word = word & (bit >>> 6) - wordAt - 1 >> 31 | 1L << bit;
+                wordAt = bit >>> 6;
+                WORD.set(bytes, upperAt + Long.BYTES * wordAt, word);
             }
         }
     }

@@ -53,7 +53,7 @@ public final class Shard implements AutoCloseable {
         long key = file().identity().sharding().key(subscriber);
         LongList row = new LongList();
         LongList scratch = new LongList();
-        stored.appendRow(key, stored.pageBefore(key), new RunReader(), row);
+        stored.row(key).appendTo(row, new RunReader());
         frozen().overlay(frozen().find(key), row, scratch);
         active.overlay(active.find(key), row, scratch);
         return row.toArray();

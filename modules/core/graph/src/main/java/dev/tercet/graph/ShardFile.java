@@ -18,8 +18,12 @@ public final class ShardFile {
     /** How many pages a pass through the file reads at a time. */
     static final int BATCH_PAGES = 64;
 
-    interface EntryVisitor {
-        void visit(long key, long neighbour, int age);
+    interface RowVisitor {
+        /**
+         * @param neighbours which the visitor may change
+         * @param ages for the last neighbours, which have them: the neighbour, followed by the bits of its age
+         */
+        void visit(long key, LongList neighbours, LongList ages);
     }
 
     private interface PageVisitor {
@@ -101,24 +105,27 @@ public final class ShardFile {
         }
     }
 
-    /** Visits, in order, the entries in a range of data pages. */
-    void scan(PageReader reader, int fromPage, int toPage, EntryVisitor visitor) {
+    /** Visits, in order, the rows in a range of data pages. A row that spans pages comes in pieces. */
+    void scan(PageReader reader, int fromPage, int toPage, RowVisitor visitor) {
         RunReader runs = new RunReader();
         LongList neighbours = new LongList();
+        LongList ages = new LongList();
         read(reader, fromPage, toPage, (page, bytes) -> {
             requireIntact(page, bytes);
-            for (int row = 0; row < Page.rows(bytes); row++) {
+            for (int row = 0; row < Page.rows(bytes.address()); row++) {
                 neighbours.size = 0;
-                Page.loadRuns(bytes, row, runs);
+                Page.loadRuns(bytes.address(), row, runs);
                 while (runs.next()) {
                     runs.unpack(neighbours);
                 }
-                long key = Page.key(bytes, row);
-                int agesAt = Page.agesAt(bytes, row);
-                int agesEnd = Page.agesAt(bytes, row + 1);
-                for (int i = 0; i < neighbours.size; i++) {
-                    visitor.visit(key, neighbours.values[i], Page.age(bytes, agesAt, agesEnd, neighbours.size - i));
+                int agesAt = Page.agesAt(bytes.address(), row);
+                int agesEnd = Page.agesAt(bytes.address(), row + 1);
+                ages.size = 0;
+                for (int fromEnd = Math.min(neighbours.size, agesEnd - agesAt); fromEnd > 0; fromEnd--) {
+                    ages.add(neighbours.values[neighbours.size - fromEnd] << Ages.BITS
+                            | Page.age(bytes.address(), agesAt, agesEnd, fromEnd));
                 }
+                visitor.visit(Page.key(bytes.address(), row), neighbours, ages);
             }
         });
     }

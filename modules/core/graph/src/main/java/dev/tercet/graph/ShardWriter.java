@@ -2,6 +2,7 @@ package dev.tercet.graph;
 
 import dev.tercet.model.Numbers;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Streams a shard's entries into a new file. It holds one page and the fences in memory. */
 public final class ShardWriter {
@@ -10,6 +11,7 @@ public final class ShardWriter {
     private final long[] run = new long[RunWriter.MAX_NUMBERS];
     private final byte[] runAges = new byte[RunWriter.MAX_NUMBERS];
     private final AgeColumn ages = new AgeColumn();
+    private final long[] single = new long[1];
     private final LongList directory = new LongList();
     private final RunWriter runs = new RunWriter();
     private final LongList fences = new LongList();
@@ -28,23 +30,49 @@ public final class ShardWriter {
 
     /** Entries must come in ascending order of key, and then of neighbour. */
     public void add(long nextKey, long neighbour) {
-        add(nextKey, neighbour, Ages.NONE);
+        single[0] = neighbour;
+        add(nextKey, single, 0, 1);
     }
 
-    void add(long nextKey, long neighbour, int age) {
-        boolean sameRow = runSize > 0 && nextKey == key;
-        boolean fits = sameRow ? neighbour > run[runSize - 1] : nextKey > key && nextKey <= Sharding.KEY_MASK;
-        if (!fits || !Numbers.isValid(neighbour)) {
+    /** Adds the whole of a row, or its next piece. */
+    public void add(long nextKey, long[] neighbours, int from, int to) {
+        add(nextKey, neighbours, null, from, to);
+    }
+
+    /** @param rowAges in the same places as the neighbours, if any has one */
+    void add(long nextKey, long[] neighbours, byte @Nullable [] rowAges, int from, int to) {
+        if (from == to) {
+            return;
+        }
+        long previous = nextKey == key ? run[runSize - 1] : 0;
+        long descents = nextKey - Math.max(0, key) | Sharding.KEY_MASK - nextKey | Numbers.MAX - neighbours[to - 1];
+        long sum = 0;
+        for (int i = from; i < to; previous = neighbours[i++]) {
+            descents |= neighbours[i] - previous - 1 | neighbours[i];
+            sum += Digest.hash(nextKey, neighbours[i]);
+            sum += rowAges == null ? 0 : Digest.hashOfAge(nextKey, neighbours[i], rowAges[i] & Ages.MASK);
+        }
+        if (descents < 0) {
             throw new IllegalArgumentException("an entry of shard " + identity.shard() + " is invalid or out of order");
         }
-        if (!sameRow || !RunWriter.canFollow(run[runSize - 1], neighbour, runSize)) {
+        if (nextKey != key) {
             flushRun();
         }
         key = nextKey;
-        runAges[runSize] = (byte) age;
-        run[runSize++] = neighbour;
-        entries++;
-        checksum += Digest.hash(key, neighbour) + Digest.hashOfAge(key, neighbour, age);
+        for (int i = from; i < to; i++) {
+            if (runSize > 0 && !RunWriter.canFollow(run[runSize - 1], neighbours[i], runSize)) {
+                flushRun();
+            }
+            runAges[runSize] = rowAges == null ? (byte) Ages.NONE : rowAges[i];
+            run[runSize++] = neighbours[i];
+        }
+        entries += to - from;
+        checksum += sum;
+    }
+
+    /** Of the entries so far. */
+    Digest digest() {
+        return new Digest(entries, checksum);
     }
 
     /** Writes the fences and the trailer. */
@@ -53,7 +81,7 @@ public final class ShardWriter {
         if (directory.size > 0) {
             flushPage();
         }
-        Trailer trailer = new Trailer(identity, pages, new Digest(entries, checksum));
+        Trailer trailer = new Trailer(identity, pages, digest());
         for (int from = 0; from < fences.size; from += 2 * Fences.PER_PAGE) {
             ByteBuffer page = Page.blank();
             page.asLongBuffer().put(fences.values, from, Math.min(2 * Fences.PER_PAGE, fences.size - from));

@@ -24,7 +24,7 @@ class FormatsTest {
     @Test
     void aRun() {
         RunWriter runs = new RunWriter();
-        runs.writeAll(new long[] {100, 103, 110, 140}, 0, 4);
+        runs.writeRun(new long[] {100, 103, 110, 140}, 0, 4);
         // Distances 3, 10 and 40 at width 3: lower bits 3, 2 and 0, and upper bits at 0 + 0, 1 + 1 and 5 + 2.
         assertThat(HexFormat.of().formatHex(runs.bytes, 0, runs.size))
                 .isEqualTo("6400000000000c" + "0301" + "1300" + "85");
