@@ -4,5 +4,5 @@ source "$(dirname "$0")/../common.sh"
 build core
 for stream in ${*:-warm:200000000 carrier:100000000 kronecker:16000000 hubs:100000000}; do
   record "${stream%:*}" "${stream#*:}"
-  pinned dev.tercet.experiments.core.CoreRate "$scratch/records" "${PARTS:-$(taskset -c "$cores" nproc)}"
+  pinned -DknownMb="${KNOWN_MB:-0}" dev.tercet.experiments.core.CoreRate "$scratch/records" "${PARTS:-$(taskset -c "$cores" nproc)}"
 done

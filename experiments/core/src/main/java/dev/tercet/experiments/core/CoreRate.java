@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 /**
  * {@code CoreRate FILE THREADS}: each thread is one part of a duty that counts every triple, and keeps its share of the
  * subscribers' totals. Messages are bytes, as between nodes. The graph stays in deltas: nothing is logged or rewritten.
+ * With {@code -DknownMb=N}, {@link KnownEdges} of that size in all come before the parts.
  */
 public final class CoreRate {
     public static final long SEED = 1;
@@ -47,6 +48,7 @@ public final class CoreRate {
             List.of());
 
     private static final int SHARDS_PER_PART = 16;
+    private static final long KNOWN_BYTES = Long.getLong("knownMb", 0) << 20;
 
     private final Recording recording;
     private final Grouping grouping;
@@ -98,6 +100,7 @@ public final class CoreRate {
         private final List<Shard> shards = new ArrayList<>();
         private final ShardGroup group;
         private final Longs totals = new Longs();
+        private final KnownEdges known = new KnownEdges(KNOWN_BYTES / grouping.groups());
         private long cpuNanos;
 
         Part(int index) {
@@ -124,7 +127,7 @@ public final class CoreRate {
                 Edges share = new Edges(Recording.EPOCH_RECORDS / grouping.groups() * 9 / 8);
                 records.receive(index).forEach(share::addAll);
                 Pass pass = group.begin(HalfEpoch.arrivalsOf(epoch + 1));
-                messages.send(index, pass.deduplicate(share));
+                messages.send(index, pass.deduplicate(KNOWN_BYTES == 0 ? share : known.sift(share)));
                 deal(epoch + 1);
                 if (epoch > 0) {
                     total();

@@ -45,9 +45,10 @@ final class Delta implements AutoCloseable {
         return rowCount == 0;
     }
 
-    /** Where a search for the key begins. By its top bits, a sorted batch would pile up at one end of a small table. */
-    long firstSlot(long key) {
-        return slots + (key & slotCount - 1) * SLOT_BYTES;
+    /** A search often runs on into the next cache line. */
+    void prefetchSlot(long key, Prefetch prefetch) {
+        prefetch.add(firstSlot(key));
+        prefetch.add(firstSlot(key + 3));
     }
 
     /** The key's slot, or the free one where it belongs. */
@@ -78,7 +79,7 @@ final class Delta implements AutoCloseable {
 
     void prefetchRows(long[] keys, int from, int to, Prefetch prefetch) {
         for (int i = from; i < to; i++) {
-            prefetch.add(firstSlot(keys[i]));
+            prefetchSlot(keys[i], prefetch);
         }
         prefetch.run();
         for (int i = from; i < to; i++) {
@@ -119,7 +120,7 @@ final class Delta implements AutoCloseable {
                 growSlots();
             }
             for (int i = 0; i < count; i++) {
-                prefetch.add(firstSlot(entries.key(start + i)));
+                prefetchSlot(entries.key(start + i), prefetch);
             }
             prefetch.run();
             for (int i = 0; i < count; i++) {
@@ -340,6 +341,11 @@ final class Delta implements AutoCloseable {
 
     private static int sizeClass(int words) {
         return 2 * Integer.numberOfLeadingZeros(words) + Integer.bitCount(words) - 1;
+    }
+
+    /** Where a search for the key begins. By its top bits, a sorted batch would pile up at one end of a small table. */
+    private long firstSlot(long key) {
+        return slots + (key & slotCount - 1) * SLOT_BYTES;
     }
 
     private long address(int offset) {

@@ -103,7 +103,7 @@ final class Rows {
     void readAges(Entries entries, byte[] ages) {
         for (int row = 0; row < size; row++) {
             stored[row].want(entries.neighbours.values, from(row), to(row));
-            prefetch.add(shards[row].activeAges().firstSlot(keys[row]));
+            shards[row].activeAges().prefetchSlot(keys[row], prefetch);
         }
         prefetchPages();
         for (int row = 0; row < size; row++) {
@@ -156,9 +156,9 @@ final class Rows {
 
     private void locate() {
         for (int row = 0; row < size; row++) {
-            prefetch.add(shards[row].active().firstSlot(keys[row]));
+            shards[row].active().prefetchSlot(keys[row], prefetch);
             if (!shards[row].frozen().isEmpty()) {
-                prefetch.add(shards[row].frozen().firstSlot(keys[row]));
+                shards[row].frozen().prefetchSlot(keys[row], prefetch);
             }
         }
         prefetch.run();

@@ -15,6 +15,8 @@ final class Shipper {
     private final LongList steady = new LongList();
     /** The edges for which this group still owes a row, each under that row's key. */
     private Entries owed = new Entries();
+    /** How many of those the last round left over. They are sorted. */
+    private int leftOver;
 
     Shipper(ShardGroup group, HalfEpoch half, Hubs hubs, Rows rows, Outbox outbox) {
         this.group = group;
@@ -82,7 +84,9 @@ final class Shipper {
 
     /** @param changing all of the group's changing entries, in both directions */
     void shipOwed(Entries changing) {
-        owed.sort();
+        if (owed.size() > leftOver) {
+            owed.sort();
+        }
         int shipped = 0;
         for (int changesFrom = 0; shipped < owed.size() && !outbox.isFull(); ) {
             rows.take(group, owed, shipped);
@@ -94,7 +98,8 @@ final class Shipper {
             }
         }
         owed = owed.copy(shipped, owed.size());
-        if (owed.size() > 0) {
+        leftOver = owed.size();
+        if (leftOver > 0) {
             outbox.needRound();
         }
     }

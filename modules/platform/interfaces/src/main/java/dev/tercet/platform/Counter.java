@@ -53,6 +53,7 @@ public enum Counter {
 
     // The graph's leaders.
     GRAPH_LEADER_STARTS("Times that a replica of the graph began to lead, or went on with other team mates"),
+    HUB_CHANGES("Epochs in which a leader found a new hub, sliced its row, or joined it again"),
     GRAPH_REWINDS("Times that a leader went back to an earlier epoch, for a team mate that was behind"),
 
     // Tallies and queries.

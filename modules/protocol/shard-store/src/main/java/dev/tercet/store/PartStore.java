@@ -177,6 +177,9 @@ public final class PartStore implements AutoCloseable {
             replica.shards.stage(replica.shards.all(), changes);
             return true;
         });
+        if (changes.stream().anyMatch(Changes::isMove)) {
+            node.platform.counters().increment(Counter.HUB_CHANGES);
+        }
     }
 
     /**

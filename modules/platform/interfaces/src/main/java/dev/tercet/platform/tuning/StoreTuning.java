@@ -20,11 +20,11 @@ public final class StoreTuning extends DerivedSection {
     /** A file of a change log spans at most this long, so that an idle log is trimmed too. */
     public final long logFileMillis = rewriteMillis / 6;
 
-    /** Fewer changed entries than this are not worth a rewrite. */
-    public final long leastRewriteEntries = shrink(250_000, 150);
+    /** Fewer changed entries are not worth a rewrite unless memory is short, since a delta is faster than a file. */
+    public final long leastRewriteEntries = shrink(2_000_000, 150);
 
-    /** A shard is rewritten once one entry in this many has changed, so each entry is written about five times. */
-    public final int rewriteDivisor = 4;
+    /** A shard is rewritten once one entry in this many has changed, so each entry is written about three times. */
+    public final int rewriteDivisor = 2;
 
     /** It is rewritten sooner if a restart would have to replay this many entries, about a second's work. */
     public final long replayEntries = 4_000_000;
