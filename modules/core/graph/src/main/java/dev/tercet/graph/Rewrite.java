@@ -57,7 +57,8 @@ public final class Rewrite {
         this.writer = writer;
     }
 
-    static Rewrite merging(ShardFile source, PageReader reader, Delta delta, Delta ages, Digest expected, ShardWriter writer) {
+    static Rewrite merging(
+            ShardFile source, PageReader reader, Delta delta, Delta ages, Digest expected, ShardWriter writer) {
         return new Rewrite(source, reader, delta, ages, expected, null, writer);
     }
 
@@ -117,7 +118,8 @@ public final class Rewrite {
         deltaKey = Long.MAX_VALUE;
         if (delta != null && nextDeltaKey < deltaKeys.length) {
             if (nextDeltaKey % Rows.BATCH == 0) {
-                delta.prefetchRows(deltaKeys, nextDeltaKey, Math.min(deltaKeys.length, nextDeltaKey + Rows.BATCH), prefetch);
+                delta.prefetchRows(
+                        deltaKeys, nextDeltaKey, Math.min(deltaKeys.length, nextDeltaKey + Rows.BATCH), prefetch);
             }
             deltaKey = deltaKeys[nextDeltaKey++];
             deltaRow.size = 0;
@@ -137,7 +139,8 @@ public final class Rewrite {
                 neighbours[kept++] = neighbours[i];
             } else {
                 droppedEntries++;
-                droppedChecksum += Digest.hash(key, neighbours[i]) + Digest.hashOfAge(key, neighbours[i], rowAges == null ? Ages.NONE : rowAges[i] & Ages.MASK);
+                droppedChecksum += Digest.hash(key, neighbours[i])
+                        + Digest.hashOfAge(key, neighbours[i], rowAges == null ? Ages.NONE : rowAges[i] & Ages.MASK);
             }
         }
         writer.add(key, neighbours, rowAges, from, kept);

@@ -1,6 +1,5 @@
 package dev.tercet.graph;
 
-
 /**
  * A batch of rows, as they stand in all their layers. Finding a row is a chain of loads that each wait for the last.
  * Taking one link at a time for the whole batch lets those waits overlap, and lets the disk read its pages together.

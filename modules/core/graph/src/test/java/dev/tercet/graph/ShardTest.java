@@ -53,6 +53,33 @@ class ShardTest {
     }
 
     @Test
+    void agesStayWithTheirEntriesThroughRewrites() {
+        Random random = new Random(9);
+        Duty duty = new Duty(Samples.HOMES, Samples.plan(random, 1), 0);
+        ShardGroup group = new ShardGroup(Grouping.ofParts(Samples.ONE_SHARD, 1), 0, duty, List.of(shard));
+        for (int epoch = 4; epoch < 8; epoch++) {
+            Entries all = Samples.entries(rows);
+            byte[] before = readAges(group, all);
+            byte[] after = before.clone();
+            for (int i = 0; i < after.length; i++) {
+                after[i] = all.key(i) % 3 > 0 && random.nextInt(4) == 0 ? (byte) random.nextInt() : after[i];
+            }
+            new ChangeList(group, HalfEpoch.arrivalsOf(epoch))
+                    .addAges(all, before, after)
+                    .toList()
+                    .forEach(shard::apply);
+            Map<Long, long[]> coming = new TreeMap<>();
+            rows.keySet()
+                    .forEach(subscriber ->
+                            coming.put(subscriber, random.longs(2, 1, 1L << 37).toArray()));
+            change(HalfEpoch.arrivalsOf(epoch), Samples.entries(coming));
+            shard.freeze(epoch);
+            shard.install(disk.rewrite(shard));
+            assertThat(Arrays.equals(readAges(group, all), after)).isTrue();
+        }
+    }
+
+    @Test
     void aRewriteMayRunOnAnotherThread() {
         Random random = new Random(3);
         churn(random, 4);
@@ -227,6 +254,16 @@ class ShardTest {
         return List.of(
                 change(HalfEpoch.departuresOf(epoch), Samples.entries(leaving)),
                 change(HalfEpoch.arrivalsOf(epoch), Samples.entries(coming)));
+    }
+
+    private static byte[] readAges(ShardGroup group, Entries entries) {
+        Rows batch = new Rows();
+        byte[] ages = new byte[entries.size()];
+        for (int start = 0; start < entries.size(); ) {
+            start = batch.take(group, entries, start);
+            batch.readAges(entries, ages);
+        }
+        return ages;
     }
 
     private Changes change(HalfEpoch half, Entries entries) {
