@@ -72,31 +72,14 @@ class DisagreementTest {
         assertDisputed();
 
         cluster.start(victim);
-        replaceTheOddOnesOut();
+        // Graphs remember a difference for three comparisons.
+        world.runFor(35_000);
         cluster.operate(Operations::endDispute);
         cluster.awaitWhole();
         cluster.grow(5);
         cluster.assertExact();
         assertThat(cluster.answersExactlyIfAtAll("b-1", Moment.atLeast(cluster.lastStamp())))
                 .isTrue();
-    }
-
-    /** As status says. A wrong graph spoils the tallies that took its credits. */
-    private void replaceTheOddOnesOut() {
-        String causes = cluster.status().heldBackBy().stream()
-                .filter(cause -> cause.kind().equals("alarm"))
-                .map(Status.Cause::detail)
-                .collect(Collectors.joining());
-        for (Machine machine : world.machines()) {
-            if (causes.contains(machine.name())) {
-                machine.kill();
-                machine.disk().files().stream()
-                        .filter(path -> path.matches("(graphs|tallies)/.*"))
-                        .forEach(machine.disk()::delete);
-                cluster.start(machine);
-            }
-        }
-        world.runFor(10_000);
     }
 
     private void assertDisputed() {

@@ -204,7 +204,17 @@ class RepairTest {
         assertThat(first.disk().read(on(first, kind).mainFile())).startsWith(Arrays.copyOf(intact, intact.length / 4));
         cluster.grow(2);
         world.runFor(5_000);
-        assertThat(cluster.answersExactlyIfAtAll("a-2", Moment.LATEST)).isTrue();
+        world.machines().forEach(machine -> cluster.answersExactlyIfAtAll(machine.name(), Moment.LATEST));
+    }
+
+    @Test
+    void whatOnlyTheMemoryHasIsWrittenAgain() {
+        growCold(Kind.CHANGE_LOG);
+        cluster.replicas(PART).forEach(machine -> on(machine, Kind.CHANGE_LOG).erase(0.3, 0.7));
+
+        awaitRepair(first);
+
+        cluster.assertDisksHoldEveryEdge();
     }
 
     @ParameterizedTest

@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.platform.FolderCheck;
 import static dev.tercet.simulation.Faults.announce;
 
 import dev.tercet.fakes.Machine;
@@ -78,6 +79,10 @@ final class WideDamage {
                 to.put(path, period.to.getOrDefault(path, 0));
             }
         });
+        if (to.keySet().stream().allMatch(path -> StoredFiles.recordOf(path).isEmpty())) {
+            // A node without replicas has only a few tiny files, and rightly refuses a folder in which no label is left.
+            to.remove(FolderCheck.IDENTITY);
+        }
         announce(harm.flipBits(machine, from, to, bitsPerFile));
     }
 
