@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.platform.Counter;
 import ch.qos.logback.classic.Level;
 import java.util.Collections;
 import java.util.Comparator;
@@ -49,6 +50,10 @@ public final class Seeds {
             System.out.println(outcome);
         }
         return outcome;
+    }
+
+    static long reaching(Counter counter, List<Simulation.Outcome> outcomes) {
+        return outcomes.stream().filter(outcome -> outcome.correctiveActs().contains(counter)).count();
     }
 
     static String summary(List<Simulation.Outcome> outcomes) {

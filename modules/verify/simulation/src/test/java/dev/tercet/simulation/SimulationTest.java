@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.platform.Counter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -18,6 +19,21 @@ class SimulationTest {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     private static final boolean QUICK = Boolean.getBoolean("tercet.quick");
 
+    /** Seeds that pass say nothing about code that they never reach. */
+    private static final List<Counter> MUST_HAPPEN = List.of(
+            Counter.SHARD_REWRITES,
+            Counter.SHARD_REWINDS,
+            Counter.SHARD_COPIES,
+            Counter.PAGE_REPAIRS,
+            Counter.LOG_FILES_REPAIRED,
+            Counter.GRAPH_REWINDS,
+            Counter.TALLY_CATCH_UPS,
+            Counter.TALLY_COPIES,
+            Counter.REPLICA_MOVES,
+            Counter.DEAD_NODE_REPLACEMENTS);
+
+    private static final int LEAST_SEEDS = 20;
+
     @Test
     @DisabledIfSystemProperty(named = "seed", matches = ".+")
     void everyPromiseHoldsUnderEverySeed() {
@@ -28,9 +44,16 @@ class SimulationTest {
                 : LongStream.range(first, first + count);
         List<Simulation.Outcome> outcomes = Seeds.run(seeds, CORES);
         System.out.println(Seeds.summary(outcomes));
+        MUST_HAPPEN.forEach(counter -> System.out.println(counter + " in " + Seeds.reaching(counter, outcomes) + " seeds"));
         assertThat(outcomes.stream().filter(outcome -> !outcome.violations().isEmpty()))
                 .as("failing seeds; replay one with -Dseed=N")
                 .isEmpty();
+        if (count == null && !QUICK) {
+            assertThat(MUST_HAPPEN)
+                    .allSatisfy(counter -> assertThat(Seeds.reaching(counter, outcomes))
+                            .as("seeds with %s", counter)
+                            .isGreaterThanOrEqualTo(LEAST_SEEDS));
+        }
     }
 
     @Test
