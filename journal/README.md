@@ -115,6 +115,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Local clusters that started together could choose the same ports](bugs/two-clusters-one-block.md)
 - [Files and Kafka counted the wrong person](bugs/two-parsers.md)
 - [A backup copied over a data folder mixed two snapshots](bugs/two-snapshots-mixed.md)
+- [Status was redundant while a replica synced nothing](bugs/unsynced-shadow-passed.md)
 - [T would have stopped for good after some years](bugs/version-wraps.md)
 - [One flipped bit on one voter lost an acknowledged edge](bugs/voter-fell-back-to-an-old-snapshot.md)
 - [Status did not say what it was waiting for](bugs/waits-without-a-name.md)

@@ -42,7 +42,8 @@ final class ControlPlane implements Operations {
         Goals goals = new Goals(platform.scheduler(), disks);
         moves = new MoveReport(platform.scheduler(), disks);
         disputes = new Disputes(platform, state, peers);
-        redundancy = new Redundancy(state, peers, membership.links(), lateMillis);
+        redundancy = new Redundancy(
+                state, peers, membership.links(), platform.tuning().deadlines());
         page = new StatusPage(lateMillis, configured, membership, redundancy, moves, lanes::shortages);
         changes = new PlanChanges(platform.scheduler(), editor, goals);
         tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);

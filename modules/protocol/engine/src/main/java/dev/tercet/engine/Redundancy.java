@@ -9,6 +9,7 @@ import dev.tercet.cluster.Move;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
 import dev.tercet.model.Part;
+import dev.tercet.platform.tuning.Deadlines;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +25,14 @@ final class Redundancy {
     private final Peers peers;
     private final LinkHealth links;
     private final long lateMillis;
+    private final long freshMillis;
 
-    Redundancy(ClusterState state, Peers peers, LinkHealth links, long lateMillis) {
+    Redundancy(ClusterState state, Peers peers, LinkHealth links, Deadlines deadlines) {
         this.state = state;
         this.peers = peers;
         this.links = links;
-        this.lateMillis = lateMillis;
+        this.lateMillis = deadlines.lateMillis;
+        this.freshMillis = deadlines.freshMillis;
     }
 
     /** Empty when redundancy is whole. */
@@ -42,9 +45,14 @@ final class Redundancy {
         return new Copies(state, peers).isCurrent(part, node, lateMillis);
     }
 
-    /** Counting runs ahead of the disk, and the lanes are trimmed as soon as two sites have synced. */
+    /**
+     * Counting runs ahead of the disk, and the lanes are trimmed as soon as two sites have synced. A site's only replica
+     * holds the trimming back instead, so it is measured against T as well.
+     */
     private boolean isOnDisk(Part part, String node) {
-        long needed = state.progress().archived() - state.record().epochs(lateMillis);
+        long needed = Math.max(
+                state.progress().archived() - state.record().epochs(lateMillis),
+                state.progress().watermark() - state.record().epochs(freshMillis));
         return peers.graphs(part).stream()
                         .anyMatch(graph ->
                                 graph.node().equals(node) && graph.report().durable() >= needed)

@@ -310,8 +310,16 @@ final class Cluster implements AutoCloseable {
     /** Subscribers 0 to 3 live at sites a to d. */
     List<Answers.Triangle> listTriangles(String node, int subscriber) {
         Moment moment = Moment.atLeast(lastStamp);
-        return call(node, engine -> engine.answers().triangles(number(subscriber), 1_000, null, moment))
-                .triangles();
+        List<Answers.Triangle> listed = new ArrayList<>();
+        String next = null;
+        do {
+            String cursor = next;
+            Answers.TrianglePage page =
+                    call(node, engine -> engine.answers().triangles(number(subscriber), 1_000, cursor, moment));
+            listed.addAll(page.triangles());
+            next = page.next();
+        } while (next != null);
+        return listed;
     }
 
     /** Whatever the count that the node gives, it must be exact at its own watermark. Returns whether it gave one. */

@@ -32,7 +32,15 @@ record PermanentRecord(Machine machine, Part part, Kind kind) {
                 .toList();
     }
 
-    boolean includes(String path) {
+    static boolean isDraft(String path) {
+        return path.matches(".*/shards/.*\\.new");
+    }
+
+    static boolean isChangeLog(String path) {
+        return path.matches(".*/" + Kind.CHANGE_LOG.pattern);
+    }
+
+    private boolean includes(String path) {
         return path.matches(HostedParts.folder(kind.role, part) + "/" + kind.pattern);
     }
 

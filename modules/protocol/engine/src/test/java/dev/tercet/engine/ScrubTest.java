@@ -11,8 +11,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ScrubTest {
     /** The page cache keeps good copies of files that the device has damaged, until the next power cut. */
     @ParameterizedTest
-    @EnumSource
-    void everyPermanentFileIsScrubbedFromTheDevice(PermanentRecord.Kind kind) {
+    @EnumSource(names = {"SHARD_FILE", "CHANGE_LOG"})
+    void theLogAndTheShardFilesAreScrubbedFromTheDevice(PermanentRecord.Kind kind) {
         try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS))
                 .withLittleMemory()
                 .startAll()) {

@@ -83,16 +83,14 @@ class SlowDiskTest {
     @Test
     void aRewriteThatOvertakesTheLogLosesNothing() {
         Machine machine = world.machine("b-1");
-        PermanentRecord file = new PermanentRecord(machine, new Part(1, 0), PermanentRecord.Kind.SHARD_FILE);
-        PermanentRecord log = new PermanentRecord(machine, file.part(), PermanentRecord.Kind.CHANGE_LOG);
         AtomicBoolean isArmed = new AtomicBoolean();
         AtomicBoolean hasRewriteBegun = new AtomicBoolean();
         cluster.withLittleMemory().startAll();
         start(machine, (operation, path) -> {
-            if (isArmed.get() && file.includes(path) && !hasRewriteBegun.getAndSet(true)) {
+            if (isArmed.get() && PermanentRecord.isDraft(path) && !hasRewriteBegun.getAndSet(true)) {
                 // Long enough for new edges to enter the graph, and to get stuck on their way to the disk.
                 machine.platform().scheduler().block(500);
-            } else if (operation == DiskOperation.SYNC && log.includes(path) && hasRewriteBegun.get()) {
+            } else if (operation == DiskOperation.SYNC && PermanentRecord.isChangeLog(path) && hasRewriteBegun.get()) {
                 machine.platform().scheduler().block(DAY_MILLIS);
             }
         });

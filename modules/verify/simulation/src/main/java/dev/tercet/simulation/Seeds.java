@@ -1,7 +1,7 @@
 package dev.tercet.simulation;
 
-import dev.tercet.platform.Counter;
 import ch.qos.logback.classic.Level;
+import dev.tercet.platform.Counter;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -53,7 +53,9 @@ public final class Seeds {
     }
 
     static long reaching(Counter counter, List<Simulation.Outcome> outcomes) {
-        return outcomes.stream().filter(outcome -> outcome.correctiveActs().contains(counter)).count();
+        return outcomes.stream()
+                .filter(outcome -> outcome.correctiveActs().contains(counter))
+                .count();
     }
 
     static String summary(List<Simulation.Outcome> outcomes) {

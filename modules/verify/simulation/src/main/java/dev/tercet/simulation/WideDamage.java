@@ -1,9 +1,9 @@
 package dev.tercet.simulation;
 
-import dev.tercet.platform.FolderCheck;
 import static dev.tercet.simulation.Faults.announce;
 
 import dev.tercet.fakes.Machine;
+import dev.tercet.platform.FolderCheck;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +80,8 @@ final class WideDamage {
             }
         });
         if (to.keySet().stream().allMatch(path -> StoredFiles.recordOf(path).isEmpty())) {
-            // A node without replicas has only a few tiny files, and rightly refuses a folder in which no label is left.
+            // A node without replicas has only a few tiny files, and rightly refuses a folder in which no label is
+            // left.
             to.remove(FolderCheck.IDENTITY);
         }
         announce(harm.flipBits(machine, from, to, bitsPerFile));

@@ -10,7 +10,7 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Network.Inbound;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
-import dev.tercet.platform.Wire;
+import dev.tercet.tally.TallyCalls;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -18,7 +18,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,35 +31,21 @@ final class PlantedBugs {
 
     /** A reader that reconnects to a feed of credits is handed the last ones again, along with the next. */
     static Platform doubleCountOnReplay(Platform platform) {
-        return tamperWithFeeds(withoutFingerprints(platform), "credits", new Replayer());
+        return tamperWithFeeds(platform, "credits", new Replayer());
     }
 
-    /**
-     * Tallies compare fingerprints through gossip, and stop answering if they differ. That would hide a miscount from
-     * the clients, and so from the checker that is being tested.
-     */
-    private static Platform withoutFingerprints(Platform platform) {
+    /** A tally is asked about the epoch before the one that the answer names. No replica can notice that. */
+    static Platform answerFromAnEarlierEpoch(Platform platform) {
         return platform.withNetwork(proxy(Network.class, (method, arguments) -> {
-            if (method.getName().equals("call")
-                    && ((Rpc<?, ?>) arguments[1]).name().equals("gossip")) {
-                Object tree = Wire.decode(Wire.encode(arguments[2]), Object.class);
-                arguments[2] = Wire.decode(Wire.encode(withoutBytes(tree)), arguments[2].getClass());
+            if (method.getName().equals("call") && arguments[2] instanceof TallyCalls.AskGlobal ask) {
+                List<Long> earlier = ask.epochs().ascending().stream()
+                        .map(epoch -> Math.max(0, epoch - 1))
+                        .toList();
+                arguments[2] = new TallyCalls.AskGlobal(
+                        ask.part(), new TallyCalls.Epochs(earlier, ask.epochs().required()));
             }
             return method.invoke(platform.network(), arguments);
         }));
-    }
-
-    private static Object withoutBytes(Object tree) {
-        return switch (tree) {
-            case byte[] _ -> new byte[0];
-            case List<?> list -> list.stream().map(PlantedBugs::withoutBytes).toList();
-            case Map<?, ?> map -> {
-                Map<Object, Object> copy = new LinkedHashMap<>();
-                map.forEach((key, value) -> copy.put(key, withoutBytes(value)));
-                yield copy;
-            }
-            case null, default -> tree;
-        };
     }
 
     private static final class Replayer implements BiFunction<String, Inbound<Chunk>, LongFunction<Chunk>> {
@@ -91,7 +76,7 @@ final class PlantedBugs {
 
     /** A reader that hears nothing from a feed takes it that there was nothing to hear. */
     static Platform advanceByTimeout(Platform platform, Settings settings) {
-        return tamperWithFeeds(withoutFingerprints(platform), "", (_, stream) -> new LongFunction<>() {
+        return tamperWithFeeds(platform, "", (_, stream) -> new LongFunction<>() {
             /** Summed, since a reader may sit out one silence in many short waits. */
             private long silentMillis;
 

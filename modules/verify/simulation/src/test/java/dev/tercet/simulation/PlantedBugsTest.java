@@ -17,11 +17,18 @@ import org.junit.jupiter.api.Test;
 @Tag("slow")
 class PlantedBugsTest {
     private static final int SEEDS = 20;
-    private static final Topology TOPOLOGY = Topologies.of(3, 2, new Settings(250, 1, null, null, null));
+    private static final Topology TOPOLOGY =
+            Topologies.of(3, 2, new Settings(250, 1, null, null, null).withParts(1, 2));
 
     @Test
+    void anAnswerFromAnEarlierEpochIsCaught() {
+        assertCaught(PlantedBugs::answerFromAnEarlierEpoch, Act.NODE_FAULT, Checker.EXACT_AT_T);
+    }
+
+    /** Replicas compare their counts, and would rather freeze T than give a wrong answer. */
+    @Test
     void aDoubleCountOnReplayIsCaught() {
-        assertCaught(PlantedBugs::doubleCountOnReplay, Act.NODE_FAULT, Checker.EXACT_AT_T);
+        assertCaught(PlantedBugs::doubleCountOnReplay, Act.NODE_FAULT, Recovery.PROMISE);
     }
 
     @Test
@@ -30,10 +37,11 @@ class PlantedBugsTest {
         assertCaught(PlantedBugs::acknowledgeAfterOneCopy, Act.RETIRE, Checker.ACKNOWLEDGED_SURVIVES);
     }
 
+    /** The two sites that count a duty miss different records, and so disagree. */
     @Test
     void aWatermarkAdvancedByTimeoutIsCaught() {
         assertCaught(
-                platform -> PlantedBugs.advanceByTimeout(platform, TOPOLOGY.settings()), Act.CUT, Checker.EXACT_AT_T);
+                platform -> PlantedBugs.advanceByTimeout(platform, TOPOLOGY.settings()), Act.CUT, Recovery.PROMISE);
     }
 
     /** The lost edges show as a freeze, since the cluster does not answer without them. */

@@ -1,8 +1,8 @@
 package dev.tercet.simulation;
 
-import dev.tercet.platform.Counter;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.platform.Counter;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -27,6 +27,7 @@ class SimulationTest {
             Counter.PAGE_REPAIRS,
             Counter.LOG_FILES_REPAIRED,
             Counter.GRAPH_REWINDS,
+            Counter.HUB_CHANGES,
             Counter.TALLY_CATCH_UPS,
             Counter.TALLY_COPIES,
             Counter.REPLICA_MOVES,
@@ -44,7 +45,8 @@ class SimulationTest {
                 : LongStream.range(first, first + count);
         List<Simulation.Outcome> outcomes = Seeds.run(seeds, CORES);
         System.out.println(Seeds.summary(outcomes));
-        MUST_HAPPEN.forEach(counter -> System.out.println(counter + " in " + Seeds.reaching(counter, outcomes) + " seeds"));
+        MUST_HAPPEN.forEach(
+                counter -> System.out.println(counter + " in " + Seeds.reaching(counter, outcomes) + " seeds"));
         assertThat(outcomes.stream().filter(outcome -> !outcome.violations().isEmpty()))
                 .as("failing seeds; replay one with -Dseed=N")
                 .isEmpty();
