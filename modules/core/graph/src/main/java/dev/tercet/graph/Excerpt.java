@@ -94,24 +94,30 @@ public final class Excerpt {
         return excerpt;
     }
 
+    public Place after() {
+        return after;
+    }
+
     /** Flips may move it closer. Its neighbour is {@link #END} after a whole row, and its key too after a whole shard. */
     public Place through() {
         return through;
     }
 
-    /** @param changes of the same shard */
-    public void flip(Changes changes) {
-        forEachIn(changes, (key, neighbour) -> {
-            Place place = new Place(key, neighbour);
-            if (!flipped.remove(place) && flipped.add(place) && flipped.size() > limit) {
-                // A row may have lost millions of entries since, and they must not all be held at once.
-                flipped.removeLast();
-                through = flipped.last();
-            }
-        });
+    public boolean covers(long key, long neighbour) {
+        return isPast(key, neighbour, after) && !isPast(key, neighbour, through) && isWanted(neighbour);
     }
 
-    /** Visits those of the changed entries that lie in this excerpt's stretch. */
+    /** Adds or removes an entry that it {@link #covers}. */
+    public void flip(long key, long neighbour) {
+        Place place = new Place(key, neighbour);
+        if (!flipped.remove(place) && flipped.add(place) && flipped.size() > limit) {
+            // A row may have lost millions of entries since, and they must not all be held at once.
+            flipped.removeLast();
+            through = flipped.last();
+        }
+    }
+
+    /** Visits those of its shard's changed entries that it covers. */
     public void forEachIn(Changes changes, Visitor visitor) {
         Entries entries = changes.entries();
         int from = LongList.lowerBound(entries.keys.values, 0, entries.size(), after.key);

@@ -44,6 +44,15 @@ public final class LabelledDisk implements Disk {
         this.owner = owner;
     }
 
+    /** Whether a file under {@value #SET_ASIDE} still says whose it is. */
+    public static boolean hasLabel(Disk disk, String path) {
+        try (File file = disk.open(path)) {
+            return Label.read(file).isPresent();
+        } catch (TercetException unreadable) {
+            return false;
+        }
+    }
+
     @Override
     public File open(String path) {
         if (path.startsWith(SET_ASIDE + "/")) {

@@ -49,7 +49,7 @@ final class EdgeReads {
     Visit take(IntFunction<Shard> shards, int mostEntries) {
         int number = firstShard() + shard;
         Excerpt excerpt = Excerpt.ofRows(shards.apply(number), after, (int) Math.min(entriesLeft, mostEntries));
-        Visit visit = new Visit(number, excerpt, epoch, epoch, _ -> false);
+        Visit visit = new Visit(number, excerpt, epoch, epoch, false);
         stretches.add(new Stretch(shard, visit, excerpt.through()));
         entriesLeft -= Math.max(1, excerpt.neighbours().length);
         moveTo(shard, excerpt.through());

@@ -37,7 +37,7 @@ final class PartReader {
     private final Part part;
     private final Function<Part, PartStore> stores;
     private final Mutex turns;
-    private final LogScans scans;
+    private final ChangeIndex changes;
     private int readers;
 
     PartReader(Platform platform, ClusterState state, Part part, Function<Part, PartStore> stores) {
@@ -49,7 +49,7 @@ final class PartReader {
         this.part = part;
         this.stores = stores;
         this.turns = new Mutex(scheduler);
-        this.scans = new LogScans(platform);
+        this.changes = new ChangeIndex(platform);
     }
 
     RowQuestion.Reply rows(RowQuestion question) {
@@ -63,7 +63,7 @@ final class PartReader {
                 int to = Math.min(question.numbers().length, from + tuning.rowsPerTurn);
                 visits.addAll(take(store, shards -> reads.take(shards, from, to)));
             }
-            scans.show(store, visits);
+            changes.show(store, visits);
             return scheduler.offload(reads::reply);
         });
     }
@@ -77,7 +77,7 @@ final class PartReader {
             while (reads.wantsMore()) {
                 visits.addAll(take(store, shards -> List.of(reads.take(shards, tuning.entriesPerTurn))));
             }
-            scans.show(store, visits);
+            changes.show(store, visits);
             return scheduler.offload(reads::reply);
         });
     }

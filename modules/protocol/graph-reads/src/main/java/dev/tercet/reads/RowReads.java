@@ -1,6 +1,5 @@
 package dev.tercet.reads;
 
-import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Shard;
@@ -10,15 +9,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The excerpts that answer one {@link RowQuestion} at one part. */
 final class RowReads {
-    private static final Predicate<Changes> ARRIVAL =
-            changes -> !changes.isMove() && !changes.half().departures();
-
     private final Grouping grouping;
     private final int group;
     private final RowQuestion question;
@@ -47,14 +42,14 @@ final class RowReads {
             Excerpt excerpt = candidates == null
                     ? Excerpt.ofRow(shard, placeOf(i), question.limit())
                     : Excerpt.among(shard, placeOf(i), candidates);
-            rows.add(new Visit(shardOf(i), excerpt, since, epoch, ARRIVAL));
+            rows.add(new Visit(shardOf(i), excerpt, since, epoch, false));
         }
         List<Visit> taken = new ArrayList<>(rows.subList(from, to));
         if (hubs == null) {
             int shard = grouping.shardOf(Excerpt.HUBS, group);
             Excerpt.Place start = new Excerpt.Place(grouping.sharding().key(Excerpt.HUBS), 0);
             Excerpt list = Excerpt.ofRow(shards.apply(shard), start, Integer.MAX_VALUE);
-            hubs = new Visit(shard, list, since, epoch, _ -> true);
+            hubs = new Visit(shard, list, since, epoch, true);
             taken.add(hubs);
         }
         return taken;

@@ -23,7 +23,7 @@ final class TriangleSearch {
     /** Each step takes this many times as many neighbours as the one before, so a short page of a dense row is cheap. */
     private static final int GROWTH = 4;
 
-    private static final int FIRST_SHARE = 16;
+    private static final int FIRST_SHARE = 8;
     private static final int MAX_STEPS = 8;
 
     private final Scheduler scheduler;

@@ -3,7 +3,6 @@ package dev.tercet.reads;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.store.PartStore;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /** One {@link Excerpt}, on its way from the moment at which it was taken to the epoch that was asked about. */
@@ -12,20 +11,24 @@ final class Visit {
     private final Excerpt excerpt;
     private final long since;
     private final long epoch;
-    private final Predicate<Changes> isNoted;
+    private final boolean notesAll;
     private final LongStream.Builder arrivals = LongStream.builder();
     private long position;
 
     /**
-     * @param since changes after this epoch are noted, up to the one asked about
-     * @param isNoted which of those changes count as arrivals
+     * @param since arrivals after this epoch are noted, up to the one asked about
+     * @param notesAll whether every change counts as an arrival
      */
-    Visit(int shard, Excerpt excerpt, long since, long epoch, Predicate<Changes> isNoted) {
-        this.isNoted = isNoted;
+    Visit(int shard, Excerpt excerpt, long since, long epoch, boolean notesAll) {
+        this.notesAll = notesAll;
         this.shard = shard;
         this.excerpt = excerpt;
         this.since = since;
         this.epoch = epoch;
+    }
+
+    static boolean isArrival(Changes changes) {
+        return !changes.isMove() && !changes.half().departures();
     }
 
     int shard() {
@@ -39,7 +42,9 @@ final class Visit {
     /** Says where the shard stood when the excerpt was taken. That may be before the epoch, if it had been rewound. */
     void takenAt(PartStore.Reading<?> reading) {
         position = reading.position();
-        reading.staged().stream().filter(changes -> changes.shard() == shard).forEach(excerpt::flip);
+        reading.staged().stream()
+                .filter(changes -> changes.shard() == shard)
+                .forEach(changes -> excerpt.forEachIn(changes, excerpt::flip));
     }
 
     /** It must {@link #see} the logged changes after this epoch, and {@link #through} the next. */
@@ -52,12 +57,16 @@ final class Visit {
     }
 
     void see(Changes changes) {
-        long at = changes.half().epoch();
+        excerpt.forEachIn(changes, (key, neighbour) -> see(changes.half().epoch(), isArrival(changes), key, neighbour));
+    }
+
+    /** One change to an entry that the excerpt covers. */
+    void see(long at, boolean isArrival, long key, long neighbour) {
         if (at > Math.min(epoch, position) && at <= through()) {
-            excerpt.flip(changes);
+            excerpt.flip(key, neighbour);
         }
-        if (at > since && at <= epoch && isNoted.test(changes)) {
-            excerpt.forEachIn(changes, (_, neighbour) -> arrivals.add(neighbour).add(at));
+        if (at > since && at <= epoch && (isArrival || notesAll)) {
+            arrivals.add(neighbour).add(at);
         }
     }
 

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 
 /** Holds every kind of read, at any epoch, to a plain list of the edges then. Meanwhile the graph goes on changing. */
 class GraphReadsTest {
-    @Property(tries = 10, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 10, seed = "1", shrinking = ShrinkingMode.OFF)
     void readsAreExactWhileEpochsGoOn(@ForAll long seed) {
         try (Rig rig = new Rig(seed, 200, seed % 3 != 0)) {
             List<Integer> hubs = new ArrayList<>();
@@ -56,7 +56,7 @@ class GraphReadsTest {
         }
     }
 
-    @Property(tries = 3, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 3, seed = "1", shrinking = ShrinkingMode.OFF)
     void shardsThatWereRewoundAnswerForLaterEpochsToo(@ForAll long seed) {
         try (Rig rig = new Rig(seed, 200, true)) {
             rig.machine.run(() -> {

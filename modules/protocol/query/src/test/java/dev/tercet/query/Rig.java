@@ -27,6 +27,8 @@ import dev.tercet.model.Plan;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.LabelledDisk;
+import dev.tercet.platform.Owner;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.reads.GraphCalls;
@@ -57,11 +59,18 @@ final class Rig implements AutoCloseable {
     final Traffic traffic;
     private final Map<String, Answerer> answerers = new TreeMap<>();
     private final Map<String, Membership> memberships = new TreeMap<>();
+    private final boolean hasLabels;
     private ClusterRecord record;
     private int boots;
     private boolean isFrozen;
 
+    /** Its files have no labels, so that damage anywhere in one hits the tally's own bytes. */
     Rig(long seed) {
+        this(seed, false);
+    }
+
+    Rig(long seed, boolean hasLabels) {
+        this.hasLabels = hasLabels;
         Topology topology = Topologies.of(3, 3, new Settings(null, null, null, HISTORY_S, null).withParts(2, 1));
         world = new World(seed, topology);
         long firstEpoch = topology.settings().epochAt(world.nowMillis());
@@ -72,7 +81,8 @@ final class Rig implements AutoCloseable {
     }
 
     void boot(String node) {
-        Platform platform = world.machine(node).boot();
+        Platform raw = world.machine(node).boot();
+        Platform platform = hasLabels ? raw.withDisk(new LabelledDisk(raw, new Owner(SEED, node))) : raw;
         Membership membership = new Membership(platform, node, ++boots, record, Progress.initial(record));
         Feeds feeds = new Feeds(platform, membership);
         memberships.put(node, membership);

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.TallyReport;
+import dev.tercet.fakes.DiskFaults;
 import dev.tercet.fakes.Machine;
+import dev.tercet.platform.Counter;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -111,6 +114,27 @@ class TallyFaultsTest {
             rig.world.runFor(8_000);
             assertThat(rig.reports("b-2")).noneMatch(TallyReport::stuck);
             rig.checkAnswers("a-1", Moment.atLeast(rig.world.nowMillis()));
+        }
+    }
+
+    @Test
+    void aSnapshotThatHasLostItsLabelStillSuppliesItsSections() {
+        try (Rig rig = new Rig(5, true)) {
+            rig.world.runFor(BEYOND_THE_LOG_MILLIS);
+            List<String> hosts = List.of("b-2", "b-3", "c-2", "c-3");
+            hosts.forEach(node -> rig.world.machine(node).kill());
+            List.of("c-2", "c-3").forEach(node -> rig.world.machine(node).wipe());
+            DiskFaults first = rig.world.machine("b-2").disk();
+            DiskFaults second = rig.world.machine("b-3").disk();
+            for (String path : List.of("tallies/1-0/table/snapshot", "tallies/1-1/table/snapshot")) {
+                IntStream.range(0, 100).forEach(offset -> first.flipBit(path, offset));
+                second.flipBit(path, second.read(path).length - 1);
+            }
+            hosts.forEach(rig::boot);
+            rig.world.runFor(15_000);
+            assertThat(rig.world.machine("b-2").platform().counters().get(Counter.FILES_SET_ASIDE))
+                    .isEqualTo(2);
+            rig.checkAnswers("b-1", Moment.atLeast(rig.world.nowMillis()));
         }
     }
 

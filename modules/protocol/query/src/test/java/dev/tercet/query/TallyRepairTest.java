@@ -127,7 +127,12 @@ class TallyRepairTest {
     void anEntryThatEveryReplicaHasLostCostsNoCounts() {
         rig.freezeWatermark(true);
         rig.world.runFor(3_000);
-        HOSTS.forEach(node -> damage(node, path -> path.contains("/log/"), 0));
+        for (String node : HOSTS) {
+            DiskFaults disk = machine(node).disk();
+            disk.files().stream()
+                    .filter(path -> path.contains("/log/"))
+                    .forEach(path -> disk.flipBit(path, disk.read(path).length - 1));
+        }
         rig.world.runFor(SCRUBBED_MILLIS);
         HOSTS.forEach(node -> machine(node).losePower());
         HOSTS.forEach(rig::boot);

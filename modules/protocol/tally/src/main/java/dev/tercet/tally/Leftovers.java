@@ -104,7 +104,8 @@ final class Leftovers {
     /** Each file is searched once, when it is first needed. */
     private <T> T reading(Supplier<T> read) {
         return mutex.get(() -> scheduler.offload(() -> {
-            List<String> unread = SetAside.paths(disk, identity).stream()
+            List<String> unread = Stream.of(SetAside.paths(disk, identity), SetAside.unlabelled(disk, identity))
+                    .flatMap(List::stream)
                     .filter(path -> !byPath.containsKey(path))
                     .toList();
             if (!unread.isEmpty()) {
@@ -119,7 +120,7 @@ final class Leftovers {
 
     private Salvage search(String path) {
         try (Disk.File file = disk.open(path)) {
-            return path.startsWith(identity.tablePath(Store.SNAPSHOT))
+            return path.contains(identity.tablePath(Store.SNAPSHOT))
                     ? Salvage.ofSnapshot(file)
                     : Salvage.ofLog(file, 0);
         }

@@ -1,6 +1,7 @@
 package dev.tercet.tally;
 
 import dev.tercet.platform.Disk;
+import dev.tercet.platform.LabelledDisk;
 import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.stream.Stream;
@@ -47,6 +48,20 @@ final class SetAside {
                 .flatMap(folder -> disk.list(folder).stream()
                         .filter(name -> name.matches("\\w+\\" + SUFFIX + "\\d+"))
                         .map(name -> folder + "/" + name))
+                .toList();
+    }
+
+    /**
+     * The files that the {@link LabelledDisk} has set aside because they lost their labels. One whose label can still be
+     * read belongs to something else.
+     */
+    static List<String> unlabelled(Disk disk, Identity identity) {
+        String log = LabelledDisk.SET_ASIDE + "/" + identity.tablePath(Store.LOG);
+        return Stream.concat(
+                        Stream.of(LabelledDisk.SET_ASIDE + "/" + identity.tablePath(Store.SNAPSHOT)),
+                        disk.list(log).stream().map(name -> log + "/" + name))
+                .flatMap(folder -> disk.list(folder).stream().map(number -> folder + "/" + number))
+                .filter(path -> !LabelledDisk.hasLabel(disk, path))
                 .toList();
     }
 

@@ -36,19 +36,22 @@ public final class QueryTuning extends DerivedSection {
     public final long searchMillis = deadlines.lateMillis / 6;
 
     /** So many of a subscriber's neighbours are read at once. Nearly everybody has fewer. */
-    public final int rowWindow = shrink(4_096, 24);
+    public final int rowWindow = shrink(4_096, 40);
 
     /** One step of a search for triangles intersects at most this many rows, and fetches none that is longer. */
-    public final int neighboursPerStep = shrink(1_024, 16);
+    public final int neighboursPerStep = shrink(1_024, 32);
 
     /** A reader takes this many rows in one turn at a part's lock: one batch of reads from the disk. */
     public final int rowsPerTurn = shrink(64, 5);
 
     /** The same for the entries of long rows, which take a millisecond or two to unpack or look up. */
-    public final int entriesPerTurn = shrink(32_768, 48);
+    public final int entriesPerTurn = shrink(32_768, 100);
 
-    /** The changes of this many epochs are read at once. Readers who go further back share a scan. */
-    public final long shortScanEpochs = shrink(100L, 10L);
+    /** A change log is indexed in blocks of this many epochs, for readers who go back further than two of them. */
+    public final long indexBlockEpochs = shrink(128L, 8L);
+
+    /** A block of that index is dropped after this long without a reader. Clients fetch their next page far sooner. */
+    public final long indexIdleMillis = shrink(120_000L, 10_000L);
 
     /** Further readers of a part are refused, so that a slow disk cannot fill the heap with them. */
     public final int maxGraphReaders = 256;

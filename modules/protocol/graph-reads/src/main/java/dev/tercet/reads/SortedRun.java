@@ -1,0 +1,133 @@
+package dev.tercet.reads;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import dev.tercet.graph.Changes;
+import dev.tercet.graph.Excerpt;
+import dev.tercet.model.KeyOrder;
+import dev.tercet.platform.Disk;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+
+/**
+ * Some of a log's changes, sorted by shard and key, so that one row's can be found without reading the rest. A large
+ * run lies in a scratch file. All calls belong inside an offload.
+ *
+ * <pre>
+ * entry = shard (bits 50-61), key (0-49) | epochs after the base (51-63), whether it is an arrival (50), neighbour (0-49)
+ * </pre>
+ */
+final class SortedRun implements AutoCloseable {
+    private static final int NUMBER_BITS = 50;
+    private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
+    private static final int ENTRY_BYTES = 2 * Long.BYTES;
+
+    /** Anything smaller is not worth a file. */
+    private static final int SCRATCH_FROM_BYTES = 16 << 10;
+
+    /** Makes runs of changes that come in the order of the log. No run has those of two blocks of epochs. */
+    static final class Builder {
+        /** Bounds the heap that sorting takes. */
+        private static final int MAX_ENTRIES = 1 << 19;
+
+        private final Disk disk;
+        private final long blockEpochs;
+        private final BiConsumer<Long, SortedRun> out;
+        private long base;
+        private long[] keys = new long[16];
+        private long[] values = new long[16];
+        private int size;
+
+        /**
+         * @param blockEpochs less than 8,192
+         * @param out is given each run with the last epoch of its block
+         */
+        Builder(Disk disk, long blockEpochs, BiConsumer<Long, SortedRun> out) {
+            this.disk = disk;
+            this.blockEpochs = blockEpochs;
+            this.out = out;
+        }
+
+        void add(Changes changes) {
+            long epoch = changes.half().epoch();
+            if (epoch > base + blockEpochs) {
+                flush();
+                base = (epoch - 1) / blockEpochs * blockEpochs;
+            }
+            long shard = (long) changes.shard() << NUMBER_BITS;
+            long when = (epoch - base << 1 | (Visit.isArrival(changes) ? 1 : 0)) << NUMBER_BITS;
+            changes.forEach((key, neighbour) -> {
+                if (size == MAX_ENTRIES) {
+                    flush();
+                } else if (size == keys.length) {
+                    keys = Arrays.copyOf(keys, 2 * size);
+                    values = Arrays.copyOf(values, 2 * size);
+                }
+                keys[size] = shard | key;
+                values[size++] = when | neighbour;
+            });
+        }
+
+        void flush() {
+            if (size > 0) {
+                int[] order = KeyOrder.sort(keys, size);
+                SortedRun run = new SortedRun(disk, base, size);
+                for (int i = 0; i < size; i++) {
+                    run.entries.setAtIndex(JAVA_LONG, 2L * i, keys[i]);
+                    run.entries.setAtIndex(JAVA_LONG, 2L * i + 1, values[order[i]]);
+                }
+                out.accept(base + blockEpochs, run);
+                size = 0;
+            }
+        }
+    }
+
+    private final long base;
+    private final int size;
+    private final Optional<Disk.Scratch> scratch;
+    private final MemorySegment entries;
+
+    private SortedRun(Disk disk, long base, int size) {
+        long bytes = (long) size * ENTRY_BYTES;
+        this.base = base;
+        this.size = size;
+        this.scratch = bytes < SCRATCH_FROM_BYTES ? Optional.empty() : disk.scratch(bytes);
+        this.entries = scratch.map(Disk.Scratch::bytes).orElseGet(() -> MemorySegment.ofArray(new long[2 * size]));
+    }
+
+    void showTo(Visit visit) {
+        long shard = (long) visit.shard() << NUMBER_BITS;
+        Excerpt excerpt = visit.excerpt();
+        for (int i = lowerBound(shard | excerpt.after().key()); i < size; i++) {
+            long key = entries.getAtIndex(JAVA_LONG, 2L * i) - shard;
+            if (key > Math.min(NUMBER_MASK, excerpt.through().key())) {
+                break;
+            }
+            long value = entries.getAtIndex(JAVA_LONG, 2L * i + 1);
+            long when = value >>> NUMBER_BITS;
+            if (excerpt.covers(key, value & NUMBER_MASK)) {
+                visit.see(base + (when >>> 1), (when & 1) != 0, key, value & NUMBER_MASK);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        scratch.ifPresent(Disk.Scratch::close);
+    }
+
+    private int lowerBound(long key) {
+        int low = 0;
+        for (int high = size; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (entries.getAtIndex(JAVA_LONG, 2L * middle) < key) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+}
