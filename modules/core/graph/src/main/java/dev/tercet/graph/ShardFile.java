@@ -112,22 +112,27 @@ public final class ShardFile {
         LongList ages = new LongList();
         read(reader, fromPage, toPage, (page, bytes) -> {
             requireIntact(page, bytes);
-            for (int row = 0; row < Page.rows(bytes.address()); row++) {
-                neighbours.size = 0;
-                Page.loadRuns(bytes.address(), row, runs);
-                while (runs.next()) {
-                    runs.unpack(neighbours);
-                }
-                int agesAt = Page.agesAt(bytes.address(), row);
-                int agesEnd = Page.agesAt(bytes.address(), row + 1);
-                ages.size = 0;
-                for (int fromEnd = Math.min(neighbours.size, agesEnd - agesAt); fromEnd > 0; fromEnd--) {
-                    ages.add(neighbours.values[neighbours.size - fromEnd] << Ages.BITS
-                            | Page.age(bytes.address(), agesAt, agesEnd, fromEnd));
-                }
-                visitor.visit(Page.key(bytes.address(), row), neighbours, ages);
-            }
+            visitRows(bytes, runs, neighbours, ages, visitor);
         });
+    }
+
+    /** @param bytes an intact data page in native memory; the next three are scratch space */
+    static void visitRows(MemorySegment bytes, RunReader runs, LongList neighbours, LongList ages, RowVisitor visitor) {
+        for (int row = 0; row < Page.rows(bytes.address()); row++) {
+            neighbours.size = 0;
+            Page.loadRuns(bytes.address(), row, runs);
+            while (runs.next()) {
+                runs.unpack(neighbours);
+            }
+            int agesAt = Page.agesAt(bytes.address(), row);
+            int agesEnd = Page.agesAt(bytes.address(), row + 1);
+            ages.size = 0;
+            for (int fromEnd = Math.min(neighbours.size, agesEnd - agesAt); fromEnd > 0; fromEnd--) {
+                ages.add(neighbours.values[neighbours.size - fromEnd] << Ages.BITS
+                        | Page.age(bytes.address(), agesAt, agesEnd, fromEnd));
+            }
+            visitor.visit(Page.key(bytes.address(), row), neighbours, ages);
+        }
     }
 
     private Fences readFences(PageReader reader) {

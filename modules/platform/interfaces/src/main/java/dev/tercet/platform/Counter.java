@@ -49,6 +49,7 @@ public enum Counter {
     SHARD_REWRITES("Shard files that were merged with their changes into new ones"),
     SHARD_REWINDS("Times that a replica undid epochs in memory, to compute them again"),
     SHARD_COPIES("Shard files that were copied from another replica"),
+    SHARD_SALVAGES("Damaged shard files that were mended with the entries of a file from another epoch"),
     PAGE_REPAIRS("Damaged shard files that were mended with pages of an identical file"),
 
     // The graph's leaders.

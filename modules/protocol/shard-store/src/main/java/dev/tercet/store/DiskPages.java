@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -19,6 +20,7 @@ final class DiskPages implements PageReader, AutoCloseable {
 
     private final Disk disk;
     private final Map<Integer, Disk.File> files = new ConcurrentHashMap<>();
+    private final Set<Integer> unlabelled = ConcurrentHashMap.newKeySet();
     private final AtomicInteger lastHandle = new AtomicInteger();
 
     DiskPages(Disk disk) {
@@ -36,6 +38,13 @@ final class DiskPages implements PageReader, AutoCloseable {
         return handle;
     }
 
+    /** For a file that was set aside, whose first block is what is left of its label. Only its raw pages may be read. */
+    int openUnlabelled(String path) {
+        int handle = open(path);
+        unlabelled.add(handle);
+        return handle;
+    }
+
     Disk.File file(int handle) {
         return Objects.requireNonNull(files.get(handle), "the shard file is closed");
     }
@@ -43,7 +52,7 @@ final class DiskPages implements PageReader, AutoCloseable {
     /** Pages beyond the end of the file read as zeros, and so count as damaged. */
     byte[] read(int handle, int firstPage, int count) {
         Disk.File file = file(handle);
-        long offset = (long) firstPage * PAGE_BYTES;
+        long offset = (long) firstPage * PAGE_BYTES + (unlabelled.contains(handle) ? Disk.BLOCK_BYTES : 0);
         int length = count * PAGE_BYTES;
         int present = Math.clamp(file.size() - offset, 0, length);
         byte[] bytes = present == 0 ? new byte[0] : file.read(offset, present);
@@ -93,6 +102,7 @@ final class DiskPages implements PageReader, AutoCloseable {
     }
 
     void close(int handle) {
+        unlabelled.remove(handle);
         Disk.File file = files.remove(handle);
         if (file != null) {
             file.close();

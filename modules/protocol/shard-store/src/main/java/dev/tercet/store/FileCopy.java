@@ -6,7 +6,6 @@ import dev.tercet.graph.FileIdentity;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Disk;
-import dev.tercet.platform.Network;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -120,17 +119,12 @@ final class FileCopy {
         private void fetch(String source) {
             for (int from = filled.nextClearBit(0), to; from < count; from = filled.nextClearBit(to)) {
                 to = filled.nextSetBit(from) < 0 ? count : filled.nextSetBit(from);
-                long beganMillis = scheduler.monotonicMillis();
-                Calls.Range range = new Calls.Range(
-                        new Calls.File(replica.shape.part(), target.shard(), target.epoch()), first + from, to - from);
-                try (Network.Inbound<Calls.Pages> in = node.membership.network().open(source, Calls.PAGES, range)) {
-                    for (int at = from; at < to; ) {
-                        byte[] pages = in.next(node.tuning.silenceMillis).bytes();
-                        take(at, pages);
-                        at += pages.length / PAGE_BYTES;
-                    }
-                }
-                node.throttleCopy(source, (long) (to - from) * PAGE_BYTES, beganMillis);
+                Calls.File file = new Calls.File(replica.shape.part(), target.shard(), target.epoch());
+                int[] at = {from};
+                node.fetch(source, new Calls.Range(file, first + from, to - from), pages -> {
+                    take(at[0], pages);
+                    at[0] += pages.length / PAGE_BYTES;
+                });
             }
         }
 

@@ -3,7 +3,7 @@ package dev.tercet.store;
 import static dev.tercet.graph.PageReader.PAGE_BYTES;
 
 import dev.tercet.feed.Gap;
-import dev.tercet.feed.Patch;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
@@ -100,10 +100,7 @@ final class Mender {
         }
         List<Gap> known = log.gaps();
         replica.reportDamage("its change log has gaps: " + known);
-        log.fillGaps(gap -> {
-            Patch own = log.patch(gap);
-            return own.fits(gap) ? own : own.or(others.patch(gap));
-        });
+        log.fillGaps(replica::patch);
         if (log.gaps().isEmpty() || !node.membership.peers().isSettled()) {
             return;
         }
@@ -177,7 +174,9 @@ final class Mender {
             files.startFromOrigin(old);
             replica.unload(old.shard);
         } else if (targets.stream().noneMatch(Inventory.File::isIntact)) {
-            askForNewerFile(old.shard, inventories);
+            if (!askForNewerFile(old.shard, inventories)) {
+                salvage(old, inventories);
+            }
         }
     }
 
@@ -230,12 +229,47 @@ final class Mender {
         return true;
     }
 
-    /** The others' files are older than this log, but any of them can write a newer one. */
-    private void askForNewerFile(int shard, List<Inventory> inventories) {
+    /** The others' files are older than this log, but one that is intact can be rewritten. Returns whether one will. */
+    private boolean askForNewerFile(int shard, List<Inventory> inventories) {
         Calls.File wanted = new Calls.File(replica.shape.part(), shard, log.unbrokenAfter());
         for (Inventory other : inventories) {
             if (others.ask(other.node(), Calls.REWRITE, wanted).orElse(false)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Each pair of files that turns out to have lost the same entries is tried only once, since both are read whole. */
+    private void salvage(StoredFile old, List<Inventory> inventories) {
+        if (!old.isSource() || old.pages == 0 || old.epoch < log.unbrokenAfter() || old.epoch > log.through()) {
+            return;
+        }
+        for (Inventory other : inventories) {
+            Inventory.File donor = other.file(old.shard).orElse(null);
+            if (donor == null || donor.pages() == 0 || !old.uselessDonors.add(other.node() + " " + donor)) {
+                continue;
+            }
+            try {
+                node.copies.run(() -> old.using(() -> {
+                    new FileSalvage(replica, node, old, other.node(), donor).run();
+                    return true;
+                }));
+                files.place(old, old.epoch, ShardFolder.SALVAGE).ifPresent(_ -> replica.unload(old.shard));
                 return;
+            } catch (TercetException e) {
+                if (e.code() != ErrorCode.CORRUPT) {
+                    old.uselessDonors.remove(other.node() + " " + donor);
+                    throw e;
+                }
+                LOG.warn(
+                        "{}: the file on {} cannot mend {}: {}",
+                        replica.folder,
+                        other.node(),
+                        old.name(),
+                        e.getMessage());
+            } finally {
+                files.deleteDrafts(old.shard, ShardFolder.SALVAGE, List.of());
             }
         }
     }

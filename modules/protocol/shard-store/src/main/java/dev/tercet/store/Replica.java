@@ -3,6 +3,8 @@ package dev.tercet.store;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.feed.FeedId;
+import dev.tercet.feed.Gap;
+import dev.tercet.feed.Patch;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
@@ -149,6 +151,12 @@ final class Replica {
             markIncomplete();
             shards.drop(shard);
         });
+    }
+
+    /** From this node's files if they have the start of the gap, and otherwise from the nearest replica that has. */
+    Patch patch(Gap gap) {
+        Patch own = log.patch(gap);
+        return own.fits(gap) ? own : own.or(others.patch(gap));
     }
 
     Inventory inventory() {

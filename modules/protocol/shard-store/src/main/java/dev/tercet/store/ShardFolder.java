@@ -8,6 +8,7 @@ import dev.tercet.graph.ShardWriter;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
+import dev.tercet.platform.LabelledDisk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import java.lang.foreign.MemorySegment;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardFolder {
     static final String REWRITE = ".new";
     static final String COPY = ".copy";
+    static final String SALVAGE = ".salvage";
 
     private static final Pattern NAME = Pattern.compile("(\\d{1,9})-(\\d{1,18})(\\..+)?");
     private static final int CHECK_PAGES = 256;
@@ -61,17 +63,21 @@ final class ShardFolder {
         this.naming = new Permits(scheduler, 1);
         scheduler.offload(() -> {
             List<String> names = disk.list(path);
+            List<String> setAside = disk.list(LabelledDisk.SET_ASIDE + "/" + path);
             for (int shard : shape.shards()) {
                 List<Long> epochs = epochsOf(names, shard, "");
                 epochs.forEach(epoch -> leftovers.add(StoredFile.name(shard, epoch)));
-                StoredFile file = epochs.stream()
-                        .max(Comparator.comparing((Long epoch) -> epoch <= logged)
-                                .thenComparing(Comparator.naturalOrder()))
-                        .map(epoch -> open(shard, epoch, ""))
-                        .orElseGet(() -> emptyAtOrigin(shard));
+                StoredFile file = (epochs.isEmpty() ? epochsOf(setAside, shard, "") : epochs)
+                        .stream()
+                                .max(Comparator.comparing((Long epoch) -> epoch <= logged)
+                                        .thenComparing(Comparator.naturalOrder()))
+                                .map(epoch -> open(shard, epoch, ""))
+                                .orElseGet(() -> emptyAtOrigin(shard));
                 leftovers.remove(file.name());
                 current.put(shard, file);
-                epochsOf(names, shard, REWRITE).forEach(epoch -> disk.delete(path(shard, epoch, REWRITE)));
+                for (String suffix : List.of(REWRITE, SALVAGE)) {
+                    epochsOf(names, shard, suffix).forEach(epoch -> disk.delete(path(shard, epoch, suffix)));
+                }
             }
         });
     }
@@ -210,6 +216,17 @@ final class ShardFolder {
     private StoredFile open(int shard, long epoch, String suffix) {
         int handle = pages.open(path(shard, epoch, suffix));
         long bytes = pages.file(handle).size();
+        if (bytes == 0 && suffix.isEmpty()) {
+            String aside = LabelledDisk.SET_ASIDE + "/" + path(shard, epoch, "");
+            List<String> unlabelled = disk.list(aside);
+            if (!unlabelled.isEmpty()) {
+                // It counts as damaged, but its pages can still mend it, or another replica's.
+                pages.close(handle);
+                int raw = pages.openUnlabelled(aside + "/" + unlabelled.getLast());
+                int count = (int) Math.max(0, pages.file(raw).size() / PAGE_BYTES - 1);
+                return new StoredFile(shard, epoch, raw, count, null);
+            }
+        }
         ShardFile content = readContent(handle, bytes, shard);
         return content != null && content.identity().equals(shape.identity(shard, epoch))
                 ? new StoredFile(shard, epoch, handle, content.pages(), content)

@@ -2,7 +2,9 @@ package dev.tercet.store;
 
 import dev.tercet.graph.PageReader;
 import dev.tercet.graph.ShardFile;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,9 @@ final class StoredFile {
     boolean isDamaged;
     /** None of its pages may be used, although they pass their checksums. */
     boolean isWrong;
+
+    /** The other replicas' files that have been found to lack what this one has lost. */
+    final Set<String> uselessDonors = new HashSet<>();
 
     int users;
     /** Until then another replica may come back for more of its pages. */

@@ -4,6 +4,8 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.feed.Feeds;
+import dev.tercet.graph.FileIdentity;
+import dev.tercet.graph.PageReader;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
@@ -71,8 +73,22 @@ public final class Stores {
         return store;
     }
 
+    /** Passes on another replica's pages as they arrive, unchecked, at the rate that copies are allowed. */
+    void fetch(String source, Calls.Range range, Consumer<byte[]> sink) {
+        long beganMillis = platform.scheduler().monotonicMillis();
+        long bytes = (long) range.count() * PageReader.PAGE_BYTES;
+        try (Network.Inbound<Calls.Pages> in = membership.network().open(source, Calls.PAGES, range)) {
+            for (long received = 0; received < bytes; ) {
+                byte[] pages = in.next(tuning.silenceMillis).bytes();
+                sink.accept(pages);
+                received += pages.length;
+            }
+        }
+        throttleCopy(source, bytes, beganMillis);
+    }
+
     /** Waits until the bytes that have just come from the source fit the node's rate, and the link's. */
-    void throttleCopy(String source, long bytes, long beganMillis) {
+    private void throttleCopy(String source, long bytes, long beganMillis) {
         allCopies.pay(bytes, tuning.copyBytesPerMilli, beganMillis);
         ClusterState state = membership.state();
         Topology topology = state.record().topology();
@@ -143,7 +159,15 @@ public final class Stores {
                         .find(name.shard(), name.epoch())
                         .orElseThrow(() -> new TercetException(ErrorCode.TRIMMED, name + " has been replaced"));
                 file.wantedUntilMillis = platform.scheduler().monotonicMillis() + tuning.lingerMillis;
-                return new Calls.Pages(replica.files.read(file, first, count));
+                byte[] pages = replica.files.read(file, first, count);
+                // A replica that is not whole is not scrubbed, so this may be the only way that it learns of damage.
+                FileIdentity identity = replica.shape.identity(file.shard, file.epoch);
+                for (int i = 0; i < count && first + i < file.pages && !file.isDamaged; i++) {
+                    if (!identity.isIntact(first + i, DiskPages.page(pages, i))) {
+                        replica.markDamaged(file, "a page fails its checksum");
+                    }
+                }
+                return new Calls.Pages(pages);
             }));
         }
     }

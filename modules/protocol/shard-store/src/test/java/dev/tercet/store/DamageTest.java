@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Damaged, lost and wrong files. */
 class DamageTest {
@@ -31,6 +33,33 @@ class DamageTest {
                     () -> Rig.REPLICAS.stream().allMatch(name -> rig.count(name, Counter.PAGE_REPAIRS) == 1));
             rig.assertAllExact();
             assertThat(rig.count("a-1", Counter.SHARD_COPIES)).isZero();
+        }
+    }
+
+    /** Each pair of places: early and late data, the fences and the trailer. */
+    @ParameterizedTest
+    @CsvSource({"0, 2", "2, 0", "-2, 1", "1, -2", "-1, 0", "0, -1", "-2, -2"})
+    void filesOfDifferentEpochsMendEachOther(int pageOnFirst, int pageOnSecond) {
+        try (Rig rig = new Rig(1, true).start()) {
+            rig.world.runFor(100_000);
+            rig.setArchiving(false);
+            rig.machine("a-2").kill();
+            rig.world.runFor(20_000);
+            rig.setFlowing(false);
+            rig.machine("b-1").losePower();
+            rig.machine("a-1").kill();
+            assertThat(rig.shardFiles("a-1").getFirst())
+                    .isNotEqualTo(rig.shardFiles("a-2").getFirst());
+            damagePage(rig, "a-1", pageOnFirst);
+            damagePage(rig, "a-2", pageOnSecond);
+            rig.boot("a-1");
+            rig.boot("a-2");
+            for (String name : List.of("a-1", "a-2")) {
+                rig.await(name + " is mended", () -> rig.isVerified(name));
+                rig.assertExact(name);
+            }
+            assertThat(rig.count("a-1", Counter.SHARD_SALVAGES) + rig.count("a-2", Counter.SHARD_SALVAGES))
+                    .isPositive();
         }
     }
 
@@ -183,6 +212,13 @@ class DamageTest {
         rig.setFlowing(false);
         rig.world.runFor(10_000);
         return rig;
+    }
+
+    /** @param page counted from the end if it is negative */
+    private static void damagePage(Rig rig, String name, int page) {
+        DiskFaults disk = rig.machine(name).disk();
+        String file = rig.shardFiles(name).getFirst();
+        disk.flipBit(file, (page < 0 ? disk.read(file).length : PAGE) + page * PAGE + 100);
     }
 
     private static long epochOf(String path) {
