@@ -52,10 +52,13 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 ## Bugs
 
+- [Two good replicas gave themselves up to copy a damaged one](bugs/good-copies-given-up.md)
 - [A node removed itself and told nobody](bugs/leaver-told-nobody.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [An empty replica hid what T was waiting for](bugs/empty-replica-hid-a-wait.md)
 - [A follower stopped copying credits, and never caught up](bugs/follower-without-credits.md)
+- [A shard that was loaded again during its rewrite was never rewritten again](bugs/reloaded-during-a-rewrite.md)
+- [A site could be retired while it had the last copy of a part](bugs/retiring-the-last-copy.md)
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
 - [An empty replica passed for a verified copy](bugs/empty-replica-verified.md)
 - [A node with a full disk told analysts that they were asking too much](bugs/audit-log-on-a-full-disk.md)
@@ -102,6 +105,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A repair made a reader believe that receipts were lost](bugs/repair-under-a-reader.md)
 - [A replan froze T on idle machines](bugs/replan-waits-for-a-dead-generation.md)
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
+- [The scrubber vouched for shard files that a restart would not find](bugs/scrub-through-an-open-handle.md)
 - [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md)
 - [Readers stayed with a stalled replica that was less than a second behind](bugs/stalled-twin-just-behind.md)
 - [T fell 35 s behind when no link was wide enough](bugs/starved-links.md)

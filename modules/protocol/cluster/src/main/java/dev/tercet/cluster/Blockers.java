@@ -21,6 +21,7 @@ final class Blockers {
     private final boolean isDisputed;
     private final long archived;
     private final Agreement agreement;
+    private final Copies copies;
     private final Topology topology;
     private final long fullDiskBytes;
 
@@ -32,6 +33,7 @@ final class Blockers {
         this.isDisputed = state.progress().disputed();
         this.archived = state.progress().archived();
         this.agreement = new Agreement(state, peers);
+        this.copies = new Copies(state, peers);
         this.topology = record.topology();
         this.fullDiskBytes = fullDiskBytes;
     }
@@ -110,7 +112,7 @@ final class Blockers {
         }
         // With two sites missing, T would still wait for the other.
         boolean mayRetire = missing.size() == 1
-                && record.obstacleToRetiring(missing.getFirst()).isEmpty();
+                && copies.obstacleToRetiring(missing.getFirst()).isEmpty();
         return missing.stream()
                 .map(site -> new Cause(
                         "site",

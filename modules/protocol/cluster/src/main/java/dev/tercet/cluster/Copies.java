@@ -2,6 +2,7 @@ package dev.tercet.cluster;
 
 import dev.tercet.model.Part;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Which replicas count as good copies of a part at this moment. Nothing is dropped or deleted without asking here. */
@@ -50,6 +51,29 @@ public record Copies(ClusterState state, Peers peers) {
                 && peers.tallies(part).stream()
                         .anyMatch(tally ->
                                 tally.node().equals(node) && tally.report().applied() >= needed);
+    }
+
+    /**
+     * Why the site may not be retired just now, if it may not. Retiring it would not let T go on without such a part, and
+     * would tell the operator that its disks are of no more use.
+     */
+    public Optional<String> obstacleToRetiring(int site) {
+        ClusterRecord record = state.record();
+        List<String> lost = record.topology().nodeNames(site);
+        return record.obstacleToRetiring(site).or(() -> record.layout().allParts().stream()
+                .filter(part -> record.replicas(part).stream().anyMatch(lost::contains) && !runsWithout(part, lost))
+                .findFirst()
+                .map(part -> "no other site is running a complete copy of part " + record.nameOf(part)));
+    }
+
+    private boolean runsWithout(Part part, List<String> nodes) {
+        long archived = state.progress().archived();
+        return peers.graphs(part).stream()
+                        .anyMatch(graph -> !nodes.contains(graph.node())
+                                && graph.report().state() != GraphReport.State.LOADING
+                                && graph.report().logged() >= archived)
+                && peers.tallies(part).stream()
+                        .anyMatch(tally -> !nodes.contains(tally.node()) && tally.report().applied() >= archived);
     }
 
     private List<String> intact(String role, Part part, Stream<? extends From<?>> replicas) {

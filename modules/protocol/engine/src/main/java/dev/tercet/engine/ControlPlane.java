@@ -6,6 +6,7 @@ import dev.tercet.api.Token;
 import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Copies;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
@@ -70,7 +71,11 @@ final class ControlPlane implements Operations {
 
     @Override
     public void retire(String site) {
-        awaitSpread(changes.retire(site));
+        Copies copies = new Copies(state, peers);
+        int number = state.record().topology().site(site);
+        // A replica that only seems to be down for a moment is no reason to refuse.
+        state.changed().await(() -> copies.obstacleToRetiring(number).isEmpty(), lateMillis);
+        awaitSpread(changes.retire(site, copies));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tercet.engine;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterRecord.Pending;
+import dev.tercet.cluster.Copies;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Plan;
@@ -32,14 +33,14 @@ final class PlanChanges {
     }
 
     /** The site's replicas leave the layout at once, so T waits for no copying. */
-    ClusterRecord retire(String siteName) {
+    ClusterRecord retire(String siteName, Copies copies) {
         ClusterRecord changed = editor.change(record -> {
             Topology topology = record.topology();
             int site = topology.site(siteName);
             if (record.isRetired(site)) {
                 return record;
             }
-            record.obstacleToRetiring(site).ifPresent(obstacle -> {
+            record.obstacleToRetiring(site).or(() -> copies.obstacleToRetiring(site)).ifPresent(obstacle -> {
                 throw new TercetException(ErrorCode.CONFLICT, obstacle);
             });
             List<Integer> retired = Stream.concat(record.retired().stream(), Stream.of(site))

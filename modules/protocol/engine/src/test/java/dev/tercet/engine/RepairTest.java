@@ -1,6 +1,7 @@
 package dev.tercet.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
@@ -144,10 +145,9 @@ class RepairTest {
         growCold(kind);
         world.machines(SHADOW).forEach(Machine::losePower);
         world.machines(HOME).forEach(machine -> on(machine, kind).erase(0.3, 0.7));
-        world.machines(HOME).forEach(cluster::start);
-        world.runFor(10_000);
         cluster.operate(operations -> operations.retire("c"));
-        world.runFor(SCRUB_MILLIS);
+        world.machines(HOME).forEach(cluster::start);
+        world.runFor(10_000 + SCRUB_MILLIS);
         assertThat(cluster.status().redundant()).isFalse();
 
         cluster.operate(operations -> operations.restore("c"));
@@ -155,6 +155,28 @@ class RepairTest {
 
         cluster.awaitWhole();
         cluster.assertDisksHoldEveryEdge();
+    }
+
+    /** The operator would go on to reuse its machines. */
+    @Test
+    void aSiteThatIsKnownToHaveTheLastCopyIsNotRetired() {
+        growCold(Kind.SHARD_FILE);
+        world.cutSite(HOME);
+        Machine shadow = cluster.replicas(PART).getLast();
+        shadow.kill();
+        PermanentRecord.allFiles(shadow, PART).forEach(shadow.disk()::delete);
+        cluster.start(shadow);
+        world.runFor(20_000);
+
+        assertThat(cluster.status().heldBackBy())
+                .isNotEmpty()
+                .noneMatch(cause -> String.valueOf(cause.remedy()).contains("retire"));
+        assertThatThrownBy(() -> cluster.operate(operations -> operations.retire("b")))
+                .hasMessageContaining("no other site is running a complete copy of part");
+
+        world.heal();
+        cluster.awaitWhole();
+        cluster.assertGraphsHoldEveryEdge();
     }
 
     @ParameterizedTest

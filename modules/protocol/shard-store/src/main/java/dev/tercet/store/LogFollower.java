@@ -119,6 +119,10 @@ final class LogFollower implements AutoCloseable {
         if (patch.fits(rest)) {
             return patch;
         }
+        if (replica.isWhole() && after >= node.membership.state().progress().archived()) {
+            // The lanes still have these epochs. Until a copy of the files ended, their source would be the last copy.
+            return Patch.NONE;
+        }
         // A complete replica has a file of every shard within its log, so its start is a good place to go on from.
         List<Inventory> later = replica.others.survey().stream()
                 .filter(other -> other.start() > after)

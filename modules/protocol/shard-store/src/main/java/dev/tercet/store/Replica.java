@@ -204,10 +204,13 @@ final class Replica {
             StoredFile file = files.current(shard);
             if (!file.isDamaged && !files.check(file, throttle)) {
                 markDamaged(file, "a page fails its checksum");
+            } else if (!file.isDamaged && !files.wouldOpen(file)) {
+                markDamaged(file, "it has lost its name or its label");
             }
         }
         mender.wake();
         requireComplete();
+        files.deleteCopies();
         if ((!leftovers.isEmpty() || !setAside.isEmpty()) && isSafeAtTwoSites()) {
             leftovers.forEach(files::deleteLeftover);
             log.deleteSetAside(setAside);

@@ -147,6 +147,10 @@ final class Rewriter {
             }
             unused.users--;
         });
+        if (loaded.isDropped) {
+            // It may have been loaded again meanwhile, from the file that has just been replaced.
+            replica.unload(loaded.number);
+        }
         node.platform.counters().increment(Counter.SHARD_REWRITES);
         node.memory.freed();
     }

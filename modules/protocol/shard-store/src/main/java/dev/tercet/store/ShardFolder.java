@@ -119,6 +119,17 @@ final class ShardFolder {
         return !file.isOnDisk() || !file.isDamaged && file.using(() -> readsBack(file, throttle));
     }
 
+    /** Whether a restart would find the file. Its open handle notices neither a lost name nor a damaged label. */
+    boolean wouldOpen(StoredFile file) {
+        return naming.get(() -> !file.isOnDisk()
+                || !current(file.shard).equals(file)
+                || scheduler.offload(() -> {
+                    try (Disk.File afresh = disk.open(path(file.shard, file.epoch, ""))) {
+                        return afresh.size() == file.bytes();
+                    }
+                }));
+    }
+
     /**
      * Makes a synced draft the shard's current file, if that is still {@code old}. The old file becomes a leftover.
      *
@@ -175,6 +186,11 @@ final class ShardFolder {
         scheduler.offload(() -> epochsOf(disk.list(path), shard, suffix).stream()
                 .filter(epoch -> !keptEpochs.contains(epoch))
                 .forEach(epoch -> disk.delete(path(shard, epoch, suffix))));
+    }
+
+    /** For a replica that lacks nothing. A copy is left unfinished when a repair of the log makes it needless. */
+    void deleteCopies() {
+        shape.shards().forEach(shard -> deleteDrafts(shard, COPY, List.of()));
     }
 
     /** A deleted file's room on the disk is free only once it is closed. */

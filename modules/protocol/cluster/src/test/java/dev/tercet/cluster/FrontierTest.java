@@ -1,0 +1,60 @@
+package dev.tercet.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Layout;
+import dev.tercet.model.Part;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The lanes are trimmed on the strength of {@link Frontier#durable}. */
+class FrontierTest {
+    private static final List<String> REPLICAS = List.of("a-1", "a-2", "b-1");
+    private static final List<Part> PARTS = List.of(new Part(0, 0), new Part(1, 0));
+    private static final long AHEAD = 90;
+    private static final long BEHIND = 50;
+
+    @ParameterizedTest
+    @ValueSource(strings = {HostedParts.GRAPHS, HostedParts.TALLIES})
+    void twoReplicasAtOneSiteAreOneCopy(String role) {
+        try (World world = new World(1, Topologies.of(2, 2)).bootAll()) {
+            Layout layout = new Layout(null, List.of(List.of(REPLICAS), List.of(REPLICAS)));
+            ClusterRecord record = ClusterRecord.first(1, 0, world.topology(), layout);
+            List<Membership> nodes = new ArrayList<>();
+            for (String name : REPLICAS) {
+                long graph = name.equals("b-1") && role.equals(HostedParts.GRAPHS) ? BEHIND : AHEAD;
+                long tally = name.equals("b-1") && role.equals(HostedParts.TALLIES) ? BEHIND : AHEAD;
+                nodes.add(start(world.machine(name), record, graph, tally));
+            }
+            Frontier frontier = new Frontier(nodes.getFirst().state(), nodes.getFirst().peers());
+
+            world.runFor(5_000);
+            assertThat(frontier.durable()).isEqualTo(BEHIND);
+
+            world.machine("b-1").kill();
+            world.runFor(15_000);
+            assertThat(frontier.durable()).isZero();
+        }
+    }
+
+    private static Membership start(Machine machine, ClusterRecord record, long graph, long tally) {
+        Membership node = new Membership(machine.platform(), machine.name(), 1, record, Progress.initial(record));
+        machine.run(() -> {
+            node.reporter()
+                    .graphs(() -> PARTS.stream()
+                            .map(part -> new GraphReport(part, GraphReport.State.READY, AHEAD, AHEAD, graph, 0, 0, 0, 0))
+                            .toList());
+            node.reporter()
+                    .tallies(() -> PARTS.stream()
+                            .map(part -> new TallyReport(part, AHEAD, tally, false, 0, new byte[0]))
+                            .toList());
+            node.start();
+        });
+        return node;
+    }
+}
