@@ -60,10 +60,12 @@ public record Copies(ClusterState state, Peers peers) {
     public Optional<String> obstacleToRetiring(int site) {
         ClusterRecord record = state.record();
         List<String> lost = record.topology().nodeNames(site);
-        return record.obstacleToRetiring(site).or(() -> record.layout().allParts().stream()
-                .filter(part -> record.replicas(part).stream().anyMatch(lost::contains) && !runsWithout(part, lost))
-                .findFirst()
-                .map(part -> "no other site is running a complete copy of part " + record.nameOf(part)));
+        return record.obstacleToRetiring(site)
+                .or(() -> record.layout().allParts().stream()
+                        .filter(part ->
+                                record.replicas(part).stream().anyMatch(lost::contains) && !runsWithout(part, lost))
+                        .findFirst()
+                        .map(part -> "no other site is running a complete copy of part " + record.nameOf(part)));
     }
 
     private boolean runsWithout(Part part, List<String> nodes) {
@@ -73,7 +75,8 @@ public record Copies(ClusterState state, Peers peers) {
                                 && graph.report().state() != GraphReport.State.LOADING
                                 && graph.report().logged() >= archived)
                 && peers.tallies(part).stream()
-                        .anyMatch(tally -> !nodes.contains(tally.node()) && tally.report().applied() >= archived);
+                        .anyMatch(tally ->
+                                !nodes.contains(tally.node()) && tally.report().applied() >= archived);
     }
 
     private List<String> intact(String role, Part part, Stream<? extends From<?>> replicas) {

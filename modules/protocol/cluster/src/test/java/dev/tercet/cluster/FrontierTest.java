@@ -31,7 +31,8 @@ class FrontierTest {
                 long tally = name.equals("b-1") && role.equals(HostedParts.TALLIES) ? BEHIND : AHEAD;
                 nodes.add(start(world.machine(name), record, graph, tally));
             }
-            Frontier frontier = new Frontier(nodes.getFirst().state(), nodes.getFirst().peers());
+            Frontier frontier =
+                    new Frontier(nodes.getFirst().state(), nodes.getFirst().peers());
 
             world.runFor(5_000);
             assertThat(frontier.durable()).isEqualTo(BEHIND);
@@ -47,7 +48,8 @@ class FrontierTest {
         machine.run(() -> {
             node.reporter()
                     .graphs(() -> PARTS.stream()
-                            .map(part -> new GraphReport(part, GraphReport.State.READY, AHEAD, AHEAD, graph, 0, 0, 0, 0))
+                            .map(part ->
+                                    new GraphReport(part, GraphReport.State.READY, AHEAD, AHEAD, graph, 0, 0, 0, 0))
                             .toList());
             node.reporter()
                     .tallies(() -> PARTS.stream()

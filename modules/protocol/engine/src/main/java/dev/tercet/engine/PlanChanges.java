@@ -40,9 +40,11 @@ final class PlanChanges {
             if (record.isRetired(site)) {
                 return record;
             }
-            record.obstacleToRetiring(site).or(() -> copies.obstacleToRetiring(site)).ifPresent(obstacle -> {
-                throw new TercetException(ErrorCode.CONFLICT, obstacle);
-            });
+            record.obstacleToRetiring(site)
+                    .or(() -> copies.obstacleToRetiring(site))
+                    .ifPresent(obstacle -> {
+                        throw new TercetException(ErrorCode.CONFLICT, obstacle);
+                    });
             List<Integer> retired = Stream.concat(record.retired().stream(), Stream.of(site))
                     .sorted()
                     .toList();

@@ -132,6 +132,26 @@ class LastCopyTest {
         }
     }
 
+    /** Otherwise a replica that counts as durable could not load after a power cut. */
+    @Test
+    void aCopiedFileIsNeverAheadOfTheLogOnDisk() {
+        try (Rig rig = new Rig(7, true).start()) {
+            rig.world.runFor(20_000);
+            for (int round = 0; round < 10; round++) {
+                rig.machine("a-2").wipe();
+                rig.boot("a-2");
+                rig.await("it is whole", () -> {
+                    Replica replica = rig.store("a-2").opened();
+                    if (replica != null) {
+                        assertThat(replica.files.all()).allMatch(file -> file.epoch <= replica.log.durable());
+                    }
+                    return rig.store("a-2").isWhole();
+                });
+                rig.world.runFor(1_000);
+            }
+        }
+    }
+
     /** Reading a large draft back takes seconds. A gap in the log, found and filled meanwhile, makes a shard load again. */
     @Test
     void aShardThatIsLoadedAgainDuringItsRewriteIsStillRewrittenAfterwards() {

@@ -88,6 +88,21 @@ class StoreTest {
     }
 
     @Test
+    void aSnapshotIsNeverAheadOfTheLogOnDisk() {
+        try (Run run = new Run(3, 50, 10)) {
+            run.boot();
+            for (int life = 0; life < 10; life++) {
+                run.machine.run(run::applyNext);
+                run.machine.run(run.store::takeSnapshot);
+                long reached = run.store.lastEntryEpoch();
+                run.machine.losePower();
+                run.boot();
+                assertThat(run.store.applied()).isEqualTo(reached);
+            }
+        }
+    }
+
+    @Test
     void aFullDiskChangesNothing() {
         try (Run run = new Run(2, 50, 10)) {
             run.boot();
