@@ -24,6 +24,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [striping](striping.md): carrying the full rate over links that lose packets.
 - [order](order.md): the order of edges that lets each triangle count once.
 - [layout](layout.md): how a site's graph is split and stored.
+- [leaders](leaders.md): which replicas compute an epoch, and how they agree on where to start without a lock.
 - [replicas](replicas.md): a replica as a log and files, and one way to fill it, whatever it lacks.
 - [shard-files](shard-files.md): the graph in immutable files on disk. The cluster does not use them yet.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.

@@ -150,10 +150,14 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
     }
 
     public Optional<Node> node(String name) {
-        return sites.stream()
-                .flatMap(site -> site.nodes().stream())
-                .filter(node -> node.name().equals(name))
-                .findFirst();
+        for (Site site : sites) {
+            for (Node node : site.nodes()) {
+                if (node.name().equals(name)) {
+                    return Optional.of(node);
+                }
+            }
+        }
+        return Optional.empty();
     }
 
     public int siteOf(String node) {

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Calls between nodes over gRPC. Messages are encoded and decoded off the scheduler's turn, while other tasks run. Thread-safe. */
 public final class GrpcNetwork implements Network, AutoCloseable {
     private static final long PROBE_MILLIS = 250;
+    private static final int MAX_PEERS_DIALLED_AHEAD = 40;
 
     /** What gRPC and HTTP/2 put before a message. */
     private static final int FRAMING_BYTES = 14;
@@ -180,10 +181,15 @@ public final class GrpcNetwork implements Network, AutoCloseable {
         }
     }
 
-    /** Connects to every peer in advance, so that the first query to a distant node does not wait for the handshakes. */
-    public void dialAll() {
-        sockets.callbacks.execute(
-                () -> peers.values().forEach(peer -> peer.calls().ping(peer.calls()::drop)));
+    /**
+     * Connects to every peer in advance, so that the first query to a distant node does not wait for the handshakes. In a
+     * large cluster most of those connections would never be used, and would only cost processor time.
+     */
+    public void dialAhead() {
+        if (peers.size() <= MAX_PEERS_DIALLED_AHEAD) {
+            sockets.callbacks.execute(
+                    () -> peers.values().forEach(peer -> peer.calls().ping(peer.calls()::drop)));
+        }
     }
 
     private void countSent(String toSite, long messageBytes) {

@@ -7,7 +7,9 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.LinkTuning;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -46,6 +48,9 @@ public final class LinkHealth {
     private final Backoff[][] detours;
 
     private final long[][] reportedSlowUntilMillis;
+
+    /** By a pair of sites: the nodes of the first that call the link slow, and until when each counts. */
+    private final Map<List<Integer>, Map<String, Long>> complaints = new HashMap<>();
 
     LinkHealth(Platform platform, ClusterState state, Peers peers, Mesh mesh) {
         this.scheduler = platform.scheduler();
@@ -124,7 +129,7 @@ public final class LinkHealth {
         return roundTripMillis(from, to) >= 0;
     }
 
-    /** Whether a node at either end says so. */
+    /** Whether enough nodes at either end say so. */
     public boolean isSlow(int one, int other) {
         return Math.max(reportedSlowUntilMillis[one][other], reportedSlowUntilMillis[other][one])
                 > scheduler.monotonicMillis();
@@ -194,8 +199,14 @@ public final class LinkHealth {
     /** Takes note of what a node's report says about links. */
     void hear(Report report) {
         for (int site : report.slowSites()) {
-            reportedSlowUntilMillis[topology().siteOf(report.node())][site] =
-                    scheduler.monotonicMillis() + tuning.slowReportMillis;
+            int from = topology().siteOf(report.node());
+            long now = scheduler.monotonicMillis();
+            Map<String, Long> untilByNode = complaints.computeIfAbsent(List.of(from, site), _ -> new HashMap<>());
+            untilByNode.put(report.node(), now + tuning.slowReportMillis);
+            untilByNode.values().removeIf(until -> until <= now);
+            if (untilByNode.size() * tuning.nodesPerComplaint >= topology().sites().get(from).nodes().size()) {
+                reportedSlowUntilMillis[from][site] = now + tuning.slowReportMillis;
+            }
         }
     }
 

@@ -78,9 +78,14 @@ final class Paths {
 
     /** Whether the site can be reached only through a relay. */
     boolean hasLost(int site) {
-        List<Path> there =
-                paths.values().stream().filter(path -> path.site == site).toList();
-        return there.stream().allMatch(Path::isSilent) && there.stream().anyMatch(path -> path.relay != null);
+        boolean isRelayed = false;
+        for (Path path : paths.values()) {
+            if (path.site == site && !path.isSilent()) {
+                return false;
+            }
+            isRelayed |= path.site == site && path.relay != null;
+        }
+        return isRelayed;
     }
 
     /** At how many sites, this one included, some node can be reached only through a relay. */

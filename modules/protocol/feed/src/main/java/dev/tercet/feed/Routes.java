@@ -27,6 +27,9 @@ final class Routes {
 
     private record Candidate(Route route, long failedAtMillis) {}
 
+    /** At one site. If that many live nodes fail a reader at once, the fault is not theirs. */
+    private static final int MAX_NODES_TRIED = 4;
+
     private final Scheduler scheduler;
     private final ClusterState state;
     private final Peers peers;
@@ -124,6 +127,11 @@ final class Routes {
     }
 
     private Stream<Candidate> waysFrom(int site, List<Source> there) {
+        if (site == state.site() && want.share() != null) {
+            // Every part reads every lane, so the lane's own leader acts as a gateway, and reads its log once for all.
+            return direct(there)
+                    .map(route -> new Candidate(new Route(route.node, site, Pull.Role.GATEWAY, site), LinkHealth.NEVER));
+        }
         if (site == state.site() || want.servesAs() == Pull.Role.RELAY) {
             return direct(there).map(route -> new Candidate(route, LinkHealth.NEVER));
         }
@@ -153,9 +161,11 @@ final class Routes {
                 : state.record().settings().parts();
         List<String> nodes = new ArrayList<>(state.record().topology().nodeNames(site));
         Collections.rotate(nodes, feed.site() * perSite + feed.index());
-        return nodes.stream()
-                .filter(peers::isAlive)
-                .sorted(Comparator.comparing(links::isHardToReach))
+        // This runs several times a second for each feed, so it looks no further than it must.
+        return Stream.concat(
+                        nodes.stream().filter(node -> peers.isAlive(node) && !links.isHardToReach(node)),
+                        nodes.stream().filter(node -> peers.isAlive(node) && links.isHardToReach(node)))
+                .limit(MAX_NODES_TRIED)
                 .map(node -> new Route(node, site, role, fromSite));
     }
 

@@ -144,7 +144,7 @@ public final class Node {
                                 platform.scope(),
                                 new Backend(engine.ingest(), engine.answers(), engine.operations(), engine.alerts()));
                         engine.watchForRings(new HttpPoster());
-                        network.dialAll();
+                        network.dialAhead();
                         return scheduler.await(engine.retired());
                     })
                     .get();

@@ -35,6 +35,9 @@ public final class LinkTuning extends DerivedSection {
     /** Long enough for several reports to show how much a site sends. */
     public final long demandSampleMillis = deadlines.nodeSilenceMillis;
 
+    /** A link is slow for everybody once one in so many of a site's nodes says so. Among dozens, one is always slow itself. */
+    public final int nodesPerComplaint = 6;
+
     LinkTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder(
