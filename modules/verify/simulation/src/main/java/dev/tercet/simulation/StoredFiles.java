@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 final class StoredFiles {
     private static final Pattern PERMANENT = Pattern.compile(
             "(" + HostedParts.GRAPHS + "/[^/]+)/(changes|shards)/.*|(" + HostedParts.TALLIES + "/[^/]+)/.*");
-    private static final Pattern SHARD_FILE = Pattern.compile(".*/shards/(\\d+)-.*");
+    private static final Pattern REWRITTEN = Pattern.compile("(.*/shards/\\d+|.*/snapshot)([-.].*)?");
 
     private StoredFiles() {}
 
@@ -19,13 +19,13 @@ final class StoredFiles {
         return name.matches() ? Optional.of(name.group(name.group(1) == null ? 3 : 1)) : Optional.empty();
     }
 
-    /** Drafts count too. */
-    static Optional<Integer> shardOf(String path) {
-        Matcher name = SHARD_FILE.matcher(path);
-        return name.matches() ? Optional.of(Integer.valueOf(name.group(1))) : Optional.empty();
+    /** For a file that is rewritten as a whole, what it holds: one shard, or a tally's snapshot. Drafts count too. */
+    static Optional<String> pieceOf(String path) {
+        Matcher name = REWRITTEN.matcher(path);
+        return name.matches() ? Optional.of(name.group(1)) : Optional.empty();
     }
 
     static boolean isDraft(String path) {
-        return shardOf(path).isPresent() && path.contains(".");
+        return path.contains("/shards/") && path.contains(".");
     }
 }

@@ -17,7 +17,7 @@ import java.util.TreeMap;
  *
  * <ul>
  *   <li>One replica is spared, and every file of the others is damaged.
- *   <li>No replica is spared. Each group's logs are damaged in a period of its own, and each shard's file is damaged
+ *   <li>No replica is spared. Each group's logs are damaged in a period of its own, and each shard's file or snapshot is damaged
  *       at all replicas but one.
  * </ul>
  */
@@ -69,11 +69,11 @@ final class WideDamage {
         Map<String, Integer> to = new TreeMap<>();
         harm.sizes(machine).forEach((path, size) -> {
             Optional<String> record = StoredFiles.recordOf(path);
-            Optional<Integer> shard = StoredFiles.shardOf(path);
+            Optional<String> piece = StoredFiles.pieceOf(path);
             if (record.isPresent() && !isScattered(record.get())) {
-                to.put(path, keeps(machine, record.get(), "") ? 0 : size);
-            } else if (record.isPresent() && shard.isPresent()) {
-                to.put(path, keeps(machine, record.get(), "/" + shard.get()) ? 0 : size);
+                to.put(path, keeps(machine, record.get(), record.get()) ? 0 : size);
+            } else if (record.isPresent() && piece.isPresent()) {
+                to.put(path, keeps(machine, record.get(), piece.get()) ? 0 : size);
             } else {
                 from.put(path, period.from.getOrDefault(path, 0));
                 to.put(path, period.to.getOrDefault(path, 0));
@@ -105,7 +105,7 @@ final class WideDamage {
     private boolean keeps(Machine machine, String record, String piece) {
         List<Machine> holders = holders(record);
         return holders.stream().allMatch(periods::containsKey)
-                && machine == keepers.computeIfAbsent(record + piece, _ -> cluster.pick(holders));
+                && machine == keepers.computeIfAbsent(piece, _ -> cluster.pick(holders));
     }
 
     private List<Machine> holders(String record) {
