@@ -113,6 +113,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [T stood still when one replica was down and the other had lost its totals](bugs/stuck-beside-a-dead-twin.md)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](bugs/swapped-disk.md)
 - [Two limits that a tally would have reached with age](bugs/tally-limits.md)
+- [A tally that had lost its oldest file halted its node](bugs/tally-lost-its-oldest-file.md)
 - ["Token nils is revoked", and it still worked](bugs/tokens-that-could-not-be-revoked.md)
 - [A crash during its very first write kept a new node out for good](bugs/torn-identity.md)
 - [After a cold start, two sites believed the wrong one of their two clocks](bugs/two-clocks-after-a-cold-start.md)

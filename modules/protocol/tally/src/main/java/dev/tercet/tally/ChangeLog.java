@@ -78,6 +78,10 @@ final class ChangeLog implements AutoCloseable {
             SetAside.end(disk, segments.getLast(), 0);
             drop(segments.removeLast());
         }
+        // The oldest file may have been lost, and be empty now. The log then simply starts later.
+        while (!segments.isEmpty() && segments.getFirst().bytes == 0) {
+            drop(segments.removeFirst());
+        }
         if (!segments.isEmpty()) {
             SetAside.end(disk, segments.getLast(), segments.getLast().bytes);
             segments.getLast().file().truncate(segments.getLast().bytes);
