@@ -53,6 +53,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 ## Bugs
 
 - [Two good replicas gave themselves up to copy a damaged one](bugs/good-copies-given-up.md)
+- [Replicas gave up history that a peer still had](bugs/history-given-up-too-soon.md)
 - [A node removed itself and told nobody](bugs/leaver-told-nobody.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [An empty replica hid what T was waiting for](bugs/empty-replica-hid-a-wait.md)

@@ -92,8 +92,12 @@ final class Mender {
         return !replica.isCompleteOnDisk();
     }
 
-    /** A gap that no replica can fill is given up once every shard has a later file. */
+    /**
+     * A gap that no replica can fill is given up once every shard has a later file. That gives up all history before it,
+     * so while queries may still ask about it, every replica must have been asked, and more than once.
+     */
     private void mendLog() {
+        List<Gap> failedBefore = unfillable;
         unfillable = List.of();
         if (log.gaps().isEmpty()) {
             return;
@@ -105,9 +109,9 @@ final class Mender {
             return;
         }
         boolean allWereAsked = others.areAll(others.survey());
-        long archived = node.membership.state().progress().archived();
         for (Gap gap : log.gaps()) {
-            if (gap.through() <= files.oldestEpoch() && (allWereAsked || gap.through() <= archived)) {
+            if (gap.through() <= files.oldestEpoch()
+                    && ((allWereAsked && failedBefore.contains(gap)) || gap.through() <= replica.unaskedThrough())) {
                 log.forget(gap.through());
             }
         }

@@ -182,12 +182,17 @@ final class Replica {
         }
     }
 
+    /** No rewind and no question can reach the epochs through this one. */
+    long unaskedThrough() {
+        long historyEpochs =
+                state.record().epochs(1_000L * state.record().settings().historyS());
+        return Math.min(state.progress().archived(), state.progress().watermark() - historyEpochs);
+    }
+
     /** The log keeps what any file, any rewind and any question about the recent past may need. */
     private void trim() {
         ClusterRecord record = state.record();
-        long historyEpochs = record.epochs(1_000L * record.settings().historyS());
-        long unasked = Math.min(state.progress().archived(), state.progress().watermark() - historyEpochs);
-        long needed = Math.min(files.oldestEpoch(), Math.max(log.start(), unasked));
+        long needed = Math.min(files.oldestEpoch(), Math.max(log.start(), unaskedThrough()));
         for (LoadedShard loaded : shards.all()) {
             needed = Math.min(needed, loaded.epoch);
         }
