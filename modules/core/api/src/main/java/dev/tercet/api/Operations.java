@@ -2,6 +2,7 @@ package dev.tercet.api;
 
 import dev.tercet.model.Topology;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What operators see and do. Calls block, and fail with a TercetException. */
@@ -27,6 +28,18 @@ public interface Operations {
      *     stops. With null, the shadow sites are chosen anew for the measured traffic.
      */
     int replan(@Nullable Topology topology);
+
+    /**
+     * Sets a new goal for which duty counts each triple, and returns how many moves are then under way. Fails with
+     * CONFLICT if the disks have no room for the way there.
+     *
+     * @param owners from triples such as "oslo,oslo,berlin" to a duty's name; the others keep their goal. If it is empty,
+     *     the triples and the shadow sites are chosen for the measured traffic.
+     */
+    int reassign(Map<String, String> owners);
+
+    /** Leaves each triple with its present owner. What was copied for others is dropped. */
+    int cancelReassignment();
 
     /**
      * Lets answers resume after tallies have disagreed, on the operator's word that the wrong replicas are gone. Fails

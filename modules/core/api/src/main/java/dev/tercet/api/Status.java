@@ -53,7 +53,8 @@ public record Status(
     }
 
     /**
-     * @param part such as oslo/1; or {@link #LANES}, for all else that a node that is leaving has to hand over
+     * @param part such as oslo/1; or {@link #LANES}, for all else that a node that is leaving has to hand over; or
+     *     {@link #TRIPLES}, for a change of plan, whose {@code from} and {@code to} are duties
      * @param from the node whose replica the new one replaces, or null if it replaces none
      * @param to the node that gets a new replica, or null if nothing is left to copy
      * @param started false while it waits for its turn
@@ -68,6 +69,7 @@ public record Status(
             long bytesLeft,
             @Nullable Long secondsLeft) {
         public static final String LANES = "lanes";
+        public static final String TRIPLES = "triples";
     }
 
     public record Site(String name, boolean reachable, boolean retired, long sealed, long counted) {}

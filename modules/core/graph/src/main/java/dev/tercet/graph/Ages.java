@@ -145,7 +145,7 @@ final class Ages {
     }
 
     /** Of sorted entries. It is {@link #NONE} for those that are absent. */
-    private byte[] read(Entries entries) {
+    byte[] read(Entries entries) {
         byte[] ages = new byte[entries.size()];
         for (int start = 0, end; start < entries.size(); start = end) {
             end = rows.take(group, entries, start);
@@ -170,7 +170,7 @@ final class Ages {
         return Arrays.stream(keys.toArray()).sorted().distinct().toArray();
     }
 
-    private static void appendKeys(Shard shard, long first, long last, LongList keys) {
+    static void appendKeys(Shard shard, long first, long last, LongList keys) {
         FileRows stored = shard.stored();
         for (long next = first; next <= last; ) {
             int pages = Math.clamp(stored.pageBefore(last + 1) - stored.pageBefore(next) + 1, 2, KEY_PAGES);

@@ -52,7 +52,7 @@ final class ChangeList {
                     identity.shard(),
                     half,
                     cause,
-                    identity.classes(),
+                    identity.duty(),
                     checksum,
                     entries.copy(from, to),
                     Arrays.copyOfRange(ages, width * from, width * to)));

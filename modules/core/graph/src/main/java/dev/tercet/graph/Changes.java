@@ -5,7 +5,7 @@ package dev.tercet.graph;
  * since its epoch restore a shard, with no help from other shards. Immutable.
  *
  * <pre>
- * {@link Wire} = version (1) | shard (2) | position of the half-epoch (8) | cause (1) | classes (8)
+ * {@link Wire} = version (1) | shard (2) | position of the half-epoch (8) | cause (1) | duty (8)
  *        | checksum before (8) | number of entries (4) | list of their keys | list of their neighbours
  *        | only for {@link Ages}: each entry's old age (1) and new age (1)
  * </pre>
@@ -22,7 +22,7 @@ public final class Changes {
     private final int shard;
     private final HalfEpoch half;
     private final Cause cause;
-    private final long classes;
+    private final long duty;
     private final long checksumBefore;
     private final Entries entries;
 
@@ -31,16 +31,16 @@ public final class Changes {
 
     private final long sum;
 
-    Changes(int shard, HalfEpoch half, Cause cause, long classes, long checksumBefore, Entries entries) {
-        this(shard, half, cause, classes, checksumBefore, entries, new byte[0]);
+    Changes(int shard, HalfEpoch half, Cause cause, long duty, long checksumBefore, Entries entries) {
+        this(shard, half, cause, duty, checksumBefore, entries, new byte[0]);
     }
 
-    Changes(int shard, HalfEpoch half, Cause cause, long classes, long checksumBefore, Entries entries, byte[] ages) {
+    Changes(int shard, HalfEpoch half, Cause cause, long duty, long checksumBefore, Entries entries, byte[] ages) {
         this.ages = ages;
         this.shard = shard;
         this.half = half;
         this.cause = cause;
-        this.classes = classes;
+        this.duty = duty;
         this.checksumBefore = checksumBefore;
         this.entries = entries;
         long hashes = 0;
@@ -92,7 +92,7 @@ public final class Changes {
                 .field(shard, Short.BYTES)
                 .field(half.position(), Long.BYTES)
                 .field(cause.ordinal(), 1)
-                .field(classes, Long.BYTES)
+                .field(duty, Long.BYTES)
                 .field(checksumBefore, Long.BYTES)
                 .field(size(), Integer.BYTES)
                 .list(entries.keys.values, 0, size())
@@ -109,7 +109,7 @@ public final class Changes {
         HalfEpoch half = HalfEpoch.at(in.field(Long.BYTES));
         int cause = (int) in.field(1);
         Corrupt.unless(cause < Cause.values().length, "changes have an unknown cause");
-        long classes = in.field(Long.BYTES);
+        long duty = in.field(Long.BYTES);
         long checksumBefore = in.field(Long.BYTES);
         long size = in.field(Integer.BYTES);
         Entries entries = new Entries();
@@ -120,7 +120,7 @@ public final class Changes {
             ages[i] = (byte) in.field(1);
         }
         Corrupt.unless(in.remaining() == 0 && entries.isWellFormed(), "changes are out of order, or too long");
-        return new Changes(shard, half, Cause.values()[cause], classes, checksumBefore, entries, ages);
+        return new Changes(shard, half, Cause.values()[cause], duty, checksumBefore, entries, ages);
     }
 
     /** 1 if the shard gains the entries, and -1 if it loses them. */
@@ -132,8 +132,8 @@ public final class Changes {
         };
     }
 
-    long classes() {
-        return classes;
+    long duty() {
+        return duty;
     }
 
     long checksumBefore() {

@@ -15,8 +15,13 @@ public final class Duty {
     private final int[] countsContact = new int[Regions.MAX * Regions.MAX];
 
     public Duty(Homes homes, Plan plan, int site) {
+        this(homes, plan, site, plan.counted(site));
+    }
+
+    /** @param classes those that it holds, which may be more than it counts */
+    public Duty(Homes homes, Plan plan, int site, long classes) {
         this.homes = homes;
-        classes = plan.counted(site);
+        this.classes = classes;
         for (int a = 0; a < plan.regions(); a++) {
             for (int b = 0; b < plan.regions(); b++) {
                 countsEdge[a * Regions.MAX + b] = plan.edgeCounter(a, b) == site ? 1 : 0;

@@ -7,10 +7,10 @@ import java.lang.foreign.MemorySegment;
  * Says what a shard file holds. A file's bytes follow from its identity and its entries alone, so replicas that rewrite
  * at the same epoch get the same file, and can repair each other page by page.
  *
- * @param classes a bit for each edge class that the file holds
+ * @param duty the one whose graph it belongs to
  * @param epoch the last one whose changes are in the file
  */
-public record FileIdentity(Sharding sharding, int shard, long classes, long epoch) {
+public record FileIdentity(Sharding sharding, int shard, long duty, long epoch) {
     public FileIdentity {
         if (shard < 0 || shard >= sharding.shards() || epoch < 0) {
             throw new IllegalArgumentException("there is no shard " + shard + " at epoch " + epoch);
@@ -22,13 +22,9 @@ public record FileIdentity(Sharding sharding, int shard, long classes, long epoc
         return Page.isIntact(bytes, salt(page));
     }
 
-    boolean holds(int edgeClass) {
-        return (classes >>> edgeClass & 1) != 0;
-    }
-
     /** Mixed into a page's CRC, so that a page from another place, shard, duty or rewrite counts as damaged. */
     int salt(int page) {
         long hash = Numbers.hash((long) sharding.shards() << Integer.SIZE | shard, sharding.seed());
-        return (int) Numbers.hash(epoch, Numbers.hash(classes, hash)) + page;
+        return (int) Numbers.hash(epoch, Numbers.hash(duty, hash)) + page;
     }
 }

@@ -1,9 +1,5 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.Homes;
-import dev.tercet.model.Numbers;
-import org.jspecify.annotations.Nullable;
-
 /**
  * Streams a shard file into a new one, a batch of pages at a time so that the caller can throttle it. It bypasses the
  * cache, and touches nothing that later epochs change. After an exception it cannot go on.
@@ -12,18 +8,13 @@ import org.jspecify.annotations.Nullable;
  * so the new file can never be opened.
  */
 public final class Rewrite {
-    private interface Filter {
-        boolean keeps(long key, long neighbour);
-    }
-
     private static final LongList NO_AGES = new LongList(0);
 
     private final ShardFile source;
     private final PageReader reader;
-    private final @Nullable Delta delta;
+    private final Delta delta;
     private final AgeCursor ages;
     private final Digest expected;
-    private final @Nullable Filter filter;
     private final ShardWriter writer;
     private final LongList deltaRow = new LongList();
     private final LongList scratch = new LongList();
@@ -35,48 +26,19 @@ public final class Rewrite {
     private long deltaKey = Long.MAX_VALUE;
 
     private int nextPage;
-    /** Of the entries that the filter has dropped. */
-    private long droppedEntries;
 
-    private long droppedChecksum;
-
-    private Rewrite(
-            ShardFile source,
-            PageReader reader,
-            @Nullable Delta delta,
-            Delta ages,
-            Digest expected,
-            @Nullable Filter filter,
-            ShardWriter writer) {
+    Rewrite(ShardFile source, PageReader reader, Delta delta, Delta ages, Digest expected, ShardWriter writer) {
         this.source = source;
         this.reader = reader;
         this.delta = delta;
         this.ages = new AgeCursor(ages);
         this.expected = expected;
-        this.filter = filter;
         this.writer = writer;
-    }
-
-    static Rewrite merging(
-            ShardFile source, PageReader reader, Delta delta, Delta ages, Digest expected, ShardWriter writer) {
-        return new Rewrite(source, reader, delta, ages, expected, null, writer);
-    }
-
-    /** Copies some of a file's classes, for a site that takes over only those. */
-    public static Rewrite filtering(ShardFile source, PageReader reader, Homes homes, long classes, PageSink sink) {
-        FileIdentity old = source.identity();
-        if ((classes & ~old.classes()) != 0) {
-            throw new IllegalArgumentException("the file does not hold all of those classes");
-        }
-        FileIdentity identity = new FileIdentity(old.sharding(), old.shard(), classes, old.epoch());
-        Filter filter = (key, neighbour) -> old.sharding().number(key) > Numbers.MAX
-                || identity.holds(homes.edgeClass(old.sharding().number(key), neighbour));
-        return new Rewrite(source, reader, null, new Delta(), source.digest(), filter, new ShardWriter(identity, sink));
     }
 
     /** Does the next piece of work. Returns false once the new file is complete, and must then not be called again. */
     public boolean advance() {
-        if (nextPage == 0 && delta != null) {
+        if (nextPage == 0) {
             deltaKeys = delta.sortedKeys();
             loadDeltaRow();
         }
@@ -87,9 +49,8 @@ public final class Rewrite {
             return true;
         }
         emitDeltaBefore(Long.MAX_VALUE);
-        Digest written = writer.digest();
         Corrupt.unless(
-                expected.equals(new Digest(written.entries() + droppedEntries, written.checksum() + droppedChecksum)),
+                expected.equals(writer.digest()),
                 "the entries of shard " + source.identity().shard() + " do not match its running checksum");
         writer.finish();
         return false;
@@ -116,7 +77,7 @@ public final class Rewrite {
 
     private void loadDeltaRow() {
         deltaKey = Long.MAX_VALUE;
-        if (delta != null && nextDeltaKey < deltaKeys.length) {
+        if (nextDeltaKey < deltaKeys.length) {
             if (nextDeltaKey % Rows.BATCH == 0) {
                 delta.prefetchRows(
                         deltaKeys, nextDeltaKey, Math.min(deltaKeys.length, nextDeltaKey + Rows.BATCH), prefetch);
@@ -130,19 +91,6 @@ public final class Rewrite {
 
     private void emit(long key, long[] neighbours, int from, int to, LongList storedAges) {
         byte[] rowAges = ages.of(key, neighbours, from, to, storedAges);
-        int kept = filter == null ? to : from;
-        for (int i = from; filter != null && i < to; i++) {
-            if (filter.keeps(key, neighbours[i])) {
-                if (rowAges != null) {
-                    rowAges[kept] = rowAges[i];
-                }
-                neighbours[kept++] = neighbours[i];
-            } else {
-                droppedEntries++;
-                droppedChecksum += Digest.hash(key, neighbours[i])
-                        + Digest.hashOfAge(key, neighbours[i], rowAges == null ? Ages.NONE : rowAges[i] & Ages.MASK);
-            }
-        }
-        writer.add(key, neighbours, rowAges, from, kept);
+        writer.add(key, neighbours, rowAges, from, to);
     }
 }

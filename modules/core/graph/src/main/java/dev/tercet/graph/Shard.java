@@ -82,7 +82,7 @@ public final class Shard implements AutoCloseable {
         }
         FileIdentity old = file().identity();
         frozen = new Frozen(
-                active, activeAges, new FileIdentity(old.sharding(), old.shard(), old.classes(), epoch), digest);
+                active, activeAges, new FileIdentity(old.sharding(), old.shard(), old.duty(), epoch), digest);
         active = new Delta();
         activeAges = new Delta();
     }
@@ -93,7 +93,7 @@ public final class Shard implements AutoCloseable {
      */
     public Rewrite rewrite(PageReader reader, PageSink sink) {
         Frozen source = requireFrozen();
-        return Rewrite.merging(
+        return new Rewrite(
                 file(), reader, source.delta, source.ages, source.digest, new ShardWriter(source.identity, sink));
     }
 
@@ -156,9 +156,7 @@ public final class Shard implements AutoCloseable {
 
     private void require(Changes changes, long checksum) {
         FileIdentity identity = file().identity();
-        if (changes.shard() != identity.shard()
-                || changes.classes() != identity.classes()
-                || checksum != digest.checksum()) {
+        if (changes.shard() != identity.shard() || changes.duty() != identity.duty() || checksum != digest.checksum()) {
             throw Corrupt.because(
                     "the change log does not continue shard " + identity.shard() + " at " + changes.half());
         }

@@ -33,8 +33,7 @@ public final class ShardGroup {
         for (int i = 0; i < sorted.size(); i++) {
             FileIdentity identity = sorted.get(i).file().identity();
             if (identity.shard() != index * sorted.size() + i
-                    || !identity.sharding().equals(sharding)
-                    || (duty.classes() & ~identity.classes()) != 0) {
+                    || !identity.sharding().equals(sharding)) {
                 throw new IllegalArgumentException(
                         "shard " + identity.shard() + " is not what group " + index + " needs");
             }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * 0     4       8         10         12     20       24      28        36
- * | CRC | magic | version | age bits | seed | shards | shard | classes | epoch |
+ * | CRC | magic | version | age bits | seed | shards | shard | duty | epoch |
  * 44           48        56
  * | data pages | entries | checksum |
  * </pre>
@@ -33,7 +33,7 @@ record Trailer(FileIdentity identity, int dataPages, Digest digest) {
                 .putLong(identity.sharding().seed())
                 .putInt(identity.sharding().shards())
                 .putInt(identity.shard())
-                .putLong(identity.classes())
+                .putLong(identity.duty())
                 .putLong(identity.epoch())
                 .putInt(dataPages)
                 .putLong(digest.entries())

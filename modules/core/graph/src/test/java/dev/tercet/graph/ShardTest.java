@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.model.Numbers;
-import dev.tercet.model.Regions;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -175,22 +174,6 @@ class ShardTest {
         }
         shard.freeze(1_000);
         assertThat(disk.rewrite(shard).digest()).isEqualTo(shard.file().digest());
-    }
-
-    @Test
-    void aFilteredCopyHasOnlyItsClasses() {
-        long classes = 1L << Regions.edgeClass(0, 1) | 1L << Regions.edgeClass(0, 3);
-        List<byte[]> pages = new ArrayList<>();
-        MemoryDisk.complete(Rewrite.filtering(shard.file(), disk, Samples.HOMES, classes, pages::add));
-        try (Shard copy = new Shard(disk.open(disk.add(pages), Samples.ONE_SHARD, 0), cache)) {
-            assertThat(copy.digest().entries()).isBetween(1_000L, shard.digest().entries() / 4);
-            rows.forEach((subscriber, row) -> assertThat(copy.neighbours(subscriber))
-                    .isEqualTo(Arrays.stream(row)
-                            .filter(other -> (classes >> Samples.HOMES.edgeClass(subscriber, other) & 1) == 1)
-                            .toArray()));
-            assertThatThrownBy(() -> Rewrite.filtering(copy.file(), disk, Samples.HOMES, 1, _ -> {}))
-                    .isInstanceOf(IllegalArgumentException.class);
-        }
     }
 
     @Test

@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 /**
  * Which sites and nodes do what.
  *
+ * @param plan its owners are a goal. Those of an epoch are in its rules, as an {@link Assignment}.
  * @param hosts by duty, then by part: the nodes that hold a replica. Normally two are at the duty's home site and one
  *     at its shadow site, and there are more while one is moving. At each site, the first that is ready leads.
  */

@@ -30,16 +30,14 @@ public record Plan(List<Integer> owners, List<Integer> homes, List<Integer> shad
     /** A bit for each class that occurs in one of the duty's triples. */
     public long counted(int duty) {
         long classes = 0;
-        for (int a = 0; a < regions(); a++) {
-            for (int b = 0; b <= a; b++) {
-                for (int c = 0; c < regions(); c++) {
-                    if (owner(a, b, c) == duty) {
-                        classes |= 1L << Regions.edgeClass(a, b);
-                    }
-                }
-            }
+        for (int triple = 0; triple < owners.size(); triple++) {
+            classes |= owners.get(triple) == duty ? Regions.classesOf(triple) : 0;
         }
         return classes;
+    }
+
+    public Plan withOwners(List<Integer> others) {
+        return new Plan(others, homes, shadows, partners);
     }
 
     /** The duty that counts, for subscribers of {@code home}, their contacts in {@code other}. */

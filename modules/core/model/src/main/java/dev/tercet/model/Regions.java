@@ -27,4 +27,18 @@ public final class Regions {
         int high = Math.max(a, Math.max(b, c));
         return triples(high) + classes(a + b + c - low - high) + low;
     }
+
+    /** A bit for each class that the triple's edges have. */
+    public static long classesOf(int triple) {
+        int high = 0;
+        while (triples(high + 1) <= triple) {
+            high++;
+        }
+        int middle = 0;
+        while (triples(high) + classes(middle + 1) <= triple) {
+            middle++;
+        }
+        int low = triple - triples(high) - classes(middle);
+        return 1L << edgeClass(low, middle) | 1L << edgeClass(low, high) | 1L << edgeClass(middle, high);
+    }
 }

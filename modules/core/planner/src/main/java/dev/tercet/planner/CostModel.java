@@ -191,6 +191,11 @@ final class CostModel {
         return counted;
     }
 
+    /** Of all records. */
+    double shareOf(long classes) {
+        return sum(demand.classShare, classes);
+    }
+
     private void measure(Placement placement) {
         long[] counted = counted(placement);
         Arrays.fill(held, isBroadcast ? (1L << Regions.classes(sites)) - 1 : 0);

@@ -39,6 +39,20 @@ public final class Planner {
      * partners, if there are any that are worth the copying.
      */
     public static Plan withBetterSites(Plan present, Topology topology, Set<Integer> retired, Traffic traffic) {
+        Search search = new Search(topology, retired, traffic);
+        return planOf(search.model, search.improved(search.mended(backHome(present, retired))));
+    }
+
+    /** The same, but triples change their owners too where that is worth the copying. */
+    public static Plan withBetterOwners(Plan present, Topology topology, Set<Integer> retired, Traffic traffic) {
+        if (topology.settings().routing() == Settings.Routing.CENTRAL) {
+            return withBetterSites(present, topology, retired, traffic);
+        }
+        Search search = new Search(topology, retired, traffic);
+        return planOf(search.model, search.reassigned(search.mended(backHome(present, retired))));
+    }
+
+    private static Placement backHome(Plan present, Set<Integer> retired) {
         Placement placement = Placement.of(present);
         for (int duty = 0; duty < present.regions(); duty++) {
             if (present.home(duty) != duty && !retired.contains(duty)) {
@@ -46,8 +60,7 @@ public final class Planner {
                 placement.shadows()[duty] = present.home(duty);
             }
         }
-        Search search = new Search(topology, retired, traffic);
-        return planOf(search.model, search.improved(search.mended(placement)));
+        return placement;
     }
 
     private static Plan planOf(CostModel model, Placement placement) {

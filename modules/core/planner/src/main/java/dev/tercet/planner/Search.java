@@ -25,6 +25,12 @@ final class Search {
     /** What a replan charges for each shadow that it moves, in WAN copies. The whole duty has to be copied for it. */
     private static final double SHADOW_MOVE = 0.02;
 
+    /** What it charges for copying as much as the whole graph to other duties. That is about five shadows' worth. */
+    private static final double GRAPH_COPY = 0.1;
+
+    /** And for giving any triple another owner, so that noise in the measured traffic changes nothing. */
+    private static final double NEW_OWNERS = 0.02;
+
     final CostModel model;
     private final CostModel scattered;
     private final SplittableRandom random = new SplittableRandom(1);
@@ -40,14 +46,29 @@ final class Search {
 
     /** Changes only shadows and partners. */
     Placement improved(Placement present) {
-        return anneal(
-                present,
-                this::withOtherSite,
-                placement -> score(placement)
-                        + SHADOW_MOVE
-                                * IntStream.range(0, model.sites)
-                                        .filter(duty -> placement.shadows()[duty] != present.shadows()[duty])
-                                        .count());
+        return anneal(present, this::withOtherSite, placement -> score(placement) + shadowMoves(present, placement));
+    }
+
+    /** Changes the triples' owners too. */
+    Placement reassigned(Placement present) {
+        long[] held = model.counted(present);
+        return anneal(present, this::neighbour, placement -> {
+            long[] counted = model.counted(placement);
+            double copied = IntStream.range(0, model.sites)
+                    .mapToDouble(duty -> model.shareOf(counted[duty] & ~held[duty]))
+                    .sum();
+            boolean hasOtherOwners = !Arrays.equals(placement.owners(), present.owners());
+            return score(placement)
+                    + shadowMoves(present, placement)
+                    + (hasOtherOwners ? NEW_OWNERS + GRAPH_COPY * copied : 0);
+        });
+    }
+
+    private double shadowMoves(Placement present, Placement placement) {
+        return SHADOW_MOVE
+                * IntStream.range(0, model.sites)
+                        .filter(duty -> placement.shadows()[duty] != present.shadows()[duty])
+                        .count();
     }
 
     /** Replaces the homes, shadows and partners that are retired, and nothing else. */

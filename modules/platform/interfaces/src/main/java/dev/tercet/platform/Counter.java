@@ -7,6 +7,8 @@ public enum Counter {
     SITE_LEADER_FAILOVERS("Times that this node took over the gossip with other sites from one that fell silent"),
     PUBLISHER_FAILOVERS("Times that this node took over publishing T from a more central site"),
     REPLICA_MOVES("Replicas that this node dropped from the layout, because their successors were complete"),
+    TRIPLE_SWITCHES("Times that this node gave triples to their new owners, in a change of plan"),
+    TRANSFER_PAUSES("Times that this node paused a change of plan, because T was late or a disk was nearly full"),
     DEAD_NODE_REPLACEMENTS("Neighbours that this node gave up, so that their replicas are made again elsewhere"),
     CLOCK_STEPS("Steps of the agreed time, after most clocks had jumped"),
     CLOCK_REFUSALS("Attempts to stamp a batch that were refused because the time was in doubt"),

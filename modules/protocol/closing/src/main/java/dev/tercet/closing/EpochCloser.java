@@ -11,6 +11,7 @@ import dev.tercet.graph.ShardGroup;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
+import dev.tercet.model.Sections;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.store.PartStore;
 import java.util.ArrayList;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes one part through one epoch, in step with the duty's other parts. */
 final class EpochCloser implements Forgetting.Team {
-    /** @param credits the whole duty's, for this part's subscribers */
+    /** @param credits the whole duty's, for this part's subscribers, and then what this part copies to other duties */
     record Closed(byte[] credits, Agenda agenda) {}
 
     /** What one step of a pass leaves: either messages to send, or the outcome. */
@@ -47,23 +48,28 @@ final class EpochCloser implements Forgetting.Team {
      * Stages the epoch's changes in the store.
      *
      * @param shares this part's records, as the {@link Dealer} of each lane packed them. There are none in
-     *     an epoch that only has a step of departures.
+     *     an epoch that only has a step of departures or of a transfer.
      */
-    Closed close(List<byte[]> shares, Agenda agenda, Calendar calendar) {
+    Closed close(List<byte[]> shares, Agenda agenda, Calendar calendar, Transfers transfers) {
         Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, Dealer.erasures(shares));
         Credits departures = forgetting.depart();
-        Pass.Outcome arrivals = shares.isEmpty()
+        // Copied edges count as records do, in that the sweep for expired edges must not end before they have left.
+        boolean hasTransfer = transfers.hasStep(epoch);
+        Pass.Outcome arrivals = shares.isEmpty() && !hasTransfer
                 ? new Pass.Outcome(Credits.NONE, List.of())
                 : pass(HalfEpoch.arrivalsOf(epoch), forgetting.admit(_ -> Dealer.unpack(shares)));
         List<byte[]> own = scheduler.offload(() -> codec.split(arrivals.credits(), departures));
         List<byte[]> all;
-        if (forgetting.takesRound(arrivals.changes())) {
+        List<byte[]> sections = new ArrayList<>();
+        if (hasTransfer || forgetting.takesRound(arrivals.changes())) {
             forgetting.finish(arrivals.changes());
+            sections.addAll(transfers.step(this, calendar, forgetting.agenda(), epoch));
             all = exchange.swap(Round.lastOf(epoch), own);
         } else {
             all = exchange.swap(Round.lastOf(epoch), own, () -> forgetting.finish(arrivals.changes()));
         }
-        return new Closed(scheduler.offload(() -> codec.sum(all)), forgetting.agenda());
+        sections.addFirst(scheduler.offload(() -> codec.sum(all)));
+        return new Closed(Sections.select(sections, Sections.ALL), forgetting.agenda());
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.tercet.feed.Merge;
 import dev.tercet.feed.Share;
 import dev.tercet.graph.Agenda;
 import dev.tercet.graph.Calendar;
+import dev.tercet.model.Assignment;
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
@@ -40,6 +41,10 @@ import org.jspecify.annotations.Nullable;
  * shards to there, so the team ends up starting from its slowest member.
  */
 final class Leader {
+    /** What stays the same for as long as one team computes under one set of rules. */
+    private record Stint(Exchange exchange, Calendar calendar, Transfers transfers) {}
+
+    private final Surroundings node;
     private final Platform platform;
     private final ClusterState state;
     private final Network network;
@@ -60,6 +65,7 @@ final class Leader {
     private Agenda agenda = Agenda.EMPTY;
 
     Leader(Surroundings node, Part part, Scope scope, PartStore store, CreditLog credits) {
+        this.node = node;
         this.platform = node.platform();
         this.state = node.state();
         this.network = node.network();
@@ -140,17 +146,33 @@ final class Leader {
         Exchange opened = new Exchange(platform, network, scope, part, team, store::position);
         exchange = opened;
         started.fire();
-        try (Merge lanes = readLanes()) {
+        try {
             agenda = store.compute(Agenda::read);
             while (opened.isOpen()) {
-                awaitNextRules()
-                        .ifPresent(inForce -> compute(
-                                opened, inForce.rules(), lanes.next(Long.MAX_VALUE, pollMillis(), inForce.through())));
+                awaitNextRules().ifPresent(inForce -> computeUnder(opened, inForce.rules()));
             }
         } catch (Exchange.Abandoned abandoned) {
             // The next seek drops whatever was staged.
         } finally {
             interrupt();
+        }
+    }
+
+    /** Returns where these rules end, since the next may ask for other classes. */
+    private void computeUnder(Exchange opened, Rules rules) {
+        Assignment assignment = rules.assignment();
+        store.countBy(assignment);
+        Calendar calendar = new Calendar(rules.retention(), state.record().settings(), store.grouping());
+        try (Merge lanes = readLanes(assignment.held());
+                Transfers transfers = new Transfers(node, scope, part, opened, assignment, store.position())) {
+            Stint stint = new Stint(opened, calendar, transfers);
+            while (opened.isOpen()) {
+                Optional<RulesInForce> next = awaitNextRules();
+                if (next.isPresent() && next.get().rules().number() != rules.number()) {
+                    return;
+                }
+                next.ifPresent(inForce -> compute(stint, lanes.next(Long.MAX_VALUE, pollMillis(), inForce.through())));
+            }
         }
     }
 
@@ -168,29 +190,33 @@ final class Leader {
         return platform.tuning().deadlines().pollMillis;
     }
 
-    private void compute(Exchange opened, Rules rules, Merge.Step step) {
-        Calendar calendar = new Calendar(rules.retention(), state.record().settings(), store.grouping());
+    private void compute(Stint stint, Merge.Step step) {
         for (Merge.Epoch next : step.epochs()) {
-            departThrough(opened, calendar, next.epoch() - 1);
-            close(opened, calendar, next);
+            stepThrough(stint, next.epoch() - 1);
+            close(stint, next);
         }
-        departThrough(opened, calendar, step.through());
+        stepThrough(stint, step.through());
         if (step.through() > store.position()) {
             commit(Chunk.empty(step.through()));
         }
     }
 
-    /** Closes the epochs that have a step of departures, but nothing from the lanes. */
-    private void departThrough(Exchange opened, Calendar calendar, long last) {
-        for (long epoch; (epoch = agenda.nextStep(store.position(), calendar)) <= last; ) {
-            close(opened, calendar, new Merge.Epoch(epoch, List.of()));
+    /** Closes the epochs that have a step of departures or of a transfer, but nothing from the lanes. */
+    private void stepThrough(Stint stint, long last) {
+        for (long epoch; (epoch = nextStep(stint)) <= last; ) {
+            close(stint, new Merge.Epoch(epoch, List.of()));
         }
     }
 
-    private void close(Exchange opened, Calendar calendar, Merge.Epoch next) {
+    private long nextStep(Stint stint) {
+        return Math.min(agenda.nextStep(store.position(), stint.calendar), stint.transfers.nextStep(store.position()));
+    }
+
+    private void close(Stint stint, Merge.Epoch next) {
         long epoch = next.epoch();
-        EpochCloser.Closed closed = new EpochCloser(platform.scheduler(), store, opened, codec, part.index(), epoch)
-                .close(next.payloads(), agenda, calendar);
+        EpochCloser.Closed closed = new EpochCloser(
+                        platform.scheduler(), store, stint.exchange, codec, part.index(), epoch)
+                .close(next.payloads(), agenda, stint.calendar, stint.transfers);
         agenda = closed.agenda();
         byte[] sum = closed.credits();
         commit(new Chunk(epoch, sum.length == 0 ? List.of() : List.of(new Chunk.Item(epoch, sum))));
@@ -204,10 +230,10 @@ final class Leader {
     }
 
     /** Every reader at a site asks for the same classes, so that a lane crosses the link to that site only once. */
-    private Merge readLanes() {
+    private Merge readLanes(List<Long> heldByDuty) {
         ClusterRecord record = state.record();
-        Share share = new Share(record.layout().plan().counted(part.duty()), part.index());
-        long classes = share.classes() | classesOfSite(record) | 1L << Erasure.TAG;
+        Share share = new Share(heldByDuty.get(part.duty()), part.index());
+        long classes = share.classes() | classesOfSite(record, heldByDuty) | 1L << Erasure.TAG;
         Merge merge = feeds.merge(scope, store.position());
         for (int site = 0; site < record.sites(); site++) {
             for (int lane = 0; lane < record.settings().lanesPerSite(); lane++) {
@@ -217,13 +243,13 @@ final class Leader {
         return merge;
     }
 
-    private long classesOfSite(ClusterRecord record) {
+    private long classesOfSite(ClusterRecord record, List<Long> heldByDuty) {
         if (record.settings().routing() == Settings.Routing.BROADCAST) {
             return (1L << Regions.classes(record.layout().duties())) - 1;
         }
         return record.topology().nodeNames(state.site()).stream()
                 .flatMap(node -> record.partsOf(node).stream())
-                .mapToLong(held -> record.layout().plan().counted(held.duty()))
+                .mapToLong(held -> heldByDuty.get(held.duty()))
                 .reduce(0, (some, more) -> some | more);
     }
 }

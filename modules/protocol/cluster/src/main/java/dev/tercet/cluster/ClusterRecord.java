@@ -1,6 +1,7 @@
 package dev.tercet.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tercet.model.Assignment;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Layout;
@@ -90,8 +91,10 @@ public record ClusterRecord(
                 layout,
                 Pending.NONE,
                 List.of(),
-                List.of(Rules.FIRST.withRetention(
-                        RetentionPolicy.first(fixed.retentionS(), firstEpoch == 0 ? 0 : firstEpoch + 1))));
+                List.of(new Rules(
+                        0,
+                        RetentionPolicy.first(fixed.retentionS(), firstEpoch == 0 ? 0 : firstEpoch + 1),
+                        Assignment.of(layout.plan()))));
     }
 
     /** The next version, like the other changes below. So one write takes one of these calls. */
@@ -155,15 +158,14 @@ public record ClusterRecord(
                 all);
     }
 
-    /** Fails with NOT_READY if they change retention, and have no epoch yet. That lasts for a moment. */
+    /** Fails with NOT_READY if they begin something, and have no epoch yet. That lasts for a moment. */
     public Rules newestRulesIn(Schedule schedule) {
         Rules newest = newestRules();
-        if (!newest.retention().lacksStart()) {
+        if (!newest.lacksStart()) {
             return newest;
         }
         if (schedule.newest() != newest.number()) {
-            throw new TercetException(
-                    ErrorCode.NOT_READY, "the last change of retention has not been given an epoch yet");
+            throw new TercetException(ErrorCode.NOT_READY, "the last change of rules has not been given an epoch yet");
         }
         return newest.startingAt(schedule.startOf(newest.number()));
     }
@@ -228,6 +230,11 @@ public record ClusterRecord(
     /** What operators call the part, such as oslo/1. */
     public String nameOf(Part part) {
         return topology.nameOf(part.duty(), part.index());
+    }
+
+    /** How far back from T subscribers can be asked about. */
+    public long historyEpochs() {
+        return epochs(1_000L * settings().historyS());
     }
 
     /** How many epochs span the given time, at least one. */

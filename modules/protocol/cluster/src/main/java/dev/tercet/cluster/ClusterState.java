@@ -1,10 +1,15 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.Assignment;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Homes;
+import dev.tercet.model.Plan;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -18,6 +23,7 @@ public final class ClusterState {
     private final int site;
     private final Homes homes;
     private final Signal changed;
+    private final long lateMillis;
     private ClusterRecord record;
     private Progress progress;
     private long watermarkMovedMillis;
@@ -31,6 +37,7 @@ public final class ClusterState {
         this.site = record.topology().siteOf(self);
         this.homes = new Homes(record.topology(), record.seed());
         this.changed = new Signal(scheduler);
+        this.lateMillis = platform.tuning().deadlines().lateMillis;
         this.record = record;
         this.progress = progress;
         this.watermarkMovedMillis = scheduler.monotonicMillis();
@@ -69,6 +76,27 @@ public final class ClusterState {
                         record.rules().get(index).startingAt(schedule.startOf(number)),
                         schedule.startOf(number),
                         schedule.endOf(number)));
+    }
+
+    /**
+     * For reading the graph at an epoch that has been computed. It waits for a moment if this node has not heard of the
+     * epoch's rules yet.
+     */
+    public Assignment assignmentAt(long epoch) {
+        long first = Math.max(epoch, record.firstEpoch());
+        changed.await(() -> rulesAt(first).isPresent() || first < progress.archived(), lateMillis);
+        return rulesAt(first)
+                .orElseThrow(() -> new TercetException(
+                        first < progress.archived() ? ErrorCode.HISTORY_GONE : ErrorCode.NOT_READY,
+                        self + " does not know the plan of epoch " + epoch))
+                .rules()
+                .assignment();
+    }
+
+    /** The same as a plan, which then says who counted what at that epoch. */
+    public Plan planAt(long epoch) {
+        List<Integer> owners = assignmentAt(epoch).owners();
+        return record.layout().plan().withOwners(owners);
     }
 
     /** T as a stamp. {@link Progress#watermark} has it as an epoch. */

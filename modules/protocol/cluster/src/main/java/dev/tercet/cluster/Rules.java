@@ -1,5 +1,6 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.Assignment;
 import dev.tercet.model.RetentionPolicy;
 
 /**
@@ -8,20 +9,27 @@ import dev.tercet.model.RetentionPolicy;
  *
  * @param number counts the changes since the cluster was founded
  * @param retention how long edges stay
+ * @param assignment which duty holds and counts what
  */
-public record Rules(int number, RetentionPolicy retention) {
-    public static final Rules FIRST = new Rules(0, RetentionPolicy.NONE);
-
+public record Rules(int number, RetentionPolicy retention, Assignment assignment) {
     public Rules withRetention(RetentionPolicy other) {
-        return new Rules(number, other);
+        return new Rules(number, other, assignment);
+    }
+
+    public Rules with(Assignment other) {
+        return new Rules(number, retention, other);
+    }
+
+    boolean lacksStart() {
+        return retention.lacksStart() || assignment.lacksStart();
     }
 
     Rules numbered(int other) {
-        return new Rules(other, retention);
+        return new Rules(other, retention, assignment);
     }
 
     /** With the epoch from which they hold filled in. */
     Rules startingAt(long epoch) {
-        return withRetention(retention.startingAt(epoch));
+        return new Rules(number, retention.startingAt(epoch), assignment.startingAt(epoch));
     }
 }

@@ -50,7 +50,8 @@ class DocumentFormatTest {
                  "pending":{"moves":[{"part":[1,0],"goal":["b-1","a-1"],"filling":["b-1"]}],
                             "leaving":["a-2"],"given_up":["b-2"]},
                  "revocations":[{"id_or_name":"id"},{"id_or_name":"nils","issued_up_to":5}],
-                "rules":[{"number":0,"retention":{"eras":[]}}]}""");
+                "rules":[{"number":0,"retention":{"eras":[]},
+                "assignment":{"owners":[0,0,1,1],"held":[3,6],"stale":[0,0],"settled_at":0}}]}""");
     }
 
     private static void assertFormat(Object document, String json) {

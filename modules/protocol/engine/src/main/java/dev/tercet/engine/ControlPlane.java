@@ -13,7 +13,9 @@ import dev.tercet.cluster.Progress;
 import dev.tercet.ingest.Lanes;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
+import dev.tercet.reads.GraphClient;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What operators see and do at a node that has joined. */
@@ -41,15 +43,18 @@ final class ControlPlane implements Operations {
         RecordEditor editor = new RecordEditor(platform, state);
         Disks disks = new Disks(peers, platform.tuning().engine().spareDiskBytes);
         Goals goals = new Goals(platform.scheduler(), disks);
-        moves = new MoveReport(platform.scheduler(), disks);
+        Pace pace = new Pace(platform.tuning().engine(), disks);
+        ClassSizes sizes = new ClassSizes(state, new GraphClient(platform, membership), disks);
+        moves = new MoveReport(platform.scheduler(), disks, new ReassignmentReport(state, pace));
         disputes = new Disputes(platform, state, peers);
         redundancy = new Redundancy(
                 state, peers, membership.links(), platform.tuning().deadlines());
         page = new StatusPage(lateMillis, configured, membership, redundancy, moves, lanes::shortages);
-        changes = new PlanChanges(platform.scheduler(), editor, goals);
+        changes = new PlanChanges(platform.scheduler(), editor, goals, sizes);
         tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);
         revocations = new Revocations(state, clock, editor);
         platform.scope().spawn("reconciler", new Reconciler(platform, state, peers, editor, goals)::run);
+        platform.scope().spawn("reassigner", new Reassigner(platform, membership, editor, sizes, pace)::run);
         platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page::status)::run);
         platform.scope().spawn("token watch", revocations::follow);
     }
@@ -85,10 +90,17 @@ final class ControlPlane implements Operations {
 
     @Override
     public int replan(@Nullable Topology topology) {
-        ClusterRecord changed = topology == null ? changes.replan(lanes.measuredTraffic()) : changes.adopt(topology);
-        int count = moves.list(changed).size();
-        awaitSpread(changed);
-        return count;
+        return countMoves(topology == null ? changes.replan(lanes.measuredTraffic()) : changes.adopt(topology));
+    }
+
+    @Override
+    public int reassign(Map<String, String> owners) {
+        return countMoves(owners.isEmpty() ? changes.reassign(lanes.measuredTraffic()) : changes.assign(owners));
+    }
+
+    @Override
+    public int cancelReassignment() {
+        return countMoves(changes.keepOwners());
     }
 
     @Override
@@ -121,6 +133,12 @@ final class ControlPlane implements Operations {
     @Override
     public long reserveRecords(Token token, long wanted) {
         return tokens.reserveRecords(token, wanted);
+    }
+
+    private int countMoves(ClusterRecord changed) {
+        int count = moves.list(changed).size();
+        awaitSpread(changed);
+        return count;
     }
 
     /** So that status, asked of any node right after a change, shows its moves. */

@@ -20,14 +20,18 @@ import java.util.Optional;
 record Disks(Peers peers, long spareBytes) {
     /** The largest graph, and a tally, whose files take about as much as its memory. */
     long bytesOf(Part part) {
-        return peers.graphs(part).stream()
-                        .mapToLong(graph -> graph.report().diskBytes())
-                        .max()
-                        .orElse(0)
+        return graphBytes(part)
                 + peers.tallies(part).stream()
                         .mapToLong(tally -> tally.report().memoryBytes())
                         .max()
                         .orElse(0);
+    }
+
+    long graphBytes(Part part) {
+        return peers.graphs(part).stream()
+                .mapToLong(graph -> graph.report().diskBytes())
+                .max()
+                .orElse(0);
     }
 
     /** What a new replica on the node has yet to copy. Until it has found out what it lacks, its size must tell. */

@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Lists what is left to move, and estimates the time from how fast each node has been filling. */
@@ -20,9 +21,11 @@ final class MoveReport {
 
     private final Scheduler scheduler;
     private final Disks disks;
+    private final ReassignmentReport reassignment;
     private final Map<String, Start> starts = new HashMap<>();
 
-    MoveReport(Scheduler scheduler, Disks disks) {
+    MoveReport(Scheduler scheduler, Disks disks, ReassignmentReport reassignment) {
+        this.reassignment = reassignment;
         this.scheduler = scheduler;
         this.disks = disks;
     }
@@ -35,7 +38,8 @@ final class MoveReport {
         record.pending()
                 .leaving()
                 .forEach(node -> moves.add(new Status.Move(Status.Move.LANES, node, null, true, 0, 0, null)));
-        return timed(moves);
+        return Stream.concat(reassignment.of(record).stream(), timed(moves).stream())
+                .toList();
     }
 
     private void describe(ClusterRecord record, Move move, List<Status.Move> into) {

@@ -6,27 +6,34 @@ import dev.tercet.cluster.Copies;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Plan;
+import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.planner.Planner;
+import dev.tercet.planner.Stages;
 import dev.tercet.planner.Traffic;
 import dev.tercet.platform.Scheduler;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An operator's changes to the cluster. Each only sets a new goal, which the {@link Reconciler} then works towards. */
+/** An operator's changes to the cluster. Each only sets a new goal, which the {@link Reconciler} and the {@link Reassigner} work towards. */
 final class PlanChanges {
     private static final Logger LOG = LoggerFactory.getLogger(PlanChanges.class);
 
     private final Scheduler scheduler;
     private final RecordEditor editor;
     private final Goals goals;
+    private final ClassSizes sizes;
 
-    PlanChanges(Scheduler scheduler, RecordEditor editor, Goals goals) {
+    PlanChanges(Scheduler scheduler, RecordEditor editor, Goals goals, ClassSizes sizes) {
+        this.sizes = sizes;
         this.scheduler = scheduler;
         this.editor = editor;
         this.goals = goals;
@@ -77,12 +84,35 @@ final class PlanChanges {
      * @param measured records by site and class
      */
     ClusterRecord replan(long[][] measured) {
-        boolean hasTraffic =
-                Arrays.stream(measured).flatMapToLong(Arrays::stream).sum() > 0;
-        return editor.change(record -> fitting(withBetterSites(
-                record,
-                record.retired(),
-                hasTraffic ? Traffic.measured(measured) : Traffic.expected(record.topology()))));
+        return editor.change(record -> fitting(withBetterSites(record, record.retired(), traffic(record, measured))));
+    }
+
+    /** The same, and chooses the triples' owners too. */
+    ClusterRecord reassign(long[][] measured) {
+        return editor.change(record -> {
+            Plan plan = scheduler.offload(() -> Planner.withBetterOwners(
+                    record.layout().plan(),
+                    record.topology(),
+                    Set.copyOf(record.retired()),
+                    traffic(record, measured)));
+            return reachable(fitting(goals.revised(
+                    record, record.topology(), record.retired(), record.layout().with(plan), record.pending())));
+        });
+    }
+
+    /** @param named from the regions of triples, with commas between them, to the names of duties */
+    ClusterRecord assign(Map<String, String> named) {
+        return editor.change(record -> {
+            Topology topology = record.topology();
+            List<Integer> owners = new ArrayList<>(record.layout().plan().owners());
+            new TreeMap<>(named).forEach((triple, duty) -> owners.set(tripleOf(topology, triple), topology.site(duty)));
+            return reachable(withOwners(record, owners));
+        });
+    }
+
+    ClusterRecord keepOwners() {
+        return editor.change(
+                record -> withOwners(record, record.newestRules().assignment().owners()));
     }
 
     /** Adopts the configuration's nodes, addresses, links and settings. No duty changes its sites. */
@@ -111,6 +141,37 @@ final class PlanChanges {
                     "the disk of " + node + " has no room for its share; add more nodes to its site");
         });
         return next;
+    }
+
+    private ClusterRecord reachable(ClusterRecord next) {
+        Plan goal = next.layout().plan();
+        Stages stages = new Stages(goal, next.historyEpochs(), sizes.room(next)::fits);
+        if (!stages.from(next.newestRules().assignment()).getLast().fulfils(goal)) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "the disks have no room to copy the edges for those triples, even a few at a time; add nodes first");
+        }
+        return next;
+    }
+
+    private static ClusterRecord withOwners(ClusterRecord record, List<Integer> owners) {
+        return record.with(record.layout().with(record.layout().plan().withOwners(List.copyOf(owners))));
+    }
+
+    private static int tripleOf(Topology topology, String names) {
+        int[] regions =
+                Arrays.stream(names.split(",", -1)).mapToInt(topology::site).toArray();
+        if (regions.length != 3) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, "a triple is three sites with commas between, not " + names);
+        }
+        return Regions.triple(regions[0], regions[1], regions[2]);
+    }
+
+    private static Traffic traffic(ClusterRecord record, long[][] measured) {
+        boolean hasTraffic =
+                Arrays.stream(measured).flatMapToLong(Arrays::stream).sum() > 0;
+        return hasTraffic ? Traffic.measured(measured) : Traffic.expected(record.topology());
     }
 
     private static List<String> without(List<String> nodes, List<String> lost) {

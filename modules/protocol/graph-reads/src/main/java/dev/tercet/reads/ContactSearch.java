@@ -48,7 +48,7 @@ final class ContactSearch {
         this.scheduler = platform.scheduler();
         this.rowWindow = platform.tuning().query().rowWindow;
         this.homes = state.homes();
-        this.plan = state.record().layout().plan();
+        this.plan = state.planAt(ask.epoch());
         this.rows = rows;
         this.ask = ask;
     }

@@ -55,6 +55,9 @@ final class PartReader {
     RowQuestion.Reply rows(RowQuestion question) {
         long epoch = Math.max(question.epoch(), state.record().firstEpoch());
         long since = Math.clamp(question.since(), state.record().firstEpoch(), epoch);
+        if (since < epoch) {
+            requireDates(since, epoch);
+        }
         return admit(epoch, store -> {
             RowReads reads = new RowReads(store.grouping(), part.index(), question, since, epoch);
             List<Visit> visits = new ArrayList<>();
@@ -71,8 +74,7 @@ final class PartReader {
     GraphCalls.ScannedEdges edges(GraphCalls.ScanEdges ask) {
         long epoch = Math.max(ask.epoch(), state.record().firstEpoch());
         return admit(epoch, store -> {
-            EdgeReads reads = new EdgeReads(
-                    store.grouping(), state.homes(), state.record().layout().plan(), ask, epoch);
+            EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask, epoch);
             List<Visit> visits = new ArrayList<>();
             while (reads.wantsMore()) {
                 visits.addAll(take(store, shards -> List.of(reads.take(shards, tuning.entriesPerTurn))));
@@ -86,8 +88,7 @@ final class PartReader {
     GraphCalls.ChangedEdges changes(GraphCalls.ScanChanges ask) {
         long epoch = ask.upTo().epoch();
         return admit(epoch, store -> {
-            EdgeReads reads = new EdgeReads(
-                    store.grouping(), state.homes(), state.record().layout().plan(), ask.upTo(), epoch);
+            EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask.upTo(), epoch);
             Edges changed = new Edges(0);
             long stretch = Math.ceilDiv(epoch - ask.since(), STRETCHES);
             long through = ask.since();
@@ -106,6 +107,14 @@ final class PartReader {
             Arrays.setAll(ends, end -> end % 2 == 0 ? changed.first(end / 2) : changed.second(end / 2));
             return new GraphCalls.ChangedEdges(ends, through);
         });
+    }
+
+    /** A copied edge has no date. Triples change owners only once no history reaches back to the copy. */
+    private void requireDates(long since, long epoch) {
+        long settledAt = state.assignmentAt(epoch).settledAt();
+        if (settledAt > 0 && since < Math.min(epoch, settledAt) - state.record().historyEpochs()) {
+            throw new TercetException(ErrorCode.HISTORY_GONE, "the plan has changed since then");
+        }
     }
 
     private List<Visit> take(PartStore store, Function<IntFunction<Shard>, List<Visit>> work) {

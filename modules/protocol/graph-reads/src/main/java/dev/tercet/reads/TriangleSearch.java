@@ -38,7 +38,7 @@ final class TriangleSearch {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().query();
         this.homes = state.homes();
-        this.plan = state.record().layout().plan();
+        this.plan = state.planAt(ask.epoch());
         this.rows = rows;
         this.ask = ask;
     }

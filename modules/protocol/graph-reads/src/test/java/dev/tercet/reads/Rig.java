@@ -4,6 +4,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
+import dev.tercet.cluster.Schedule;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -87,7 +88,12 @@ final class Rig implements AutoCloseable {
         Layout layout = new Layout(plan, List.of(Collections.nCopies(PARTS, List.of("a-1")), none, none));
         ClusterRecord record = ClusterRecord.first(seed, ORIGIN, topology, layout);
         platform = machine.boot(cramped ? Tuning.from(Draw.random(new Random(seed), true)) : Tuning.SHIPPED);
-        Membership membership = new Membership(platform, "a-1", 1, record, Progress.initial(record));
+        Membership membership = new Membership(
+                platform,
+                "a-1",
+                1,
+                record,
+                new Progress(0, ORIGIN, ORIGIN, false, Schedule.FIRST.reaching(Long.MAX_VALUE)));
         homes = membership.state().homes();
         client = new GraphClient(platform, membership);
         machine.run(() -> {

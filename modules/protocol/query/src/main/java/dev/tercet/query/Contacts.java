@@ -38,7 +38,7 @@ public final class Contacts {
     /** For each number, its first {@code limit} contacts above {@code after}, in ascending order. */
     public List<Contact[]> of(long[] numbers, long epoch, long sinceEpoch, long after, int limit) {
         watermarks.requireAgreement();
-        Map<Integer, List<Integer>> byDuty = indexesByDuty(numbers);
+        Map<Integer, List<Integer>> byDuty = indexesByDuty(numbers, epoch);
         List<GraphCalls.ContactLists> replies = fanOut.each(byDuty.entrySet(), duty -> {
             long[] asked = duty.getValue().stream().mapToLong(i -> numbers[i]).toArray();
             return graphs.contacts(new GraphCalls.ListContacts(duty.getKey(), sinceEpoch, epoch, asked, after, limit));
@@ -60,8 +60,8 @@ public final class Contacts {
     }
 
     /** A subscriber's contacts in each region are counted by one duty. */
-    private Map<Integer, List<Integer>> indexesByDuty(long[] numbers) {
-        Plan plan = state.record().layout().plan();
+    private Map<Integer, List<Integer>> indexesByDuty(long[] numbers, long epoch) {
+        Plan plan = state.planAt(epoch);
         Map<Integer, List<Integer>> byDuty = new TreeMap<>();
         for (int i = 0; i < numbers.length; i++) {
             int home = state.homes().of(numbers[i]);

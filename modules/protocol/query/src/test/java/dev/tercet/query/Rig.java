@@ -234,7 +234,8 @@ final class Rig implements AutoCloseable {
                         ? old.watermark()
                         : Math.max(old.watermark(), least(peers, TallyReport::applied, 1));
                 long archived = Math.clamp(least(peers, TallyReport::durable, 2), old.archived(), watermark);
-                Progress next = new Progress(old.version() + 1, watermark, archived, false, Schedule.FIRST);
+                Progress next =
+                        new Progress(old.version() + 1, watermark, archived, false, Schedule.FIRST.reaching(watermark));
                 if (scheduler.await(platform.registry().write(Progress.KEY, Json.write(next), old.registryVersion()))) {
                     membership.state().learn(next);
                 }

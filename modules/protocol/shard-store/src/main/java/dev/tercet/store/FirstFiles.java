@@ -38,7 +38,7 @@ public final class FirstFiles {
         PartShape shape = PartShape.of(record, part, Tuning.SHIPPED.store());
         ShardWriter writer = new ShardWriter(
                 shape.identity(shard, record.firstEpoch()), page -> drafts.forEach(draft -> draft.append(page)));
-        return new Writer(shape.classes(), writer, drafts);
+        return new Writer(record.layout().plan().counted(part.duty()), writer, drafts);
     }
 
     private static String folder(Part part) {

@@ -13,11 +13,10 @@ import java.util.stream.IntStream;
 /**
  * What all replicas of a part's graph have in common.
  *
- * @param classes a bit for each edge class that it holds
  * @param origin the graph is empty at this epoch
  * @param firstEpoch the lanes start after it
  */
-record PartShape(Part part, Grouping grouping, long classes, long origin, long firstEpoch) {
+record PartShape(Part part, Grouping grouping, long origin, long firstEpoch) {
     static PartShape of(ClusterRecord record, Part part, StoreTuning tuning) {
         int parts = record.layout().parts();
         Sharding sharding =
@@ -25,7 +24,6 @@ record PartShape(Part part, Grouping grouping, long classes, long origin, long f
         return new PartShape(
                 part,
                 new Grouping(sharding, parts, tuning.longRow, tuning.hubRow, tuning.roundBytes),
-                record.layout().plan().counted(part.duty()),
                 record.origin(),
                 record.firstEpoch());
     }
@@ -43,7 +41,7 @@ record PartShape(Part part, Grouping grouping, long classes, long origin, long f
     }
 
     FileIdentity identity(int shard, long epoch) {
-        return new FileIdentity(sharding(), shard, classes, epoch);
+        return new FileIdentity(sharding(), shard, part.duty(), epoch);
     }
 
     /** Different for each part of each cluster. */

@@ -10,7 +10,9 @@ import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Shard;
 import dev.tercet.graph.ShardGroup;
 import dev.tercet.graph.Sharding;
+import dev.tercet.model.Assignment;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Scheduler;
@@ -50,6 +52,7 @@ public final class PartStore implements AutoCloseable {
     private final DiskPages pages;
     private @Nullable Replica opened;
     private @Nullable ShardGroup group;
+    private @Nullable Assignment assignment;
     private long mismatchedAt = -1;
 
     PartStore(Stores node, PartShape shape, Scope scope, String folder) {
@@ -162,7 +165,13 @@ public final class PartStore implements AutoCloseable {
         });
     }
 
-    /** Runs offloaded, and alone. It gets the same group until the next {@link #makeWhole} or {@link #seek}. */
+    /** Says what the epochs that are computed from now on hold and count. Until then, it is what the oldest rules say. */
+    public void countBy(Assignment next) {
+        assignment = next;
+        group = null;
+    }
+
+    /** Runs offloaded, and alone. It gets the same group until the next {@link #makeWhole}, {@link #seek} or {@link #countBy}. */
     public <T> T compute(Function<ShardGroup, T> work) {
         return exclusively(replica -> {
             ShardGroup shards = group == null ? newGroup(replica) : group;
@@ -370,8 +379,11 @@ public final class PartStore implements AutoCloseable {
 
     private ShardGroup newGroup(Replica replica) {
         ClusterState state = node.membership.state();
-        Duty duty = new Duty(
-                state.homes(), state.record().layout().plan(), shape.part().duty());
+        Assignment counted =
+                assignment == null ? state.record().rules().getFirst().assignment() : assignment;
+        int index = shape.part().duty();
+        Plan plan = state.record().layout().plan().withOwners(counted.owners());
+        Duty duty = new Duty(state.homes(), plan, index, counted.held().get(index));
         List<Shard> shards =
                 replica.shards.all().stream().map(loaded -> loaded.shard).toList();
         return new ShardGroup(shape.grouping(), shape.part().index(), duty, shards);

@@ -3,6 +3,7 @@ package dev.tercet.http;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Role;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
@@ -10,6 +11,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,8 @@ final class OperatorEndpoints {
                 Route.post("/v1/sites/{site}/retire", this::retire),
                 Route.post("/v1/sites/{site}/restore", this::restore),
                 Route.post("/v1/replan", this::replan),
+                Route.post("/v1/triples", this::reassign),
+                Route.post("/v1/triples/cancel", this::cancelReassignment),
                 Route.post("/v1/dispute/end", this::endDispute),
                 Route.open("/livez", exchange -> exchange.reply(Map.of("live", true))),
                 Route.open("/readyz", this::ready),
@@ -79,6 +84,28 @@ final class OperatorEndpoints {
         Topology topology = json.length == 0 ? null : TopologyFile.parse(json);
         note(exchange, "replan", topology == null ? "the present topology" : "a new topology");
         exchange.reply(Map.of("moves", operations.replan(topology)));
+    }
+
+    private void reassign(Exchange exchange) throws IOException {
+        Map<String, String> owners = ownersIn(exchange.body().readNBytes(MAX_TOPOLOGY_BYTES));
+        note(exchange, "reassign", owners.isEmpty() ? "the triples" : owners.size() + " triples");
+        exchange.reply(Map.of("moves", operations.reassign(owners)));
+    }
+
+    private static Map<String, String> ownersIn(byte[] json) {
+        record Request(@Nullable Map<String, String> owners) {}
+        try {
+            Request request = json.length == 0 ? new Request(Map.of()) : Json.read(json, Request.class);
+            return Map.copyOf(Objects.requireNonNull(request.owners));
+        } catch (RuntimeException malformed) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, "the body must be empty, or like {\"owners\": {\"a,a,b\": \"b\"}}");
+        }
+    }
+
+    private void cancelReassignment(Exchange exchange) throws IOException {
+        note(exchange, "cancel-reassignment", "the triples");
+        exchange.reply(Map.of("moves", operations.cancelReassignment()));
     }
 
     private void endDispute(Exchange exchange) throws IOException {

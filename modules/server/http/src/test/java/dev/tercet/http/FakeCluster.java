@@ -11,6 +11,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -183,6 +184,16 @@ final class FakeCluster implements Ingest, Answers, Operations {
     @Override
     public int replan(Topology topology) {
         return topology == null ? 2 : topology.sites().size();
+    }
+
+    @Override
+    public int reassign(Map<String, String> owners) {
+        return owners.size();
+    }
+
+    @Override
+    public int cancelReassignment() {
+        return 0;
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,16 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus) imple
     @Override
     public int replan(@Nullable Topology topology) {
         return bridge.call(backend -> backend.operations().replan(topology));
+    }
+
+    @Override
+    public int reassign(Map<String, String> owners) {
+        return bridge.call(backend -> backend.operations().reassign(owners));
+    }
+
+    @Override
+    public int cancelReassignment() {
+        return bridge.call(backend -> backend.operations().cancelReassignment());
     }
 
     @Override

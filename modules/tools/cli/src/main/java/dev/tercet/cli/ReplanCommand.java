@@ -1,23 +1,44 @@
 package dev.tercet.cli;
 
+import dev.tercet.client.TercetClient;
 import dev.tercet.model.TopologyFile;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "replan",
-        description = "Add or remove machines, adopt new addresses, or suit the shadow sites to the measured traffic.")
+        description = "Add or remove machines, adopt new addresses, or suit the plan to the measured traffic.")
 final class ReplanCommand implements Runnable {
-    @Option(
-            names = {"--config", "--topology"},
-            paramLabel = "FILE",
-            description =
-                    "A configuration with other nodes, links or addresses. A node that it leaves out hands everything over, and stops.")
-    private @Nullable Path config;
+    /** Without any of these, it chooses triples and shadow sites for the measured traffic. */
+    static final class Change {
+        @Option(
+                names = {"--config", "--topology"},
+                paramLabel = "FILE",
+                description =
+                        "A configuration with other nodes, links or addresses. A node that it leaves out hands everything over, and stops.")
+        private @Nullable Path config;
+
+        @Option(names = "--keep-triples", description = "Choose only the shadow sites, and even out the nodes.")
+        private boolean keepsTriples;
+
+        @Option(
+                names = "--give",
+                paramLabel = "A,B,C=DUTY",
+                description = "Let that duty count the triangles between those three regions. It may be repeated.")
+        private Map<String, String> owners = new TreeMap<>();
+
+        @Option(names = "--cancel", description = "Leave each triple with its present owner.")
+        private boolean cancels;
+    }
+
+    @ArgGroup
+    private Change change = new Change();
 
     @Mixin
     private Target target;
@@ -27,11 +48,21 @@ final class ReplanCommand implements Runnable {
 
     @Override
     public void run() {
-        int moves = target.client().replan(config == null ? null : TopologyFile.read(config));
+        int moves = order(target.client());
         output.print(
                 Map.of("moves", moves),
                 () -> moves == 0
                         ? "Adopted. Nothing has to move."
                         : "Adopted. Moves left: " + moves + ". `tercet status --wait` returns once they are done.");
+    }
+
+    private int order(TercetClient client) {
+        if (change.config != null) {
+            return client.replan(TopologyFile.read(change.config));
+        }
+        if (change.keepsTriples) {
+            return client.replan(null);
+        }
+        return change.cancels ? client.cancelReassignment() : client.reassign(change.owners);
     }
 }

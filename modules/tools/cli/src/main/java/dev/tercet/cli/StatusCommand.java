@@ -52,7 +52,7 @@ final class StatusCommand implements Callable<Integer> {
             Thread.sleep(POLL_MS);
             Status before = status;
             status = client.status();
-            if (target.timeout(WAIT).equals(WAIT) && bytesLeft(status.moves()) < bytesLeft(before.moves())) {
+            if (target.timeout(WAIT).equals(WAIT) && hasProgressed(before.moves(), status.moves())) {
                 deadline = Instant.now().plus(WAIT);
             }
         }
@@ -117,6 +117,18 @@ final class StatusCommand implements Callable<Integer> {
                 : nodes.entrySet().stream()
                         .map(version -> version.getKey() + " on " + version.getValue())
                         .collect(Collectors.joining(", ", "The nodes' versions differ: ", "."));
+    }
+
+    /** A change of plan copies nothing while it waits for its switch, but its time left still shrinks. */
+    private static boolean hasProgressed(List<Status.Move> before, List<Status.Move> after) {
+        return bytesLeft(after) < bytesLeft(before) || secondsLeftOfPlan(after) < secondsLeftOfPlan(before);
+    }
+
+    private static long secondsLeftOfPlan(List<Status.Move> moves) {
+        return moves.stream()
+                .filter(move -> move.part().equals(Status.Move.TRIPLES))
+                .mapToLong(move -> Objects.requireNonNullElse(move.secondsLeft(), Long.MAX_VALUE))
+                .sum();
     }
 
     private static long bytesLeft(List<Status.Move> moves) {

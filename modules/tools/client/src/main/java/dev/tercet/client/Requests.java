@@ -14,6 +14,7 @@ import dev.tercet.model.Topology;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -157,6 +158,16 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     public int replan(@Nullable Topology topology) {
         byte[] reply = post("/v1/replan", topology == null ? new byte[0] : Json.write(topology));
         return Json.read(reply, Replanned.class).moves;
+    }
+
+    /** See {@link Operations#reassign}. */
+    public int reassign(Map<String, String> owners) {
+        return Json.read(post("/v1/triples", Json.write(Map.of("owners", owners))), Replanned.class).moves;
+    }
+
+    /** See {@link Operations#cancelReassignment}. */
+    public int cancelReassignment() {
+        return Json.read(post("/v1/triples/cancel", new byte[0]), Replanned.class).moves;
     }
 
     /** See {@link Operations#endDispute}. */

@@ -55,7 +55,14 @@ enum Act {
     /** Nodes crash, or their disks fail or fill up, just as they rewrite or copy a shard. */
     FAULTS_IN_MID_WRITE(Family.MOVES, 3),
     /** The nodes of one or two sites stop and return so fast that each handover of a part cuts into the last. */
-    HANDOVERS(Family.MOVES, 3);
+    HANDOVERS(Family.MOVES, 3),
+
+    /** Triples go to other duties, and nothing fails. */
+    NEW_TRIPLES(Family.PLANS, 1),
+    /** A storm begins at some stage of such a change. */
+    NEW_TRIPLES_IN_A_STORM(Family.PLANS, 4),
+    /** At some stage of it, the triples or the nodes change again, or leaders hand over, or a site is retired. */
+    NEW_TRIPLES_AND_MORE(Family.PLANS, 4);
 
     final Family family;
     private final int weight;

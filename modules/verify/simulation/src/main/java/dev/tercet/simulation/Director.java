@@ -27,6 +27,7 @@ final class Director {
     private final Recovery recovery;
     private final CombinedActs combined;
     private final MoveActs moves;
+    private final PlanActs plans;
     private final Analysts analysts;
 
     Director(Cluster cluster, History history, Analysts analysts) {
@@ -37,6 +38,7 @@ final class Director {
         this.recovery = new Recovery(cluster);
         this.combined = new CombinedActs(cluster, faults);
         this.moves = new MoveActs(cluster, faults);
+        this.plans = new PlanActs(cluster);
         this.analysts = analysts;
     }
 
@@ -87,6 +89,15 @@ final class Director {
             case SECOND_CHANGE -> moves.secondChange(() -> retire(false));
             case FAULTS_IN_MID_WRITE -> moves.faultsInMidWrite();
             case HANDOVERS -> moves.handovers();
+            case NEW_TRIPLES -> reassign();
+            case NEW_TRIPLES_IN_A_STORM -> plans.interrupt(new Storm(cluster, faults, true)::run);
+            case NEW_TRIPLES_AND_MORE ->
+                plans.interrupt(cluster.pick(List.<Runnable>of(
+                        plans::changeAgain,
+                        plans::changeAgain,
+                        new NodeChanges(cluster)::orderAny,
+                        moves::handovers,
+                        () -> retire(false))));
         }
         recovery.healAndAwait();
         if (act.family != Family.BASIC) {
@@ -207,6 +218,13 @@ final class Director {
         long fromMillis = cluster.now();
         moves.resize();
         history.mildFaults.add(new History.Span("a change of nodes", fromMillis, cluster.now(), cluster.liveSites()));
+    }
+
+    private void reassign() {
+        long fromMillis = cluster.now();
+        plans.reassign();
+        recovery.healAndAwait();
+        history.mildFaults.add(new History.Span("new triples", fromMillis, cluster.now(), cluster.liveSites()));
     }
 
     private void replan() {

@@ -12,7 +12,9 @@ enum Family {
     /** The basic faults, with a tuning that is drawn from the seed. */
     TUNED(2_000_000, 256, 2),
     /** Faults during rewrites, moves and handovers. Every other seed draws its tuning. */
-    MOVES(3_000_000, 256, 2);
+    MOVES(3_000_000, 256, 2),
+    /** Triples change their owners, among other faults and changes. Every other seed draws its tuning. */
+    PLANS(5_000_000, 96, 2);
 
     private final long firstSeed;
     private final int defaultSeeds;

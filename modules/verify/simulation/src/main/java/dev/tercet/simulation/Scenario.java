@@ -30,6 +30,8 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
         RandomGenerator random = new SplittableRandom(~seed);
         return switch (Family.of(seed)) {
             case BASIC -> basic(seed, random);
+            case PLANS ->
+                seed % 2 == 0 ? plans(seed, random) : plans(seed, random).tuned(random);
             case TUNED -> basic(seed, random).tuned(random);
             case COMBINED, MOVES ->
                 seed % 2 == 0 ? combined(seed, random) : combined(seed, random).tuned(random);
@@ -54,6 +56,12 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
                 seed,
                 Shapes.draw(random, acts.contains(Act.WRONG_CLOCKS_IN_A_SPLIT) ? CLOCK_SITES : USUAL_SITES),
                 acts);
+    }
+
+    /** Triples change owners only after a history's length, so that must be short. */
+    private static Scenario plans(long seed, RandomGenerator random) {
+        Scenario drawn = combined(seed, random);
+        return new Scenario(seed, Shapes.withShortHistory(drawn.topology), drawn.acts);
     }
 
     private Scenario tuned(RandomGenerator random) {

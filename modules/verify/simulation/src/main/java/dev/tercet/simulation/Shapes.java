@@ -18,6 +18,12 @@ final class Shapes {
         return topology.settings().historyS() == SHORT_HISTORY_S;
     }
 
+    static Topology withShortHistory(Topology topology) {
+        Settings old = topology.settings();
+        return topology.with(new Settings(old.epochMs(), old.lanesPerSite(), null, SHORT_HISTORY_S, old.routing())
+                .withParts(old.parts(), old.shardsPerPart()));
+    }
+
     static Topology draw(RandomGenerator random, List<Integer> siteCounts) {
         int sites = pick(random, siteCounts);
         List<Integer> nodes = IntStream.range(0, sites)

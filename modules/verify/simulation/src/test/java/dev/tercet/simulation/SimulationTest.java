@@ -31,6 +31,7 @@ class SimulationTest {
             Counter.TALLY_CATCH_UPS,
             Counter.TALLY_COPIES,
             Counter.REPLICA_MOVES,
+            Counter.TRIPLE_SWITCHES,
             Counter.DEAD_NODE_REPLACEMENTS);
 
     private static final int LEAST_SEEDS = 20;

@@ -29,6 +29,15 @@ public final class EngineTuning extends DerivedSection {
     /** Moves leave this much of a disk free. It is twice the amount at which ingest is refused. */
     public final long spareDiskBytes = 1L << 30;
 
+    /**
+     * How much of its files each part reads in a second for a change of plan. That is about 150,000 edges, which a
+     * leader can add beside a full load.
+     */
+    public final long transferBytesPerS = 1 << 20;
+
+    /** Even the smallest transfer is spread over this long. */
+    public final long leastTransferMillis = deadlines.freshMillis / 3;
+
     /** How often status is checked for problems to log. Shorter ones are left to the metrics. */
     public final long statusLogMillis = 2_000;
 

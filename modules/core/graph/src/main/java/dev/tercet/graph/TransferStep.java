@@ -1,0 +1,147 @@
+package dev.tercet.graph;
+
+import dev.tercet.graph.Agenda.Pending;
+import dev.tercet.model.Transfer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One group's share of one step of a {@link Transfer}. It comes last in its epoch, and credits nothing.
+ *
+ * <p>The source reads a stretch of its edges as they stand at the end of the epoch, and the gaining duty has them at the
+ * end of the same epoch. So no record, erasure or expiry can come in between, and from then on both duties treat those
+ * edges alike. A step that is repeated changes nothing.
+ *
+ * <p>A copy is a {@link Parcel} with each edge at its smaller end, and its age. The first also has the contacts that
+ * erasures under way have spared, since the gaining duty has not seen the records that spared them.
+ */
+public final class TransferStep {
+    /** In place of an age. The entry's key is then the erasure's index among those that have steps left. */
+    private static final int SPARED = Ages.MASK;
+
+    private final Calendar calendar;
+    private final HalfEpoch half;
+    private final List<Pending> erasures;
+    private final boolean isFirst;
+    private final int from;
+    private final int to;
+
+    /** @param agenda as it stands at the end of the epoch */
+    public TransferStep(Transfer transfer, Calendar calendar, Agenda agenda, long epoch) {
+        long stepEpochs = calendar.stepEpochs();
+        this.calendar = calendar;
+        this.half = HalfEpoch.arrivalsOf(epoch);
+        this.erasures = agenda.erasures().stream()
+                .filter(pending -> pending.lastEpoch(stepEpochs) > epoch)
+                .toList();
+        this.isFirst = epoch == transfer.since();
+        this.from = transfer.placeAfter(epoch - 1, stepEpochs);
+        this.to = transfer.placeAfter(epoch, stepEpochs);
+    }
+
+    /** Returns a copy for each of the sets of classes, for the group with the same index. */
+    public List<byte[]> copy(ShardGroup group, List<Long> classes) {
+        long all = classes.stream().reduce(0L, (some, more) -> some | more);
+        Entries edges = new Stretch(group, from, to).entries((a, b) -> a < b && has(all, group, a, b));
+        byte[] ages = agesOf(group, edges);
+        return Parcel.encode(
+                classes.stream().map(some -> pack(group, edges, ages, some)).toList());
+    }
+
+    /** Adds a copy's edges. It takes two rounds, so that only the entry at the smaller end has to be looked up. */
+    public void adopt(Forgetting.Team team, byte[] copy) {
+        Entries gained = new Entries();
+        List<byte[]> routed = team.swap(team.compute(group -> route(group, Parcel.decode(List.of(copy)), gained)));
+        Parcel edges = team.compute(_ -> Parcel.decode(routed));
+        byte[] ages = team.compute(_ -> edges.sort());
+        List<byte[]> reversed = team.swap(team.compute(group -> findAbsent(group, edges.entries, gained)));
+        team.apply(team.compute(group -> {
+            Entries others = Parcel.decode(reversed).entries;
+            gained.addAll(others, 0, others.size());
+            gained.sort();
+            return new ChangeList(group, half)
+                    .add(Changes.Cause.MOVE_IN, gained)
+                    .addAges(edges.entries, agesOf(group, edges.entries), ages)
+                    .toList();
+        }));
+    }
+
+    /** Each entry goes when its own row is swept. No pass minds that, since it credits nothing of such a class. */
+    public List<Changes> drop(ShardGroup group) {
+        Entries lost = new Stretch(group, from, to).entries((a, b) -> !has(group.duty.classes(), group, a, b));
+        return new ChangeList(group, half)
+                .add(Changes.Cause.MOVE_OUT, lost)
+                .addAges(lost, agesOf(group, lost), new byte[lost.size()])
+                .toList();
+    }
+
+    private Parcel pack(ShardGroup group, Entries edges, byte[] ages, long classes) {
+        Parcel parcel = new Parcel();
+        for (int i = 0; i < edges.size(); i++) {
+            if (has(classes, group, group.sharding.number(edges.key(i)), edges.neighbour(i))) {
+                parcel.add(edges.key(i), edges.neighbour(i), ages[i] & Ages.MASK);
+            }
+        }
+        for (int erasure = 0; isFirst && erasure < erasures.size(); erasure++) {
+            for (long contact : group.row(erasures.get(erasure).sparedRow())) {
+                parcel.add(erasure, contact, SPARED);
+            }
+        }
+        return parcel;
+    }
+
+    /** The two duties need not have the same hubs, so an entry may belong to another group here. */
+    private List<byte[]> route(ShardGroup group, Parcel copy, Entries gained) {
+        List<Parcel> parcels = Parcel.forEachOf(group.grouping);
+        long[] hubs = group.row(Hubs.LIST);
+        List<long[]> spared = isFirst
+                ? erasures.stream()
+                        .map(pending -> group.row(pending.sparedRow()))
+                        .toList()
+                : List.of();
+        for (int i = 0; i < copy.entries.size(); i++) {
+            long key = copy.entries.key(i);
+            long neighbour = copy.entries.neighbour(i);
+            if (copy.value(i) != SPARED) {
+                parcels.get(holder(group, hubs, group.sharding.number(key), neighbour))
+                        .add(key, neighbour, copy.value(i));
+            } else if (Arrays.binarySearch(spared.get((int) key), neighbour) < 0) {
+                gained.add(group.sharding.key(erasures.get((int) key).sparedRow()), neighbour);
+            }
+        }
+        return Parcel.encode(parcels);
+    }
+
+    /** Notes the entries that this group lacks, and tells the groups of their other ends. */
+    private static List<byte[]> findAbsent(ShardGroup group, Entries edges, Entries gained) {
+        List<Parcel> parcels = Parcel.forEachOf(group.grouping);
+        long[] hubs = group.row(Hubs.LIST);
+        Rows rows = new Rows();
+        for (int start = 0, end; start < edges.size(); start = end) {
+            end = rows.take(group, edges, start);
+            rows.markPresent(edges);
+            for (int i = start; i < end; i++) {
+                if (rows.probe.mark(i - start) == 0) {
+                    long smaller = group.sharding.number(edges.key(i));
+                    long larger = edges.neighbour(i);
+                    gained.add(edges.key(i), larger);
+                    parcels.get(holder(group, hubs, larger, smaller))
+                            .add(group.sharding.key(larger), smaller, Ages.NONE);
+                }
+            }
+        }
+        return Parcel.encode(parcels);
+    }
+
+    private byte[] agesOf(ShardGroup group, Entries entries) {
+        return calendar.mayHaveAges() ? new Ages(group, calendar, half).read(entries) : new byte[entries.size()];
+    }
+
+    private static int holder(ShardGroup group, long[] hubs, long subscriber, long neighbour) {
+        return group.grouping.groupOf(Arrays.binarySearch(hubs, subscriber) >= 0 ? neighbour : subscriber);
+    }
+
+    private static boolean has(long classes, ShardGroup group, long a, long b) {
+        return (classes >>> group.duty.edgeClass(a, b) & 1) != 0;
+    }
+}

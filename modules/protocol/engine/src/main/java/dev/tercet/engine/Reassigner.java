@@ -1,0 +1,149 @@
+package dev.tercet.engine;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Diagnosis;
+import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Peers;
+import dev.tercet.cluster.Schedule;
+import dev.tercet.model.Assignment;
+import dev.tercet.model.TercetException;
+import dev.tercet.model.Transfer;
+import dev.tercet.planner.Room;
+import dev.tercet.planner.Stages;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.EngineTuning;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the cluster through the {@link Stages} to its plan's triples, by appending rules. Every site leader does this,
+ * and the first to write wins. It asks no replica how far it has got: whatever the rules demand through the horizon will
+ * have been done before any later rules hold.
+ */
+final class Reassigner {
+    private static final Logger LOG = LoggerFactory.getLogger(Reassigner.class);
+
+    /** After a pause, a transfer goes on at this fraction of its full pace, which then doubles. */
+    private static final int SLOW_START = 4;
+
+    private final Platform platform;
+    private final EngineTuning tuning;
+    private final ClusterState state;
+    private final Peers peers;
+    private final Diagnosis diagnosis;
+    private final RecordEditor editor;
+    private final ClassSizes sizes;
+    private final Pace pace;
+
+    private @Nullable Room room;
+    private long sampledMillis;
+
+    Reassigner(Platform platform, Membership membership, RecordEditor editor, ClassSizes sizes, Pace pace) {
+        this.platform = platform;
+        this.tuning = platform.tuning().engine();
+        this.state = membership.state();
+        this.peers = membership.peers();
+        this.diagnosis = membership.diagnosis();
+        this.editor = editor;
+        this.sizes = sizes;
+        this.pace = pace;
+    }
+
+    void run() {
+        while (!state.isRemoved()) {
+            try {
+                if (peers.isSettled() && peers.isSiteLeader() && !state.record().isRetired(state.site())) {
+                    advance(state.record(), state.progress().schedule());
+                }
+            } catch (TercetException e) {
+                LOG.debug("Could not go on to the next stage of the plan: {}", e.getMessage());
+            }
+            platform.scheduler().sleep(tuning.reconcileMillis);
+        }
+    }
+
+    private void advance(ClusterRecord record, Schedule schedule) {
+        if (schedule.newest() != record.newestRules().number()
+                || record.newestRules().assignment().fulfils(record.layout().plan())) {
+            return;
+        }
+        Assignment present = record.newestRulesIn(schedule).assignment();
+        Transfer transfer = present.transfer();
+        if (transfer == null && isLate()) {
+            return;
+        }
+        Assignment rest = transfer == null
+                ? present
+                : present.with(
+                        transfer.restAfter(schedule.horizon(), record.settings().stepEpochs()));
+        Stages stages = new Stages(record.layout().plan(), record.historyEpochs(), fits(record));
+        Assignment next = paced(record, stages.next(rest, schedule.horizon()), transfer);
+        if (!next.equals(rest) && editor.replace(record, record.withRules(rules -> rules.with(next), schedule))) {
+            note(present, next);
+        }
+    }
+
+    /** A sample is taken only if there is something to copy, and is used for a while if that has to wait for room. */
+    private Predicate<List<Long>> fits(ClusterRecord record) {
+        return held -> {
+            long now = platform.scheduler().monotonicMillis();
+            if (room == null
+                    || !room.present().equals(record.newestRules().assignment())
+                    || now - sampledMillis > tuning.horizonMillis) {
+                room = sizes.room(record);
+                sampledMillis = platform.scheduler().monotonicMillis();
+            }
+            return room.fits(held);
+        };
+    }
+
+    /** It stops at once when T is late or a disk is short, but speeds up only after T has seen the present pace. */
+    private Assignment paced(ClusterRecord record, Assignment stage, @Nullable Transfer before) {
+        Transfer transfer = stage.transfer();
+        if (transfer == null) {
+            return stage;
+        }
+        if (isLate() || fillsADisk(record, transfer)) {
+            return stage.with(transfer.withStride(0));
+        }
+        int full = pace.fullStride(record, stage, transfer);
+        if (before == null) {
+            return stage.with(transfer.withStride(full));
+        }
+        boolean isTried = state.progress().watermark()
+                >= before.since() + (transfer.stride() == 0 ? 0 : record.epochs(tuning.horizonMillis));
+        int faster = Math.clamp(2L * transfer.stride(), Math.ceilDiv(full, SLOW_START), full);
+        // The full pace drifts with the size of the parts, and a small gain is not worth new rules.
+        return isTried && 2L * faster > 3L * transfer.stride() ? stage.with(transfer.withStride(faster)) : stage;
+    }
+
+    private boolean isLate() {
+        return diagnosis.lagMillis() > platform.tuning().deadlines().lateMillis;
+    }
+
+    private boolean fillsADisk(ClusterRecord record, Transfer transfer) {
+        return record.layout().allParts().stream()
+                .filter(part -> transfer.copiesTo(part.duty()))
+                .flatMap(part -> record.replicas(part).stream())
+                .anyMatch(node -> peers.isAlive(node) && sizes.disks().freeBytes(node) < 0);
+    }
+
+    private void note(Assignment before, Assignment after) {
+        Transfer was = before.transfer();
+        Transfer is = after.transfer();
+        if (!after.owners().equals(before.owners())) {
+            LOG.info("Triples change their owners, to {}", after.owners());
+            platform.counters().increment(Counter.TRIPLE_SWITCHES);
+        } else if (is != null && is.stride() == 0) {
+            LOG.info("The change of plan pauses, since T is late or a disk is nearly full");
+            platform.counters().increment(Counter.TRANSFER_PAUSES);
+        } else if (is != null && was == null) {
+            LOG.info("The change of plan goes on with {}", is);
+        }
+    }
+}
