@@ -129,8 +129,8 @@ public interface Alerts {
     void markBackfill(long stamp);
 
     /**
-     * Takes the number's edges up to the stamp out of all alerts, and the number out of notes and lists. Every node that
+     * Takes the numbers' edges up to the stamp out of all alerts, and the numbers out of notes and lists. Every node that
      * is up deletes its older files soon after, and any other when it returns.
      */
-    void forget(long number, long stamp);
+    void forget(List<Long> numbers, long stamp);
 }

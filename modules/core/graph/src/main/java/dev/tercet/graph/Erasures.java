@@ -11,8 +11,7 @@ import java.util.function.BiPredicate;
 
 /** What the erasures on the {@link Agenda} mean for one group in one epoch. */
 final class Erasures {
-    /** An erased hub gets this many more steps, whose passes take its number off the list of hubs. */
-    private static final int SETTLING_STEPS = 16;
+    
 
     private final List<Pending> all;
     private final long epoch;
@@ -85,7 +84,7 @@ final class Erasures {
         return all.stream()
                 .filter(pending -> epoch
                         < pending.lastEpoch(stepEpochs)
-                                + (Arrays.binarySearch(hubs, pending.number()) >= 0 ? SETTLING_STEPS * stepEpochs : 0))
+                                + (Arrays.binarySearch(hubs, pending.number()) >= 0 ? Agenda.SETTLING_STEPS * stepEpochs : 0))
                 .toList();
     }
 

@@ -67,7 +67,7 @@ public record Settings(
         this.parts = Objects.requireNonNullElse(parts, 0);
         this.shardsPerPart = Objects.requireNonNullElse(shardsPerPart, 16);
         this.retentionS = Objects.requireNonNullElse(retentionS, 0L);
-        this.erasureS = Objects.requireNonNullElse(erasureS, 86_400L);
+        this.erasureS = Objects.requireNonNullElse(erasureS, Math.max(86_400, 8L * this.historyS));
     }
 
     public Settings(

@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import java.util.function.Supplier;
 import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -36,6 +37,7 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
     private static final long WATCH_MILLIS = 100;
 
     private final LedgerIds ids;
+private volatile Supplier<CompletableFuture<Void>> localFiles = Ledgers.super::replaceLocalFiles;
     private final Addresses addresses;
     private final EventLoopGroup sockets;
     private final OrderedExecutor callbacks;
@@ -112,6 +114,15 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
     @Override
     public CompletableFuture<Long> countIntact(String node, long ledger, long firstEntry) {
         return with(node, link -> link.countIntact(ledger, firstEntry));
+    }
+
+    @Override
+    public CompletableFuture<Void> replaceLocalFiles() {
+        return localFiles.get();
+    }
+
+    void replaceLocalFilesWith(Supplier<CompletableFuture<Void>> ofLocalBookie) {
+        localFiles = ofLocalBookie;
     }
 
     @Override

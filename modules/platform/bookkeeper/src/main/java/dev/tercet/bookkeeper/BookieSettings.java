@@ -11,7 +11,10 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 
 /** BookKeeper, set up for a small footprint, short-lived ledgers and long links. */
 final class BookieSettings {
-    private static final int MIB = 1 << 20;
+    /** The size of a journal, and of an entry log. */
+static final int FILE_MIB = 32;
+
+private static final int MIB = 1 << 20;
 
     private BookieSettings() {}
 
@@ -31,7 +34,7 @@ final class BookieSettings {
 
         server.setJournalDirName(folder.resolve("journal").toString());
         server.setJournalSyncData(true);
-        server.setMaxJournalSizeMB(32);
+        server.setMaxJournalSizeMB(FILE_MIB);
         server.setMaxBackupJournals(0);
         server.setProperty("journalPreAllocSizeMB", 4);
         server.setJournalMaxMemorySizeMb(32);
@@ -46,7 +49,7 @@ final class BookieSettings {
         server.setProperty("dbStorage_rocksDB_blockCacheSize", 4 * MIB);
         server.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 4);
         server.setFlushInterval(5000);
-        server.setEntryLogSizeLimit(32 * MIB);
+        server.setEntryLogSizeLimit((long) FILE_MIB * MIB);
         server.setEntryLogFilePreAllocationEnabled(false);
 
         server.setGcWaitTime(30_000);

@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.io.Closer;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LocalBookie implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalBookie.class);
-    private static final String JOURNAL = "journal/current";
+    static final String JOURNAL = "journal/current";
     private static final String LAST_MARK = "ledgers/current/lastMark";
     private static final long POLL_MILLIS = 250;
     private static final int POLLS_PER_COLLECTION = 20;
@@ -55,7 +56,8 @@ final class LocalBookie implements AutoCloseable {
     private final Counters counters;
     private final CompletableFuture<Void> writable = new CompletableFuture<>();
     private final Supervisor supervisor;
-    private int failedOpenings;
+    private volatile @Nullable FileReplacement replacement;
+private int failedOpenings;
     private int failedReplays;
 
     /** @param identity must be confirmed, since another cluster's ledgers have the same numbers */
@@ -81,6 +83,13 @@ final class LocalBookie implements AutoCloseable {
         return writable;
     }
 
+    /** See {@link Ledgers#replaceLocalFiles}. One at a time. */
+    CompletableFuture<Void> replaceFiles() {
+        FileReplacement begun = new FileReplacement();
+        replacement = begun;
+        return begun.done;
+    }
+
     private void run() throws Exception {
         identity.checkLabels();
         Path folder = folders.current();
@@ -103,6 +112,10 @@ final class LocalBookie implements AutoCloseable {
                 boolean room = Folders.freeBytes(folder) >= Folders.ROOM_BYTES;
                 if (storage.hasFailed() && room) {
                     return;
+                }
+                FileReplacement wanted = replacement;
+                if (wanted != null && !wanted.done.isDone() && room) {
+                    wanted.advance(server.getBookie(), folders, firstLedger);
                 }
                 if (poll % POLLS_PER_COLLECTION == 0) {
                     // BookKeeper's own schedule begins one period later for each bookie that the process has had.

@@ -129,7 +129,8 @@ public final class Storage implements AutoCloseable {
         identity.confirm(registry);
         LocalBookie bookie =
                 own(new LocalBookie(self, bookieFolders, identity, credentials, ids, counters, failure::complete));
-        try {
+        ledgers.replaceLocalFilesWith(bookie::replaceFiles);
+try {
             if (CompletableFuture.anyOf(bookie.writable(), failure).get() instanceof String reason) {
                 throw new IOException(reason);
             }

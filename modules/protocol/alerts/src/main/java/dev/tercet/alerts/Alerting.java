@@ -37,6 +37,13 @@ public final class Alerting {
         return inbox;
     }
 
+    /** The epoch through which this node's files of alerts name no erased number. It deletes those that are replaced. */
+    public long purgedThrough() {
+        long pending = store.index().lists().erasures().stream().mapToLong(Erasure::stamp).min().orElse(Long.MAX_VALUE);
+        store.deleteReplaced();
+        return membership.state().record().settings().epochAt(pending) - 1;
+    }
+
     public void start(Poster poster) {
         platform.scope().spawn("ring scans", () -> scanner.run(this::isInCharge));
         platform.scope().spawn("webhook", () -> deliveries.run(poster, this::isInCharge));

@@ -50,8 +50,14 @@ final class Lifecycle {
         });
     }
 
-    void forget(Erasure erasure) {
+    void forget(List<Erasure> erasures) {
         store.change(draft -> {
+            erasures.forEach(erasure -> forget(draft, erasure));
+            return true;
+        });
+    }
+
+    private void forget(Draft draft, Erasure erasure) {
             draft.setLists(draft.lists().without(erasure));
             platform.scheduler()
                     .offload(() -> draft.base().pages().entrySet().stream()
@@ -59,8 +65,6 @@ final class Lifecycle {
                             .toList())
                     .forEach(page ->
                             draft.rewrite(page.getKey().page(), alerts -> alerts.map(alert -> alert.without(erasure))));
-            return true;
-        });
     }
 
     /** Deletes the alerts that are too old by the given time, and the erasures that the scans have passed. */

@@ -1,5 +1,8 @@
 package dev.tercet.engine;
 
+import dev.tercet.closing.AgeSurvey;
+import java.util.List;
+import dev.tercet.api.Privacy;
 import dev.tercet.alerts.Alerting;
 import dev.tercet.alerts.Poster;
 import dev.tercet.api.Alerts;
@@ -41,7 +44,8 @@ public final class Engine {
     private @Nullable Lanes lanes;
     private @Nullable Answerer answerer;
     private @Nullable Alerting alerting;
-    private @Nullable ControlPlane control;
+    private @Nullable Privacy privacy;
+private @Nullable ControlPlane control;
 
     /** @param configured founds the cluster if there is none; after that the cluster's own record counts */
     public Engine(Platform platform, Topology configured, String name) {
@@ -63,17 +67,29 @@ public final class Engine {
         Stores stores = new Stores(platform, membership, feeds);
         new Graphs(platform, membership, feeds, stores).start();
         new GraphReads(platform, membership, stores::get).start();
-        new Tallies(platform, membership, feeds).start();
+        Tallies tallies = new Tallies(platform, membership, feeds);
+tallies.start();
         answerer = new Answerer(platform, membership);
         alerting = new Alerting(platform, membership, answerer);
+        ClusterState state = membership.state();
+        LedgerPurge ledgerPurge = new LedgerPurge(platform, state, lanes);
+        platform.scope().spawn("ledger purge", ledgerPurge::run);
+        privacy = new PrivacyDesk(
+                new Eraser(platform, state, lanes, answerer, alerting.alerts(), new ErasureList(platform)),
+                new Purges(platform, membership, List.of(
+                        new Purges.Keeper("graphs", stores::purgedThrough),
+                        new Purges.Keeper("tallies", tallies::purgedThrough),
+                        new Purges.Keeper("lanes", ledgerPurge::purgedThrough),
+                        new Purges.Keeper("alerts", alerting::purgedThrough))),
+                new RetentionChanges(state, new RecordEditor(platform, state), answerer, new AgeSurvey(platform, membership, stores), platform.tuning().deadlines().refusalMillis));
         control = new ControlPlane(platform, configured, membership, lanes);
         platform.scope().spawn("publisher", new Publisher(platform, membership)::run);
         platform.scope().spawn("retirement watch", () -> awaitRetirement(membership.state()));
         LOG.info("{} has joined the cluster", name);
     }
 
-    /** Like the next five methods, this fails with NOT_READY until the node has joined. */
-    public Ingest ingest() {
+    /** Like the next six methods, this fails with NOT_READY until the node has joined. */
+    public Lanes ingest() {
         return onceJoined(lanes);
     }
 
@@ -85,7 +101,11 @@ public final class Engine {
         return onceJoined(control);
     }
 
-    public Alerts alerts() {
+    public Privacy privacy() {
+return onceJoined(privacy);
+}
+
+public Alerts alerts() {
         return onceJoined(alerting).alerts();
     }
 

@@ -243,7 +243,7 @@ class AlertsTest {
         List<Long> later = new ArrayList<>(ring(2, 7));
         later.add(number);
         long stamp = save(clique(later));
-        world.machine("b-2").run(() -> engines.get("b-2").alerts().forget(number, stamp + 60_000));
+        world.machine("b-2").run(() -> engines.get("b-2").alerts().forget(List.of(number), stamp + 60_000));
         boot(world.machine("c-2"));
         world.runFor(90_000);
 

@@ -77,9 +77,9 @@ final class BatchRouter {
         return save(encode(batch, deadline.minus(tuning.confirmMillis)), batch.producer(), deadline);
     }
 
-    long erase(List<Erasure> erasures) {
-        return save(StoredBatch.of(erasures), null, Deadline.after(scheduler, tuning.replyMillis))
-                .stamp();
+    Ingest.Receipt erase(String producer, long sequence, List<Erasure> erasures) {
+        StoredBatch stored = StoredBatch.of(BatchId.of(producer, sequence), erasures, state.record().seed());
+return save(stored, producer, Deadline.after(scheduler, tuning.replyMillis));
     }
 
     private Ingest.Receipt save(StoredBatch stored, @Nullable String producer, Deadline deadline) {

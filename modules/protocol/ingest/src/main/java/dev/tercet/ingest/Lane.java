@@ -110,7 +110,12 @@ final class Lane {
         return feed;
     }
 
-    TrafficMix traffic() {
+    /** No record of this epoch or an earlier one is left. */
+long trimmedThrough() {
+return log.trimmedMark();
+}
+
+TrafficMix traffic() {
         return traffic;
     }
 

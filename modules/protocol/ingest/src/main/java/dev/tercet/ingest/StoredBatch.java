@@ -32,21 +32,23 @@ record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] b
     static StoredBatch encode(Ingest.Batch batch, EdgeCodec codec, long seed) {
         BatchId id = batch.producer() == null ? null : BatchId.of(batch.producer(), batch.sequence());
         long contentHash = id == null ? 0 : hash(batch.records(), seed);
-        byte[] edges = codec.encode(batch.records());
+        return of(id, contentHash, batch.records().size(), codec.encode(batch.records()));
+}
+
+private static StoredBatch of(@Nullable BatchId id, long contentHash, int records, byte[] edges) {
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + edges.length).put(VERSION);
         out.put((byte) (id == null ? 0 : 1))
                 .putLong(id == null ? 0 : id.producer())
                 .putLong(id == null ? 0 : id.batch());
-        out.putLong(contentHash).putInt(batch.records().size()).put(edges);
-        return new StoredBatch(id, contentHash, batch.records().size(), out.array());
+        out.putLong(contentHash).putInt(records).put(edges);
+        return new StoredBatch(id, contentHash, records, out.array());
     }
 
-    static StoredBatch of(List<Erasure> erasures) {
+    static StoredBatch of(BatchId id, List<Erasure> erasures, long seed) {
         byte[] section = Erasure.encode(erasures);
-        return decode(ByteBuffer.allocate(HEADER_BYTES + section.length)
-                .put(VERSION)
-                .put(HEADER_BYTES, section)
-                .array());
+        Edges content = new Edges(erasures.size());
+erasures.forEach(erasure -> content.add(erasure.number(), -erasure.steps()));
+return of(id, hash(content, seed), 0, section);
     }
 
     static StoredBatch decode(byte[] bytes) {

@@ -54,7 +54,7 @@ final class Replica {
         this.pages = pages;
         log = new ChangeLog(platform, shape, folder + CHANGES);
         files = new ShardFolder(platform, pages, shape, folder + SHARDS, log.through());
-        RewriteRule rule = new RewriteRule(node.tuning, state.record().epochs(node.tuning.rewriteMillis), shape.hash());
+        RewriteRule rule = new RewriteRule(node.tuning, rewriteEpochs(), shape.hash());
         shards = new LoadedShards(platform.scheduler(), pages, rule);
         others = new OtherReplicas(platform, node.membership, shape.part());
         comparer = new Comparer(platform, others, shape.part());
@@ -196,7 +196,13 @@ final class Replica {
         for (LoadedShard loaded : shards.all()) {
             needed = Math.min(needed, loaded.epoch);
         }
-        log.trim(isCompleteOnDisk() ? needed : Long.MIN_VALUE, record.epochs(node.tuning.logFileMillis));
+        log.trim(isCompleteOnDisk() ? needed : Long.MIN_VALUE, Math.max(1, rewriteEpochs() / node.tuning.logFilesPerRewrite));
+    }
+
+    /** An erased entry lasts until the next rewrite, and in the log until every shard has had that. */
+    private long rewriteEpochs() {
+        long boundMillis = 1_000 * state.record().settings().erasureS();
+        return state.record().epochs(Math.min(node.tuning.rewriteMillis, boundMillis / node.platform.tuning().forgetting().rewritesPerBound));
     }
 
     /** Succeeds only if what is on the device has been read, and makes up every shard. */

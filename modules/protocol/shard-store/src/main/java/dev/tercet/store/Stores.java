@@ -1,5 +1,7 @@
 package dev.tercet.store;
 
+import dev.tercet.cluster.HostedParts;
+import java.util.regex.Pattern;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.TallyReport;
@@ -26,7 +28,9 @@ import java.util.function.Function;
 public final class Stores {
     private static final double BYTES_PER_MILLI_IN_MBIT_S = 125;
 
-    final Platform platform;
+    private static final Pattern EPOCH_IN_NAME = Pattern.compile("/(?:\\d+-)?(\\d{1,18})(?:\\.[^/]*)?$");
+
+final Platform platform;
     final Membership membership;
     final Feeds feeds;
     final StoreTuning tuning;
@@ -62,6 +66,19 @@ public final class Stores {
         stores.values().removeIf(PartStore::isClosed);
         stores.put(part, store);
         return store;
+    }
+
+    /**
+     * The epoch through which no graph on this node has anything of an erased number. Shard files, change logs and
+     * credits are all named after the epoch at which their content starts, whatever their suffix.
+     */
+    public long purgedThrough() {
+        return platform.scheduler().offload(platform.disk()::paths).stream()
+                .filter(path -> path.startsWith(HostedParts.GRAPHS + "/"))
+                .map(EPOCH_IN_NAME::matcher)
+                .mapToLong(name -> name.find() ? Long.parseLong(name.group(1)) : 0)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Fails with NOT_READY if the part is not running here. */

@@ -72,7 +72,15 @@ final class Session {
         return scheduler.await(outcome);
     }
 
-    TallyReport report() {
+    boolean uses(String path) {
+return path.startsWith(identity.folder() + "/") && !SetAside.isOne(path);
+}
+
+long purgedThrough() {
+return scheduler.await(scope.async(store::purgedThrough));
+}
+
+TallyReport report() {
         return new TallyReport(
                 identity.part(),
                 store.applied(),

@@ -43,7 +43,11 @@ final class SetAside {
         disk.rename(path, freePath(disk, stem));
     }
 
-    static List<String> paths(Disk disk, Identity identity) {
+    static boolean isOne(String path) {
+return path.contains(SUFFIX);
+}
+
+static List<String> paths(Disk disk, Identity identity) {
         return Stream.of(identity.tableFolder(), identity.tablePath(Store.LOG))
                 .flatMap(folder -> disk.list(folder).stream()
                         .filter(name -> name.matches("\\w+\\" + SUFFIX + "\\d+"))

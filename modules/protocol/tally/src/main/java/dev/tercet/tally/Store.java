@@ -46,6 +46,7 @@ final class Store implements AutoCloseable {
     private long durable;
     private long snapshotEpoch;
     private long oldestTombstoneInSnapshot = Long.MAX_VALUE;
+private long oldestZeroInSnapshot = Long.MAX_VALUE;
     private long tableBytes;
 
     Store(Platform platform, MemoryShare share, Identity identity) {
@@ -83,7 +84,8 @@ final class Store implements AutoCloseable {
             }
             log.cut(reached);
             table.finishLoading(reached);
-            snapshotEpoch = began;
+            oldestZeroInSnapshot = oldestZero();
+snapshotEpoch = began;
             mark = QuietMark.read(disk, identity);
             applied = mark.completeThrough(reached);
         });
@@ -122,6 +124,18 @@ final class Store implements AutoCloseable {
 
     long tableBytes() {
         return tableBytes;
+    }
+
+    /** The epoch through which neither the table nor its files name anybody whose counts have fallen to zero. */
+    long purgedThrough() {
+        long inTable = settled(this::oldestZero);
+        List<Stored> sinceSnapshot = log.span().between(snapshotEpoch, lastEntryEpoch());
+        long inSnapshot = sinceSnapshot.isEmpty() ? Long.MAX_VALUE : sinceSnapshot.getFirst().epoch();
+        return Math.min(applied, Math.min(Math.min(inSnapshot, oldestZeroInSnapshot), inTable) - 1);
+    }
+
+    private long oldestZero() {
+        return Math.min(table.oldestTombstone(), table.nextLeaving() - identity.lingerEpochs());
     }
 
     Table table() {
@@ -240,6 +254,7 @@ final class Store implements AutoCloseable {
     }
 
     private void writeSnapshot() {
+long oldestZero = settled(this::oldestZero);
         String path = identity.tablePath(NEW_SNAPSHOT);
         try (Disk.File file = scheduler.offload(() -> disk.open(path))) {
             scheduler.offload(() -> file.truncate(0));
@@ -253,6 +268,7 @@ final class Store implements AutoCloseable {
                 disk.rename(path, identity.tablePath(SNAPSHOT));
             });
             snapshotEpoch = began(sections);
+oldestZeroInSnapshot = oldestZero;
             oldestTombstoneInSnapshot = table.oldestTombstone();
             hasSnapshot = true;
         } catch (TercetException e) {

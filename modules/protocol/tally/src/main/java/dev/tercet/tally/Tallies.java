@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import java.util.List;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.HostedParts;
@@ -41,6 +42,15 @@ public final class Tallies {
                 .reporter()
                 .tallies(() -> replicas.all().stream().map(Replica::report).toList());
         replicas.start();
+    }
+
+    /** The epoch through which no tally on this node names an erased number. Fails with NOT_READY while one is loading. */
+    public long purgedThrough() {
+        List<Session> sessions = replicas.all().stream().map(Replica::session).toList();
+        boolean hasStrays = platform.scheduler().offload(platform.disk()::paths).stream()
+                .filter(path -> path.startsWith(HostedParts.TALLIES + "/"))
+                .anyMatch(path -> sessions.stream().noneMatch(session -> session.uses(path)));
+        return hasStrays ? 0 : sessions.stream().mapToLong(Session::purgedThrough).min().orElse(Long.MAX_VALUE);
     }
 
     private Session session(Part part) {

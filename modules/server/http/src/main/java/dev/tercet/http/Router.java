@@ -113,7 +113,7 @@ final class Router extends Handler.Abstract {
                 || problem.code().equals(ErrorCode.QUOTA_EXCEEDED.id())) {
             audit.denied(exchange.tokenIfKnown(), exchange.client(), problem.code(), route.template());
         }
-        if (route.template().equals(IngestEndpoints.EDGES)) {
+        if (route.template().equals(IngestEndpoints.EDGES) || PrivacyEndpoints.erases(route)) {
             problem = problem.withOutcome(exchange.mayBeSaved());
             metrics.notAcknowledged(problem);
         }

@@ -79,7 +79,7 @@ class AccessTest extends Served {
         tokens.verify(operator);
         try (ApiServer crowded = ApiServer.start(
                         new ApiServer.Options("127.0.0.1", 0, null, tokens, folder.resolve("audit"), noRoom),
-                        new Backend(cluster, cluster, cluster, cluster.alerts));
+                        new Backend(cluster, cluster, cluster, cluster.alerts, cluster.privacy));
                 Wiretap wire = new Wiretap(crowded.port())) {
             for (String request :
                     List.of(Wiretap.head("GET /v1/count", "forged"), Wiretap.head("GET /metrics", null))) {

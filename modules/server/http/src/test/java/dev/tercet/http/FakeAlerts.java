@@ -75,7 +75,7 @@ final class FakeAlerts implements Alerts {
     }
 
     @Override
-    public void forget(long number, long stamp) {
+    public void forget(List<Long> numbers, long stamp) {
         asked.add(number);
     }
 }

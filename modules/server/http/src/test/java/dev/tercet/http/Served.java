@@ -37,7 +37,7 @@ abstract class Served {
         TokenIssuer issuer = TokenIssuer.loadOrCreate(scratch);
         try (ApiServer server = ApiServer.start(
                         new ApiServer.Options("127.0.0.1", 0, null, Tokens.load(scratch), scratch, Limits.forHeap(0)),
-                        new Backend(cluster, cluster, cluster, cluster.alerts));
+                        new Backend(cluster, cluster, cluster, cluster.alerts, cluster.privacy));
                 Wiretap wire = new Wiretap(server.port())) {
             wire.post(
                     "/v1/edges?producer=p&sequence=1",
@@ -62,7 +62,7 @@ abstract class Served {
     private void serve(Limits limits) throws IOException {
         server = ApiServer.start(
                 new ApiServer.Options("127.0.0.1", 0, null, Tokens.load(folder), folder.resolve("audit"), limits),
-                new Backend(cluster, cluster, cluster, cluster.alerts));
+                new Backend(cluster, cluster, cluster, cluster.alerts, cluster.privacy));
         server.expose(counters);
         server.exposeExpiry("node", Instant.ofEpochSecond(5));
     }

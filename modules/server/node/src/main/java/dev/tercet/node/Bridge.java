@@ -35,7 +35,7 @@ final class Bridge {
                 new BridgedIngest(this),
                 new BridgedAnswers(this),
                 new BridgedOperations(this, amendStatus),
-                new BridgedAlerts(this));
+                new BridgedAlerts(this), new BridgedPrivacy(this));
     }
 
     /** Makes the call in a new task, and waits for it. */

@@ -1,5 +1,6 @@
 package dev.tercet.node;
 
+import java.util.List;
 import dev.tercet.api.Alerts;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ record BridgedAlerts(Bridge bridge) implements Alerts {
     }
 
     @Override
-    public void forget(long number, long stamp) {
-        bridge.run(backend -> backend.alerts().forget(number, stamp));
+    public void forget(List<Long> numbers, long stamp) {
+        bridge.run(backend -> backend.alerts().forget(numbers, stamp));
     }
 }

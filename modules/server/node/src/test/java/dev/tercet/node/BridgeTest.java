@@ -38,7 +38,7 @@ class BridgeTest {
         try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
             bridge.open(
                     scheduler.scope(),
-                    new Backend(new Saving(() -> scheduler.offload(() -> new Ingest.Receipt(7, 1))), null, null, null));
+                    new Backend(new Saving(() -> scheduler.offload(() -> new Ingest.Receipt(7, 1))), null, null, null, null));
             assertThat(outside.save(BATCH).stamp()).isEqualTo(7);
             assertThatThrownBy(() -> outside.stampOf("oslo", "p", 1))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
@@ -52,7 +52,7 @@ class BridgeTest {
                 scheduler.scope().close();
                 return scheduler.await(new CompletableFuture<>());
             });
-            bridge.open(scheduler.scope(), new Backend(halfway, null, null, null));
+            bridge.open(scheduler.scope(), new Backend(halfway, null, null, null, null));
             assertThatThrownBy(() -> outside.save(BATCH)).hasFieldOrPropertyWithValue("code", ErrorCode.NO_REPLY);
         }
     }

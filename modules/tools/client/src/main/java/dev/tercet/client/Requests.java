@@ -1,5 +1,6 @@
 package dev.tercet.client;
 
+import dev.tercet.api.Privacy;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
@@ -173,6 +174,30 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
     /** See {@link Operations#endDispute}. */
     public void endDispute() {
         post("/v1/dispute/end", new byte[0]);
+    }
+
+    /** See {@link Privacy#erase}. */
+    public Privacy.Receipt erase(List<Long> numbers) {
+        return Json.read(post("/v1/erasures?numbers=" + joined(numbers), new byte[0]), Privacy.Receipt.class);
+    }
+
+    /** See {@link Privacy#erasures}. */
+    public Privacy.OrderPage erasures(long since, @Nullable String cursor) {
+        return get("/v1/erasures?since=" + since + (cursor == null ? "" : "&cursor=" + encoded(cursor)), Privacy.OrderPage.class);
+    }
+
+    public Privacy.Purge purge() {
+        return get("/v1/purge", Privacy.Purge.class);
+    }
+
+    public Privacy.Retention retention() {
+        return get("/v1/retention", Privacy.Retention.class);
+    }
+
+    /** See {@link Privacy#setRetention}. */
+    public Privacy.Retention setRetention(long retentionS, boolean confirmed) {
+        String target = "/v1/retention?retention_s=" + retentionS + "&confirm=" + confirmed;
+        return Json.read(change("PUT", target, new byte[0]), Privacy.Retention.class);
     }
 
     public List<Operations.ListedToken> tokens() {

@@ -17,8 +17,8 @@ public final class StoreTuning extends DerivedSection {
     /** Every shard is rewritten at least this often, which bounds the change log and the life of an erased entry. */
     public final long rewriteMillis = shrink(6 * 3_600_000L, 20_000L);
 
-    /** A file of a change log spans at most this long, so that an idle log is trimmed too. */
-    public final long logFileMillis = rewriteMillis / 6;
+    /** A change log starts this many files from one scheduled rewrite to the next, so that an idle log is trimmed too. */
+    public final int logFilesPerRewrite = 6;
 
     /** Fewer changed entries are not worth a rewrite unless memory is short, since a delta is faster than a file. */
     public final long leastRewriteEntries = shrink(2_000_000, 150);

@@ -18,6 +18,7 @@ public record Tuning(
         TallyTuning tally,
         QueryTuning query,
         AlertTuning alerts,
+ForgettingTuning forgetting,
         EngineTuning engine) {
     public static final Tuning SHIPPED = from(Draw.SHIPPED);
 
@@ -42,6 +43,7 @@ public record Tuning(
                 new TallyTuning(draw, deadlines),
                 new QueryTuning(draw, deadlines),
                 new AlertTuning(draw, deadlines),
+new ForgettingTuning(draw, deadlines),
                 new EngineTuning(draw, deadlines));
     }
 }

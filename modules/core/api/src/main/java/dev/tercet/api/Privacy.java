@@ -1,0 +1,83 @@
+package dev.tercet.api;
+
+import dev.tercet.model.RetentionPolicy;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How operators make the cluster forget: by erasure, and by retention. Calls block, and fail with a TercetException. */
+public interface Privacy {
+    int MAX_NUMBERS = Answers.MAX_SUBSCRIBERS;
+
+    /** @param done when the last edges leave; null if they all leave at the stamp */
+    record Receipt(long stamp, @Nullable Long done) {
+        public long end() {
+            return done == null ? stamp : done;
+        }
+    }
+
+    /** Numbers that were erased together, each as its {@link #fingerprint}. */
+    record Order(long stamp, long done, List<String> fingerprints) {}
+
+    /** @param complete false once the list has been so full that its oldest orders were dropped */
+    record OrderPage(String salt, boolean complete, List<Order> erasures, @Nullable String next) {}
+
+    /** @param through it has nothing of a number whose erasure was done by this stamp; 0 if that is not known */
+    record Holder(String node, String what, long through) {}
+
+    /**
+     * @param purgedThrough every erasure that was done by this stamp has left all nodes' disks
+     * @param erasureS how far that may trail the present
+     * @param holders those that are furthest behind
+     */
+    record Purge(long purgedThrough, long erasureS, List<Holder> holders) {}
+
+    /**
+     * The setting, and all else that decides when an edge leaves.
+     *
+     * @param since the stamp of the first epoch that has this setting
+     * @param seed as text, because JSON numbers lose the low bits of a long
+     */
+    record Retention(long retentionS, long since, List<RetentionPolicy.Era> eras, int epochMs, int parts, String seed) {}
+
+    /** @param leaving about how many of the edges are already older than a window */
+    record Estimate(long edges, long leaving) {}
+
+    /** Saves the erasure like a batch. Fails with IN_DOUBT if it may have been saved, and should be sent again. */
+    Receipt erase(List<Long> numbers);
+
+    /**
+     * The erasures that were done after a stamp, in about the order of their stamps.
+     *
+     * @param cursor null for the first page
+     */
+    OrderPage erasures(long since, @Nullable String cursor);
+
+    /** Asks every node. */
+    Purge purge();
+
+    Retention retention();
+
+    Estimate estimate(long retentionS);
+
+    /**
+     * Returns once the setting has been given an epoch, some seconds ahead.
+     *
+     * @param retentionS 0 turns retention off
+     * @param confirmed without it, a change that would make edges leave sooner fails with CONFLICT, and says how many
+     */
+    Retention setRetention(long retentionS, boolean confirmed);
+
+    /** Stands for a number in the list of erasures, which outlives the number. */
+    static String fingerprint(String salt, long number) {
+        try {
+            byte[] text = (salt + ":" + number).getBytes(StandardCharsets.UTF_8);
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(text), 0, 12);
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every JDK has SHA-256", e);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tercet.bookkeeper;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.bookie.Bookie;
+import org.apache.bookkeeper.bookie.BookieException;
+
+/**
+ * One request that the bookie get rid of its present files. BookKeeper ends a journal or an entry log only when it is
+ * full, so this fills both with a ledger that has been deleted already. Its garbage collector does the rest.
+ */
+final class FileReplacement {
+    private static final int ENTRY_BYTES = 1 << 20;
+
+    /** It takes a little more than a file holds to be sure of a new one. */
+    private static final int ENTRIES = BookieSettings.FILE_MIB + 2;
+
+    /** Compaction comes every five minutes. */
+    private static final long PATIENCE_NANOS = 1_800_000_000_000L;
+
+    final CompletableFuture<Void> done = new CompletableFuture<>();
+    private final long beganNanos = System.nanoTime();
+    private List<Path> old = List.of();
+    private int written;
+
+    /** Writes one entry a call, so that the lanes' appends never queue behind many. */
+    void advance(Bookie bookie, BookieFolders folders, long deletedLedger) throws IOException, InterruptedException {
+        if (written == 0) {
+            old = present(folders);
+        }
+        try {
+            if (written < ENTRIES) {
+                byte[] entry = new StoredEntry(deletedLedger, written++, -1, 0, new byte[ENTRY_BYTES]).encode();
+                bookie.recoveryAddEntry(Unpooled.wrappedBuffer(entry), (_, _, _, _, _) -> {}, null, new byte[0]);
+            } else if (old.stream().noneMatch(Files::exists)) {
+                done.complete(null);
+            } else if (System.nanoTime() - beganNanos > PATIENCE_NANOS) {
+                fail("some of the bookie's old files are still in use");
+            }
+        } catch (BookieException | IOException e) {
+            fail("the bookie takes no entries: " + e);
+        }
+    }
+
+    private void fail(String why) {
+        done.completeExceptionally(new TercetException(ErrorCode.NOT_READY, why));
+    }
+
+    private static List<Path> present(BookieFolders folders) throws IOException {
+        Path journals = folders.current().resolve(LocalBookie.JOURNAL);
+        Path logs = folders.entryLogs();
+        return Stream.of(
+                        Folders.names(journals).stream().filter(name -> name.endsWith(".txn")).map(journals::resolve),
+                        Folders.names(logs).stream().filter(name -> name.contains(".log")).map(logs::resolve),
+                        folders.setAside().stream())
+                .flatMap(paths -> paths)
+                .toList();
+    }
+}

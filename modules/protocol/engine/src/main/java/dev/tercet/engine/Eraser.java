@@ -1,0 +1,54 @@
+package dev.tercet.engine;
+
+import dev.tercet.api.Alerts;
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.api.Privacy;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.ingest.Lanes;
+import dev.tercet.model.Erasure;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import java.util.List;
+
+/** Carries out an operator's erasure: in a lane, which reaches the graphs and tallies, in the list, and in the alerts. */
+record Eraser(Platform platform, ClusterState state, Lanes lanes, Answers answers, Alerts alerts, ErasureList list) {
+    Privacy.Receipt erase(List<Long> given) {
+        List<Long> numbers = given.stream().distinct().toList();
+        if (numbers.isEmpty() || numbers.size() > Privacy.MAX_NUMBERS) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "an erasure takes 1 to " + Privacy.MAX_NUMBERS + " numbers");
+        }
+        String salt;
+        int steps;
+        try {
+            salt = list.salt();
+            steps = stepsFor(numbers);
+        } catch (TercetException e) {
+            throw e.code().mayHaveLanded() ? new TercetException(ErrorCode.NOT_READY, e.getMessage()) : e;
+        }
+        // Under a name, it can be tried again through a failover without being saved twice.
+String producer = "erasure-" + Long.toHexString(platform.scheduler().random().nextLong());
+long stamp = lanes.erase(producer, 0, numbers.stream().map(number -> new Erasure(number, steps)).toList()).stamp();
+        Settings settings = state.record().settings();
+        long done = stamp + settings.stampOf((steps - 1) * settings.stepEpochs());
+        try {
+            list.add(new Privacy.Order(stamp, done, numbers.stream().map(number -> Privacy.fingerprint(salt, number)).toList()));
+            alerts.forget(numbers, done);
+        } catch (TercetException e) {
+            throw new TercetException(
+                    ErrorCode.IN_DOUBT,
+                    "the edges will leave, but the erasure may be missing from its list or the alerts, so send it again: " + e.getMessage());
+        }
+        return new Privacy.Receipt(stamp, steps == 1 ? null : done);
+    }
+
+    /** The counts may be a little old. That can make a step longer, and never an answer wrong. */
+    private int stepsFor(List<Long> numbers) {
+        long contacts = answers.subscribers(numbers, Moment.LATEST).subscribers().stream()
+                .mapToLong(Answers.Subscriber::contacts)
+                .sum();
+        return Math.clamp(Math.ceilDiv(contacts, platform.tuning().forgetting().erasedPerStep), 1, Erasure.MAX_STEPS);
+    }
+}

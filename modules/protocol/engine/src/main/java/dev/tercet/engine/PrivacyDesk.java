@@ -1,0 +1,38 @@
+package dev.tercet.engine;
+
+import dev.tercet.api.Privacy;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** {@link Privacy} at a node that has joined. */
+record PrivacyDesk(Eraser eraser, Purges purges, RetentionChanges changes) implements Privacy {
+    @Override
+    public Receipt erase(List<Long> numbers) {
+        return eraser.erase(numbers);
+    }
+
+    @Override
+    public OrderPage erasures(long since, @Nullable String cursor) {
+        return eraser.list().page(since, cursor);
+    }
+
+    @Override
+    public Purge purge() {
+        return purges.purge();
+    }
+
+    @Override
+    public Retention retention() {
+        return changes.present();
+    }
+
+    @Override
+    public Estimate estimate(long retentionS) {
+        return changes.estimate(retentionS);
+    }
+
+    @Override
+    public Retention setRetention(long retentionS, boolean confirmed) {
+        return changes.set(retentionS, confirmed);
+    }
+}

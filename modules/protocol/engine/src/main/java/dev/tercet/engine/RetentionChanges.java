@@ -1,0 +1,71 @@
+package dev.tercet.engine;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.api.Privacy;
+import dev.tercet.closing.AgeSurvey;
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Progress;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.RetentionPolicy;
+import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+
+/** Shows and changes how long edges stay. */
+record RetentionChanges(ClusterState state, RecordEditor editor, Answers answers, AgeSurvey survey, long patienceMillis) {
+    Privacy.Retention present() {
+        return describe(editor.change(UnaryOperator.identity()));
+    }
+
+    Privacy.Estimate estimate(long seconds) {
+        requireValid(seconds);
+        long edges = answers.count(Moment.LATEST).edges();
+        return new Privacy.Estimate(edges, seconds == 0 ? 0 : Math.round(edges * survey.shareOlderThan(seconds)));
+    }
+
+    Privacy.Retention set(long seconds, boolean confirmed) {
+        requireValid(seconds);
+        return describe(editor.change(record -> {
+            long present = record.newestRules().retention().seconds();
+            if (seconds == present) {
+                return record;
+            }
+            if (!confirmed && seconds > 0 && (present == 0 || seconds < present)) {
+                throw new TercetException(ErrorCode.CONFLICT, warning(present, seconds));
+            }
+            awaitEpochOf(record);
+            Progress progress = state.progress();
+            return record.withRules(
+                    rules -> rules.withRetention(rules.retention().changedTo(seconds, progress.watermark(), record.settings())),
+                    progress.schedule());
+        }));
+    }
+
+    private String warning(long present, long seconds) {
+        Privacy.Estimate estimate = estimate(seconds);
+        return present == 0
+                ? String.format(Locale.ROOT, "all %,d edges will leave after %,d s, unless they are seen again; this needs confirmation", estimate.edges(), seconds)
+                : String.format(Locale.ROOT, "about %,d of %,d edges are older than %,d s, and will leave for good; this needs confirmation", estimate.leaving(), estimate.edges(), seconds);
+    }
+
+    private Privacy.Retention describe(ClusterRecord record) {
+        awaitEpochOf(record);
+        RetentionPolicy policy = record.newestRulesIn(state.progress().schedule()).retention();
+        Settings settings = record.settings();
+        long since = policy.eras().isEmpty() ? 0 : settings.stampOf(policy.eras().getLast().from());
+        return new Privacy.Retention(policy.seconds(), since, policy.eras(), settings.epochMs(), settings.parts(), Long.toString(record.seed()));
+    }
+
+    private void awaitEpochOf(ClusterRecord record) {
+        state.changed().await(() -> state.progress().schedule().newest() >= record.newestRules().number(), patienceMillis);
+    }
+
+    private static void requireValid(long seconds) {
+        if (seconds < 0 || seconds > RetentionPolicy.MAX_SECONDS) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "retention_s must be 0 to " + RetentionPolicy.MAX_SECONDS);
+        }
+    }
+}

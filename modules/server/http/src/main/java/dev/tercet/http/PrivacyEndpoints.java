@@ -1,0 +1,63 @@
+package dev.tercet.http;
+
+import dev.tercet.api.Privacy;
+import dev.tercet.model.RetentionPolicy;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Erasure and retention. All of it is for operators only. */
+record PrivacyEndpoints(Privacy privacy, AuditLog audit) {
+    private static final String SUBSCRIBER = "/v1/subscribers/{number}";
+    private static final String ERASURES = "/v1/erasures";
+    private static final String RETENTION = "/v1/retention";
+    private static final String SECONDS = "retention_s";
+
+    List<Route> routes() {
+        return List.of(
+                new Route("DELETE", SUBSCRIBER, true, Set.of(), Set.of(), exchange -> erase(exchange, List.of(exchange.parameters().subscriber("number")))),
+                Route.post(ERASURES, exchange -> erase(exchange, exchange.parameters().subscribers("numbers"))).taking("numbers"),
+                Route.get(ERASURES, this::list).taking("since", "cursor"),
+                Route.get("/v1/purge", exchange -> exchange.reply(privacy.purge())),
+                Route.get(RETENTION, exchange -> exchange.reply(privacy.retention())),
+                Route.get(RETENTION + "/estimate", exchange -> exchange.reply(privacy.estimate(seconds(exchange)))).taking(SECONDS),
+                new Route("PUT", RETENTION, true, Set.of(), Set.of(SECONDS, "confirm"), this::setRetention));
+    }
+
+    /** Such a request has an outcome, like a batch. */
+    static boolean erases(Route route) {
+        return route.method().equals("DELETE") && route.template().equals(SUBSCRIBER)
+                || route.method().equals("POST") && route.template().equals(ERASURES);
+    }
+
+    /** The audit log comes first, so that nothing is erased without a line in it. */
+    private void erase(Exchange exchange, List<Long> numbers) throws IOException {
+        audit.record(exchange.token(), exchange.client(), "erase", numbers);
+        exchange.mayBeSaved(true);
+        try {
+            exchange.reply(privacy.erase(numbers));
+        } catch (TercetException e) {
+            exchange.mayBeSaved(e.code().mayHaveLanded());
+            throw e;
+        }
+    }
+
+    private void list(Exchange exchange) throws IOException {
+        Parameters given = exchange.parameters();
+        long since = given.has("since") ? given.integer("since", 0, Long.MAX_VALUE) : 0;
+        exchange.reply(privacy.erasures(since, given.text("cursor")));
+    }
+
+    private void setRetention(Exchange exchange) throws IOException {
+        long seconds = seconds(exchange);
+        boolean confirmed = exchange.parameters().flag("confirm");
+        audit.record(exchange.token(), exchange.client(), confirmed ? "confirm-retention" : "retention", Map.of(SECONDS, seconds));
+        exchange.reply(privacy.setRetention(seconds, confirmed));
+    }
+
+    private static long seconds(Exchange exchange) {
+        return exchange.parameters().integer(SECONDS, 0, RetentionPolicy.MAX_SECONDS);
+    }
+}

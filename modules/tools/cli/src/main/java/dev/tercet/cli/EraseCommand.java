@@ -1,0 +1,146 @@
+package dev.tercet.cli;
+
+import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
+import dev.tercet.api.Privacy;
+import dev.tercet.client.TercetClient;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.TypeConversionException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "erase", description = "Erase subscribers: their edges, their triangles, and in time every byte of them.")
+final class EraseCommand implements Callable<Integer> {
+    /** Few enough for a URL. */
+    private static final int NUMBERS_AT_A_TIME = 400;
+
+    private record Result(int subscribers, long stamp, long done) {}
+
+    /** The erasures that a restored backup has not seen. */
+    static final class Again {
+        @Option(names = "--again", required = true, paramLabel = "LIST", description = "After a restore, apply a list from 'tercet erasures --out'. Do it before ingest resumes.")
+        private Path list;
+
+        @Option(names = "--since", required = true, paramLabel = "STAMP", description = "With --again: the backup's watermark. Erasures that were done by then are left out.")
+        private long since;
+    }
+
+    @Parameters(paramLabel = "NUMBER", converter = SubscriberNumber.class)
+    private List<Long> given = List.of();
+
+    @Option(names = "--file", paramLabel = "FILE", description = "One number on each line, or - for standard input.")
+    private @Nullable String file;
+
+    @ArgGroup(exclusive = false)
+    private @Nullable Again again;
+
+    @Mixin
+    private Target target;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        if (given.isEmpty() && file == null && again == null) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "give numbers, --file or --again");
+        }
+        TercetClient client = target.client();
+        List<Long> numbers = new ArrayList<>(given);
+        if (file != null) {
+            numbers.addAll(read(new InputFile(file)));
+        }
+        if (again != null) {
+            numbers.addAll(find(client, Json.read(Files.readAllBytes(again.list), ErasureFile.class), again.since));
+        }
+        Result result = erase(client, numbers.stream().distinct().toList());
+        output.print(
+                result,
+                () -> result.subscribers == 0
+                        ? "There is nobody to erase."
+                        : "Subscribers erased: " + Words.number(result.subscribers) + ". No answer counts them from stamp " + result.done
+                                + ".\n`tercet erasures` says when they have left the disks.");
+        return 0;
+    }
+
+    /** Each order waits until the last has been counted, so that a long file cannot hold T back. */
+    private Result erase(TercetClient client, List<Long> numbers) {
+        Result result = new Result(0, 0, 0);
+        for (int from = 0; from < numbers.size(); from += NUMBERS_AT_A_TIME) {
+            if (from > 0) {
+                output.note(Words.number(from) + " of " + Words.number(numbers.size()) + " are saved...");
+                awaitWatermark(client, result.done);
+            }
+            int to = Math.min(numbers.size(), from + NUMBERS_AT_A_TIME);
+            Privacy.Receipt receipt = client.erase(numbers.subList(from, to));
+            result = new Result(to, from == 0 ? receipt.stamp() : result.stamp, receipt.end());
+        }
+        return result;
+    }
+
+    /** Gives up only if T stands still. */
+    private static void awaitWatermark(TercetClient client, long stamp) {
+        for (long seen = client.count(Moment.LATEST).watermark(); seen < stamp; ) {
+            seen = client.count(Moment.atLeast(seen + 1)).watermark();
+        }
+    }
+
+    /** The whole file is checked before anybody is erased. */
+    private static List<Long> read(InputFile input) throws IOException {
+        List<Long> numbers = new ArrayList<>();
+        try (BufferedReader lines = new BufferedReader(new InputStreamReader(input.decompress(input.openRaw(), true), StandardCharsets.UTF_8))) {
+            int count = 0;
+            for (String line; (line = lines.readLine()) != null; ) {
+                count++;
+                try {
+                    if (!line.isBlank()) {
+                        numbers.add(new SubscriberNumber().convert(line.strip()));
+                    }
+                } catch (TypeConversionException e) {
+                    throw input.badRecord("line " + count + ": " + e.getMessage());
+                }
+            }
+        }
+        return numbers;
+    }
+
+    /** The list has no numbers, so the fingerprint of every subscriber is looked up in it. */
+    private List<Long> find(TercetClient client, ErasureFile list, long since) {
+        if (!list.complete()) {
+            output.note("This list has lost its oldest erasures. Apply an earlier export too, if the backup is that old.");
+        }
+        Set<String> wanted = list.erasures().stream()
+                .filter(order -> order.done() > since)
+                .flatMap(order -> order.fingerprints().stream())
+                .collect(Collectors.toSet());
+        List<Long> found = new ArrayList<>();
+        String cursor = null;
+        do {
+            Answers.ExportPage page = client.export(Answers.ExportTable.SUBSCRIBERS, Answers.MAX_EXPORT_ROWS, cursor, Moment.LATEST);
+            for (long[] row : page.rows()) {
+if (wanted.contains(Privacy.fingerprint(list.salt(), row[0]))) {
+found.add(row[0]);
+}
+}
+cursor = page.next();
+        } while (cursor != null);
+        return found;
+    }
+}

@@ -1,0 +1,78 @@
+package dev.tercet.cli;
+
+import dev.tercet.api.Privacy;
+import dev.tercet.client.TercetClient;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "erasures", description = "Say whether erased numbers have left the disks, or export the list of erasures.")
+final class ErasuresCommand implements Callable<Integer> {
+    /** @param due when the last of those that are left should be gone, or null if none is left */
+    private record Result(long erased, long purged, @Nullable Long due, long purgedThrough, List<Privacy.Holder> holders) {}
+
+    @Option(names = "--subscriber", paramLabel = "NUMBER", converter = SubscriberNumber.class, description = "Ask only about this number's erasures.")
+    private @Nullable Long subscriber;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "Write the list, for 'tercet erase --again' after a restore. It has fingerprints, not numbers.")
+    private @Nullable Path out;
+
+    @Mixin
+    private Target target;
+
+    @Mixin
+    private Output output;
+
+    @Override
+    public Integer call() throws IOException {
+        TercetClient client = target.client();
+        ErasureFile list = ErasureFile.fetch(client, 0);
+        if (out != null) {
+            Files.write(out, Json.write(list));
+            output.note("The list is in " + out + ".");
+        }
+        List<Privacy.Order> orders = subscriber == null ? list.erasures() : ordersOf(subscriber, list);
+        Privacy.Purge purge = client.purge();
+        List<Privacy.Order> left = orders.stream().filter(order -> order.done() > purge.purgedThrough()).toList();
+        Long due = left.stream().map(order -> order.done() + 1_000 * purge.erasureS()).max(Long::compare).orElse(null);
+        Result result = new Result(count(orders), count(orders) - count(left), due, purge.purgedThrough(), left.isEmpty() ? List.of() : purge.holders());
+        output.print(result, () -> describe(result));
+        return 0;
+    }
+
+    private static List<Privacy.Order> ordersOf(long number, ErasureFile list) {
+        String fingerprint = Privacy.fingerprint(list.salt(), number);
+        List<Privacy.Order> orders = list.erasures().stream()
+                .filter(order -> order.fingerprints().contains(fingerprint))
+                .map(order -> new Privacy.Order(order.stamp(), order.done(), List.of(fingerprint)))
+                .toList();
+        if (orders.isEmpty()) {
+            throw new TercetException(ErrorCode.NOT_FOUND, "no erasure of " + number + " is listed");
+        }
+        return orders;
+    }
+
+    private static long count(List<Privacy.Order> orders) {
+        return orders.stream().mapToLong(order -> order.fingerprints().size()).sum();
+    }
+
+    private static String describe(Result result) {
+        String summary = "Erasures: " + Words.number(result.erased) + ". Gone from every disk: " + Words.number(result.purged) + ".";
+        if (result.due == null) {
+            return summary;
+        }
+        Table table = new Table("NODE", "WHAT", "PURGED THROUGH");
+        result.holders.forEach(holder -> table.row(holder.node(), holder.what(), holder.through() == 0 ? "not known yet" : Instant.ofEpochMilli(holder.through())));
+        return summary + " The rest are due by " + Instant.ofEpochMilli(result.due) + ". Furthest behind:\n" + table;
+    }
+}
