@@ -29,11 +29,10 @@ public record AgeSample(double edges, double older) {
     }
 
     private static int ageOf(Shard shard, long key, long neighbour, Probe scratch) {
-        LongList one = new LongList(1);
-        one.add(neighbour);
+        long[] one = {neighbour};
         byte[] age = new byte[1];
-        shard.stored().readAges(key, shard.stored().pageBefore(key), one, 0, 1, scratch, age);
-        shard.adjustAges(key, one.values, 0, 1, age);
+        new FileRow(shard.stored(), key).readAges(one, 0, 1, scratch, age);
+        shard.adjustAges(key, one, 0, 1, age);
         return age[0] & Ages.MASK;
     }
 }

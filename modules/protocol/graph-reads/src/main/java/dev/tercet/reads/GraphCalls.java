@@ -32,8 +32,12 @@ public final class GraphCalls {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     public record Edge(long low, long high, boolean recent) {}
 
-    /** The edges among the numbers that the duty is the one to count. */
-    public record EdgeList(List<Edge> edges) {}
+    /** An edge arrived or departed. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    public record Flip(long low, long high, long epoch, boolean arrived) {}
+
+    /** The edges among the numbers that the duty is the one to count, and all that befell such edges after {@code since}. */
+    public record EdgeList(List<Edge> edges, List<Flip> flips) {}
 
     public record ListContacts(int duty, long since, long epoch, long[] numbers, long after, int limit) {}
 

@@ -11,10 +11,10 @@ import java.util.Map;
  * A stretch of a subscriber's row.
  *
  * @param neighbours ascending: all that were asked for, up to and including {@code through}
- * @param arrivals pairs of a neighbour and an epoch in which it arrived. Some may have departed since, or be listed twice.
+ * @param events pairs of a neighbour and an epoch in which it arrived, or the negative of one in which it departed
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-record Row(long[] neighbours, long through, long[] arrivals) {
+record Row(long[] neighbours, long through, long[] events) {
     /** Joins the slices of a hub's row, as far as all of them reach. */
     static Row join(List<Row> slices) {
         long through = slices.stream().mapToLong(Row::through).min().orElseThrow();
@@ -26,7 +26,7 @@ record Row(long[] neighbours, long through, long[] arrivals) {
                         .toArray(),
                 through,
                 slices.stream()
-                        .flatMapToLong(slice -> Arrays.stream(slice.arrivals))
+                        .flatMapToLong(slice -> Arrays.stream(slice.events))
                         .toArray());
     }
 
@@ -34,11 +34,11 @@ record Row(long[] neighbours, long through, long[] arrivals) {
         return through == Excerpt.END;
     }
 
-    /** The epoch of each neighbour's latest arrival, if that was asked for. */
+    /** The epoch of each neighbour's latest arrival, if that was asked for. It is negative for one that only departed. */
     Map<Long, Long> arrivalByNeighbour() {
         Map<Long, Long> latest = new HashMap<>();
-        for (int i = 0; i < arrivals.length; i += 2) {
-            latest.merge(arrivals[i], arrivals[i + 1], Math::max);
+        for (int i = 0; i < events.length; i += 2) {
+            latest.merge(events[i], events[i + 1], Math::max);
         }
         return latest;
     }

@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
  * run lies in a scratch file. All calls belong inside an offload.
  *
  * <pre>
- * entry = shard (bits 50-61), key (0-49) | epochs after the base (51-63), whether it is an arrival (50), neighbour (0-49)
+ * entry = shard (bits 50-61), key (0-49) | epochs after the base (52-63), its sign plus one (50-51), neighbour (0-49)
  * </pre>
  */
 final class SortedRun implements AutoCloseable {
@@ -41,7 +41,7 @@ final class SortedRun implements AutoCloseable {
         private int size;
 
         /**
-         * @param blockEpochs less than 8,192
+         * @param blockEpochs less than 4,096
          * @param out is given each run with the last epoch of its block
          */
         Builder(Disk disk, long blockEpochs, BiConsumer<Long, SortedRun> out) {
@@ -57,7 +57,7 @@ final class SortedRun implements AutoCloseable {
                 base = (epoch - 1) / blockEpochs * blockEpochs;
             }
             long shard = (long) changes.shard() << NUMBER_BITS;
-            long when = (epoch - base << 1 | (Visit.isArrival(changes) ? 1 : 0)) << NUMBER_BITS;
+            long when = (epoch - base << 2 | Visit.signOf(changes) + 1) << NUMBER_BITS;
             changes.forEach((key, neighbour) -> {
                 if (size == MAX_ENTRIES) {
                     flush();
@@ -108,7 +108,7 @@ final class SortedRun implements AutoCloseable {
             long value = entries.getAtIndex(JAVA_LONG, 2L * i + 1);
             long when = value >>> NUMBER_BITS;
             if (excerpt.covers(key, value & NUMBER_MASK)) {
-                visit.see(base + (when >>> 1), (when & 1) != 0, key, value & NUMBER_MASK);
+                visit.see(base + (when >>> 2), (int) (when & 3) - 1, key, value & NUMBER_MASK);
             }
         }
     }

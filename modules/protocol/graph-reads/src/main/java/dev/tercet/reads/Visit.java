@@ -12,12 +12,12 @@ final class Visit {
     private final long since;
     private final long epoch;
     private final boolean notesAll;
-    private final LongStream.Builder arrivals = LongStream.builder();
+    private final LongStream.Builder events = LongStream.builder();
     private long position;
 
     /**
-     * @param since arrivals after this epoch are noted, up to the one asked about
-     * @param notesAll whether every change counts as an arrival
+     * @param since arrivals and departures after this epoch are noted, up to the one asked about
+     * @param notesAll whether a move counts as an arrival
      */
     Visit(int shard, Excerpt excerpt, long since, long epoch, boolean notesAll) {
         this.notesAll = notesAll;
@@ -27,8 +27,9 @@ final class Visit {
         this.epoch = epoch;
     }
 
-    static boolean isArrival(Changes changes) {
-        return !changes.isMove() && !changes.half().departures();
+    /** 1 for arrivals, -1 for departures, and 0 for entries that only move. */
+static int signOf(Changes changes) {
+return changes.isMove() ? 0 : changes.half().departures() ? -1 : 1;
     }
 
     int shard() {
@@ -57,16 +58,16 @@ final class Visit {
     }
 
     void see(Changes changes) {
-        excerpt.forEachIn(changes, (key, neighbour) -> see(changes.half().epoch(), isArrival(changes), key, neighbour));
+        excerpt.forEachIn(changes, (key, neighbour) -> see(changes.half().epoch(), signOf(changes), key, neighbour));
     }
 
     /** One change to an entry that the excerpt covers. */
-    void see(long at, boolean isArrival, long key, long neighbour) {
+    void see(long at, int sign, long key, long neighbour) {
         if (at > Math.min(epoch, position) && at <= through()) {
             excerpt.flip(key, neighbour);
         }
-        if (at > since && at <= epoch && (isArrival || notesAll)) {
-            arrivals.add(neighbour).add(at);
+        if (at > since && at <= epoch && (sign != 0 || notesAll)) {
+            events.add(neighbour).add(sign < 0 ? -at : at);
         }
     }
 
@@ -75,6 +76,6 @@ final class Visit {
         return new Row(
                 excerpt.neighbours(),
                 excerpt.through().neighbour(),
-                arrivals.build().toArray());
+                events.build().toArray());
     }
 }

@@ -32,9 +32,12 @@ final class DenseGroups {
     private final long[] contacts;
     private final BitSet[] linked;
     private final BitSet[] recent;
+private final List<GraphCalls.Flip> newestFirst;
 
     /** @param numbers ascending, with each one's number of contacts beside it */
-    DenseGroups(long[] numbers, long[] contacts, List<GraphCalls.Edge> edges) {
+    DenseGroups(long[] numbers, long[] contacts, List<GraphCalls.Edge> edges, List<GraphCalls.Flip> flips) {
+// An epoch's arrivals come after its departures.
+this.newestFirst = flips.stream().sorted(Comparator.comparingLong(GraphCalls.Flip::epoch).thenComparing(GraphCalls.Flip::arrived).reversed()).toList();
         this.numbers = numbers;
         this.contacts = contacts;
         this.linked = Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);
@@ -63,7 +66,7 @@ final class DenseGroups {
                 if (closed >= MIN_CLOSED
                         && 2 * closed >= count(core, (a, b) -> both(both(linked[a], linked[b]), core))) {
                     rings.add(new Answers.Ring(
-                            core.stream().mapToObj(member -> numbers[member]).toList(), closed));
+                            core.stream().mapToObj(member -> numbers[member]).toList(), closed + reopened(core)));
                 }
                 cluster.andNot(core);
                 open.addAll(clusters(cluster));
@@ -73,6 +76,27 @@ final class DenseGroups {
                 .reversed()
                 .thenComparing(ring -> ring.members().getFirst()));
         return rings.stream().distinct().toList();
+    }
+
+    /** The group's triangles that closed in the window, and that a departure has opened since. It undoes the window. */
+    private long reopened(BitSet group) {
+        BitSet[] then = Stream.of(linked).map(row -> both(row, group)).toArray(BitSet[]::new);
+        BitSet[] lasting = Stream.of(then).map(BitSet::clone).toArray(BitSet[]::new);
+        long reopened = 0;
+        for (GraphCalls.Flip flip : newestFirst) {
+            int a = Arrays.binarySearch(numbers, flip.low());
+            int b = Arrays.binarySearch(numbers, flip.high());
+            if (group.get(a) && group.get(b)) {
+                if (flip.arrived()) {
+                    reopened += both(then[a], then[b]).cardinality() - (lasting[a].get(b) ? both(lasting[a], lasting[b]).cardinality() : 0);
+                    lasting[a].clear(b);
+                    lasting[b].clear(a);
+                }
+                then[a].flip(b);
+                then[b].flip(a);
+            }
+        }
+        return reopened;
     }
 
     /** The members of each set of newly closed triangles that are connected through shared edges. */

@@ -67,15 +67,14 @@ final class RingFinder {
         long[] contacts = found.stream().mapToLong(Suspects.Suspect::contacts).toArray();
         List<Integer> duties =
                 IntStream.range(0, state.record().layout().duties()).boxed().toList();
-        List<GraphCalls.Edge> edges = new FanOut(platform)
+        List<GraphCalls.EdgeList> lists = new FanOut(platform)
                         .each(
                                 duties,
                                 duty -> graphs.edges(
-                                        new GraphCalls.ListEdges(duty, window.since, window.epoch, numbers)))
-                        .stream()
-                        .flatMap(list -> list.edges().stream())
-                        .toList();
-        return platform.scheduler().offload(() -> new DenseGroups(numbers, contacts, edges).rings());
+                                        new GraphCalls.ListEdges(duty, window.since, window.epoch, numbers)));
+List<GraphCalls.Edge> edges = lists.stream().flatMap(list -> list.edges().stream()).toList();
+List<GraphCalls.Flip> flips = lists.stream().flatMap(list -> list.flips().stream()).toList();
+        return platform.scheduler().offload(() -> new DenseGroups(numbers, contacts, edges, flips).rings());
     }
 
     /** A search from before a dispute may rest on the replica that was wrong. */

@@ -158,7 +158,7 @@ class AnswererTest {
 
     @Test
     void aSiteThatIsTooBusyIsNotReportedAsLost() {
-        rig.serveGraph(1, _ -> new GraphCalls.EdgeList(List.of()));
+        rig.serveGraph(1, _ -> new GraphCalls.EdgeList(List.of(), List.of()));
         rig.serveGraph(2, _ -> {
             throw new TercetException(ErrorCode.OVERLOADED, "too many listings are under way");
         });

@@ -64,6 +64,6 @@ class DenseGroupsTest {
     }
 
     private List<Answers.Ring> rings() {
-        return new DenseGroups(LongStream.range(0, 40).toArray(), contacts, edges).rings();
+        return new DenseGroups(LongStream.range(0, 40).toArray(), contacts, edges, List.of()).rings();
     }
 }

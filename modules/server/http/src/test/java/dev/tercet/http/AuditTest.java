@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import dev.tercet.model.TercetException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +57,18 @@ class AuditTest extends Served {
                         "rings[71,72,73]",
                         "watch[10]",
                         "retire\"oslo\"");
+    }
+
+    @Test
+    void recordsEveryErasureAndChangeOfRetentionWhateverItsOutcome() throws IOException {
+        assertThat(call("DELETE /v1/subscribers/47", operator).text()).isEqualTo("{\"stamp\":700}");
+        assertThat(call("DELETE /v1/subscribers/48", token(Role.ANALYST)).field("outcome")).isEqualTo("refused");
+        cluster.privacy.failure = new TercetException(ErrorCode.IN_DOUBT, "not confirmed");
+        assertThat(call("POST /v1/erasures?numbers=5,6", operator).field("outcome")).isEqualTo("unknown");
+        call("PUT /v1/retention?retention_s=60&confirm=true", operator);
+
+        assertThat(cluster.privacy.erased).containsExactly(47L);
+        assertThat(entries("kari")).map(AuditTest::act).contains("erase[47]", "erase[5,6]", "confirm-retention{\"retention_s\":60}");
     }
 
     @Test

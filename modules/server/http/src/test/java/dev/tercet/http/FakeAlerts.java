@@ -76,6 +76,6 @@ final class FakeAlerts implements Alerts {
 
     @Override
     public void forget(List<Long> numbers, long stamp) {
-        asked.add(number);
+        asked.addAll(numbers);
     }
 }

@@ -1,6 +1,7 @@
 package dev.tercet.cli;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Privacy;
 import dev.tercet.client.TercetClient;
@@ -133,7 +134,7 @@ final class EraseCommand implements Callable<Integer> {
         List<Long> found = new ArrayList<>();
         String cursor = null;
         do {
-            Answers.ExportPage page = client.export(Answers.ExportTable.SUBSCRIBERS, Answers.MAX_EXPORT_ROWS, cursor, Moment.LATEST);
+            Answers.ExportPage page = client.export(ExportTable.SUBSCRIBERS, Answers.MAX_EXPORT_ROWS, cursor, Moment.LATEST);
             for (long[] row : page.rows()) {
 if (wanted.contains(Privacy.fingerprint(list.salt(), row[0]))) {
 found.add(row[0]);

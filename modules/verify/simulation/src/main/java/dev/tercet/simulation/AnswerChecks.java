@@ -16,7 +16,7 @@ final class AnswerChecks {
     private AnswerChecks() {}
 
     static Stream<String> exactAtT(History history) {
-        Recount truth = new Recount(history.batches);
+        Recount truth = new Recount(history);
         long knownThrough = history.isAudited
                 ? Long.MAX_VALUE
                 : history.batches.stream()
@@ -27,12 +27,12 @@ final class AnswerChecks {
         return history.answers.stream().flatMap(answer -> {
             Optional<String> fault = answer.watermark() <= knownThrough
                     ? answer.question().fault(answer.result(), truth)
-                    : shortfall(answer, truth);
+                    : history.published.retentionS().isEmpty() ? shortfall(answer, truth) : Optional.empty();
             return fault.map(what -> answer + ", but " + what).stream();
         });
     }
 
-    /** Batches in doubt can only add to a count, so the acknowledged ones give a lower bound. */
+    /** Unless edges leave, batches in doubt can only add to a count, so the acknowledged ones give a lower bound. */
     private static Optional<String> shortfall(Answer answer, Recount truth) {
         if (!(answer.result().value() instanceof Answers.Count count)) {
             return Optional.empty();

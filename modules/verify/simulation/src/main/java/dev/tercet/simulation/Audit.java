@@ -34,7 +34,7 @@ final class Audit {
             for (int i = 0; i < some.size(); i++) {
                 Batch batch = some.get(i);
                 boolean counts = markers.get(i).contacts() > 0;
-                inquiries.add(() -> settle(batch, counts, watermark, producers));
+                inquiries.add(cluster.scenario.forgets() ? () -> settleByStamp(batch, producers, analysts) : () -> settle(batch, counts, watermark, producers));
             }
         }
         inquiries.add(new Inquiry(cluster, analysts, PROMISE, cluster.liveMachines(), Moment.LATEST)::demandEverything);
@@ -63,6 +63,21 @@ final class Audit {
                             .filter(Objects::nonNull)
                             .findFirst())
                     .orElseGet(() -> firstStampWith(batch.marker, watermark));
+        }
+    }
+
+    /** Where edges leave, a marker proves nothing at the end. The counts at the batch's own stamp are checked instead. */
+    private void settleByStamp(Batch batch, Producers producers, Analysts analysts) {
+        if (!batch.reusesSequence) {
+            demandLookUp(batch, producers);
+            batch.countedFrom = batch.lookups.getLast().stamp();
+        }
+        if (batch.countedFrom != null) {
+            Moment then = new Moment(false, batch.countedFrom, batch.countedFrom, Moment.DEFAULT_TIMEOUT_MS);
+            cluster.retryUntilAnswered(PROMISE, "the count at the stamp of " + batch, () -> {
+                Cluster.Reply<?> reply = analysts.ask(cluster.pick(cluster.liveMachines()), new Question.Count(), then);
+                return reply.isOk() ? Optional.empty() : Optional.of(reply.detail());
+            });
         }
     }
 

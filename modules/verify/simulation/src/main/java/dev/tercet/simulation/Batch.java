@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.model.Erasure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +22,10 @@ final class Batch {
     final long sequence;
     final long[] ends;
 
-    /** A number that occurs in this batch only, so that its contacts show whether the batch counts. */
+    /** If there are any, the batch has these instead of its records. */
+List<Erasure> erasures = List.of();
+
+/** A number that occurs in this batch only, so that its contacts show whether the batch counts. */
     final long marker;
 
     /** It reuses the producer and sequence of a batch that was already acknowledged. */

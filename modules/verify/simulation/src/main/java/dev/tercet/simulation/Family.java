@@ -13,6 +13,8 @@ enum Family {
     TUNED(2_000_000, 256, 2),
     /** Faults during rewrites, moves and handovers. Every other seed draws its tuning. */
     MOVES(3_000_000, 256, 2),
+    /** Retention and erasures, under the faults of the other families. Two seeds in three draw their tuning. */
+    FORGETTING(4_000_000, 192, 2),
     /** Triples change their owners, among other faults and changes. Every other seed draws its tuning. */
     PLANS(5_000_000, 96, 2);
 

@@ -1,5 +1,7 @@
 package dev.tercet.simulation;
 
+import java.util.TreeMap;
+import dev.tercet.model.Settings;
 import dev.tercet.api.Moment;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +35,9 @@ final class History {
 
     /** False if the run ended early, so that nobody found out what became of the batches in doubt. */
     boolean isAudited;
+
+    /** Until a run that forgets says otherwise, edges stay for ever. */
+    Lifetimes.Published published = new Lifetimes.Published(Settings.DEFAULT, 0, new TreeMap<>());
 
     final List<Batch> batches = new ArrayList<>();
 

@@ -100,7 +100,7 @@ sealed interface Question {
                     .map(triangle -> triangle.members().toString())
                     .sorted()
                     .toList();
-            List<String> expected = truth.closed(Long.MIN_VALUE, result.watermark())
+            List<String> expected = truth.existing(result.watermark())
                     .filter(members -> members.contains(number))
                     .map(Object::toString)
                     .sorted()

@@ -1,66 +1,80 @@
 package dev.tercet.simulation;
 
+import dev.tercet.simulation.Lifetimes.Life;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /** The truth, found the slow and obvious way. It shares nothing with the kernel. */
 final class Recount {
     static final long EVERYONE = 0;
 
-    /** A triangle: its members in ascending order, and the stamp from which it exists. */
-    private record Triangle(List<Long> members, long stamp) {}
+    /** A triangle's members in ascending order, and one stretch of time in which it exists. */
+    private record Triangle(List<Long> members, Life life) {}
 
-    private final Map<Long, List<Long>> edgeStamps = new HashMap<>();
+    private final Map<Long, List<Life>> edges = new HashMap<>();
     private final List<Triangle> triangles = new ArrayList<>();
 
     /**
      * An acknowledged batch counts from the stamp that its producer was told; one in doubt, from whenever it turned up.
      */
-    Recount(List<Batch> batches) {
-        Map<Long, Map<Long, Long>> higher = new TreeMap<>();
-        for (Batch batch : batches) {
+    Recount(History history) {
+        Lifetimes lifetimes = new Lifetimes(history.published);
+        Map<Long, Map<Long, SortedSet<Long>>> stamps = new TreeMap<>();
+        for (Batch batch : history.batches) {
             Long stamp = batch.acknowledgement().map(Batch.Attempt::stamp).orElse(batch.countedFrom);
-            for (int i = 0; stamp != null && i < batch.ends.length; i += 2) {
+            if (stamp != null) {
+                batch.erasures.forEach(erasure -> lifetimes.add(erasure, stamp));
+            }
+            for (int i = 0; stamp != null && batch.erasures.isEmpty() && i < batch.ends.length; i += 2) {
                 long low = Math.min(batch.ends[i], batch.ends[i + 1]);
                 long high = Math.max(batch.ends[i], batch.ends[i + 1]);
                 if (low != high) {
-                    higher.computeIfAbsent(low, _ -> new TreeMap<>()).merge(high, stamp, Math::min);
+                    stamps.computeIfAbsent(low, _ -> new TreeMap<>()).computeIfAbsent(high, _ -> new TreeSet<>()).add(stamp);
                 }
             }
         }
+        Map<Long, Map<Long, List<Life>>> higher = new TreeMap<>();
+        stamps.forEach((low, ofLow) -> ofLow.forEach((high, seen) ->
+                higher.computeIfAbsent(low, _ -> new TreeMap<>()).put(high, lifetimes.of(low, high, seen))));
         higher.forEach((a, ofA) -> ofA.forEach((b, ab) -> {
-            Stream.of(a, b, EVERYONE)
-                    .forEach(number -> edgeStamps
-                            .computeIfAbsent(number, _ -> new ArrayList<>())
-                            .add(ab));
+            Stream.of(a, b, EVERYONE).forEach(number -> edges.computeIfAbsent(number, _ -> new ArrayList<>()).addAll(ab));
             higher.getOrDefault(b, Map.of()).forEach((c, bc) -> {
                 if (ofA.containsKey(c)) {
-                    triangles.add(new Triangle(List.of(a, b, c), Math.max(ab, Math.max(bc, ofA.get(c)))));
+                    overlap(ab, overlap(bc, ofA.get(c))).forEach(life -> triangles.add(new Triangle(List.of(a, b, c), life)));
                 }
             });
         }));
     }
 
-    long triangles(long number, long through) {
-        return closed(Long.MIN_VALUE, through)
-                .filter(members -> number == EVERYONE || members.contains(number))
-                .count();
+    long triangles(long number, long at) {
+        return existing(at).filter(members -> number == EVERYONE || members.contains(number)).count();
     }
 
-    long edges(long number, long through) {
-        return edgeStamps.getOrDefault(number, List.of()).stream()
-                .filter(stamp -> stamp <= through)
-                .count();
+    long edges(long number, long at) {
+        return edges.getOrDefault(number, List.of()).stream().filter(life -> life.covers(at)).count();
     }
 
-    /** The members of each triangle that closed in (after, through]. */
+    Stream<List<Long>> existing(long at) {
+        return triangles.stream().filter(triangle -> triangle.life.covers(at)).map(Triangle::members);
+    }
+
+    /** The members of each triangle that closed in (after, through], as often as it did. */
     Stream<List<Long>> closed(long after, long through) {
         return triangles.stream()
-                .filter(triangle -> triangle.stamp > after && triangle.stamp <= through)
+                .filter(triangle -> triangle.life.from() > after && triangle.life.from() <= through)
                 .map(Triangle::members);
+    }
+
+    private static List<Life> overlap(List<Life> some, List<Life> others) {
+        return some.stream()
+                .flatMap(one -> others.stream().map(other -> new Life(Math.max(one.from(), other.from()), Math.min(one.until(), other.until()))))
+                .filter(life -> life.from() < life.until())
+                .toList();
     }
 }

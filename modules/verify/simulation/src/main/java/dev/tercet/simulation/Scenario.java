@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
@@ -33,6 +34,7 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
             case PLANS ->
                 seed % 2 == 0 ? plans(seed, random) : plans(seed, random).tuned(random);
             case TUNED -> basic(seed, random).tuned(random);
+            case FORGETTING -> seed % 3 == 0 ? forgetting(seed, random) : forgetting(seed, random).tuned(random);
             case COMBINED, MOVES ->
                 seed % 2 == 0 ? combined(seed, random) : combined(seed, random).tuned(random);
         };
@@ -64,6 +66,16 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
         return new Scenario(seed, Shapes.withShortHistory(drawn.topology), drawn.acts);
     }
 
+    private static Scenario forgetting(long seed, RandomGenerator random) {
+        List<Act> acts = Stream.generate(() -> Act.draw(random, Shapes.pick(random, List.of(Family.BASIC, Family.MOVES))))
+                .limit(2)
+                .toList();
+        Scenario drawn = seed % 4 == 3 ? new Scenario(seed, Shapes.withShortHistory(Shapes.draw(random, USUAL_SITES)), List.of(Act.draw(random, Family.PLANS))) : new Scenario(seed, Shapes.draw(random, USUAL_SITES), acts);
+        Topology topology = drawn.topology;
+        Settings settings = topology.settings();
+        return new Scenario(seed, topology.with(settings.withForgetting(Shapes.pick(random, RetentionOperator.WINDOWS_S), settings.erasureS())), drawn.acts);
+    }
+
     private Scenario tuned(RandomGenerator random) {
         boolean tiny = random.nextBoolean();
         return new Scenario(seed, topology, acts, Tuning.from(Draw.random(random, tiny)), tiny);
@@ -74,7 +86,11 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
         return Shapes.pick(new SplittableRandom(seed), MEMORY_BYTES);
     }
 
-    /** Tiny buffers limit throughput, so a cramped tuning keeps every promise except the 15 s. */
+    boolean forgets() {
+return Family.of(seed) == Family.FORGETTING;
+}
+
+/** Tiny buffers limit throughput, so a cramped tuning keeps every promise except the 15 s. */
     boolean promises(String promise) {
         return !cramped || !promise.equals(Checker.FRESH_THROUGH_ONE_FAULT.name());
     }

@@ -108,7 +108,10 @@ final class Simulation {
         Traffic traffic = new Traffic(cluster);
         Producers producers = new Producers(cluster, traffic, history);
         Analysts analysts = new Analysts(cluster, traffic, history);
-        producers.start();
+        if (cluster.scenario.forgets()) {
+new RetentionOperator(cluster, history).start();
+}
+producers.start();
         analysts.start();
         Director director = new Director(cluster, history, analysts);
         director.open();

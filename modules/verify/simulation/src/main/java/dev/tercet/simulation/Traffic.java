@@ -1,5 +1,7 @@
 package dev.tercet.simulation;
 
+import java.util.stream.Stream;
+import dev.tercet.model.Erasure;
 import dev.tercet.model.Numbers;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +17,8 @@ final class Traffic {
     private static final int GIANT_EDGES = 30_000;
     private static final int CRAMPED_GIANT_EDGES = 300;
     private static final int GIANT_ONE_IN = 4_000;
-    private static final int BULK_EDGES = 90;
+    private static final int FAN_ONE_IN = 30;
+private static final int BULK_EDGES = 90;
     private static final int BULK_NUMBERS_PER_REGION = 50;
     private static final long FIRST_CALLER = 100_000;
     private static final long FIRST_CALLEE = 200_000;
@@ -52,7 +55,10 @@ final class Traffic {
             ends[i + 1] = edge[1 - first];
         }
         boolean isBulky = Shapes.hasShortHistory(cluster.topology()) || cluster.oneIn(15);
-        LongStream more = cluster.oneIn(GIANT_ONE_IN) ? giant() : isBulky ? bulk() : LongStream.empty();
+        if (cluster.scenario.forgets() && cluster.oneIn(FAN_ONE_IN)) {
+return LongStream.concat(LongStream.of(ends), fan()).toArray();
+}
+LongStream more = cluster.oneIn(GIANT_ONE_IN) ? giant() : isBulky ? bulk() : LongStream.empty();
         return LongStream.concat(LongStream.of(ends), more).toArray();
     }
 
@@ -65,10 +71,23 @@ final class Traffic {
                         + cluster.random.nextInt(BULK_NUMBERS_PER_REGION)));
     }
 
+    /** Makes a number a hub for a while, so that its row is sliced, and joined again once those edges have left. */
+    private LongStream fan() {
+        long hub = anyNumber();
+        return IntStream.range(0, BULK_EDGES).mapToObj(_ -> inAnyRegion(FIRST_CALLEE + cluster.random.nextInt(BULK_NUMBERS_PER_REGION))).flatMapToLong(callee -> LongStream.of(hub, callee));
+    }
+
     /** Too large for one ledger entry. Its numbers are random and far apart, so that they do not compress well. */
     private LongStream giant() {
         return cluster.random.longs(
                 2L * (cluster.scenario.cramped() ? CRAMPED_GIANT_EDGES : GIANT_EDGES), Numbers.MAX / 10, Numbers.MAX);
+    }
+
+    /** Often of numbers that are busy, so that records fall into the epoch of an erasure, and between its steps. */
+    List<Erasure> nextErasures() {
+        return Stream.generate(() -> new Erasure(anyNumber(), cluster.pick(List.of(1, 1, 2, 7, 30))))
+                .limit(cluster.pick(List.of(1, 1, 3)))
+                .toList();
     }
 
     /** The oldest of the numbers among which triangles close. */
@@ -79,7 +98,8 @@ final class Traffic {
     /** The first number is a hub, which everybody calls. */
     long anyNumber() {
         return switch (cluster.random.nextInt(12)) {
-            case 0 -> numbers.getFirst();
+            // Ages lie with the smaller end, so where edges leave, the least number is a hub too.
+case 0 -> numbers.get(cluster.scenario.forgets() ? cluster.random.nextInt(2) : 0);
             case 1 ->
                 cluster.oneIn(3)
                         ? inAnyRegion(FIRST_CALLER + cluster.random.nextInt(BULK_NUMBERS_PER_REGION))

@@ -1,0 +1,108 @@
+package dev.tercet.simulation;
+
+import dev.tercet.graph.Sharding;
+import dev.tercet.model.Erasure;
+import dev.tercet.model.Settings;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+
+/** When each edge is in the graph, by the rules in docs/forgetting.md. It shares only the hash of keys with the cluster. */
+final class Lifetimes {
+    static final long NEVER = Long.MAX_VALUE;
+
+    /** From one stamp, up to but not including another. */
+    record Life(long from, long until) {
+        boolean covers(long stamp) {
+            return from <= stamp && stamp < until;
+        }
+    }
+
+    /**
+     * What the cluster publishes.
+     *
+     * @param retentionS by the first epoch of each setting
+     */
+    record Published(Settings settings, long seed, NavigableMap<Long, Long> retentionS) {}
+
+    private record Order(long epoch, int steps) {}
+
+    private final Published published;
+    private final long epochMs;
+    private final Map<Long, List<Order>> erasures = new TreeMap<>();
+
+    Lifetimes(Published published) {
+        this.published = published;
+        this.epochMs = published.settings.epochMs();
+    }
+
+    void add(Erasure erasure, long stamp) {
+        erasures.computeIfAbsent(erasure.number(), _ -> new ArrayList<>()).add(new Order(stamp / epochMs, erasure.steps()));
+    }
+
+    /** An edge that is seen in the epoch in which it leaves begins a new life. */
+    List<Life> of(long low, long high, SortedSet<Long> stamps) {
+        List<Life> lives = new ArrayList<>();
+        for (long stamp : stamps) {
+            long epoch = stamp / epochMs;
+            if (!isErasedAt(low, epoch) && !isErasedAt(high, epoch)) {
+                long end = Math.min(expiry(low, high, epoch), Math.min(erasure(low, high, epoch), erasure(high, low, epoch)));
+                long from = !lives.isEmpty() && lives.getLast().covers(stamp) ? lives.removeLast().from : stamp;
+                lives.add(new Life(from, end == NEVER ? NEVER : end * epochMs));
+            }
+        }
+        return lives;
+    }
+
+    private boolean isErasedAt(long number, long epoch) {
+        return erasures.getOrDefault(number, List.of()).stream().anyMatch(order -> order.epoch == epoch);
+    }
+
+    private long erasure(long number, long contact, long seen) {
+        long fraction = contact * 0x9e3779b97f4a7c15L >>> 32;
+        return erasures.getOrDefault(number, List.of()).stream()
+                .filter(order -> order.epoch > seen)
+                .mapToLong(order -> order.epoch + (fraction * order.steps >>> 32) * Math.max(1, 500 / epochMs))
+                .min()
+                .orElse(NEVER);
+    }
+
+    private long expiry(long low, long high, long epoch) {
+        long seen = epoch;
+        boolean wasOff = false;
+        for (Long from = published.retentionS.floorKey(epoch); from != null; from = published.retentionS.higherKey(from)) {
+            Long next = published.retentionS.higherKey(from);
+            long seconds = published.retentionS.getOrDefault(from, 0L);
+            if (seconds > 0) {
+                seen = wasOff ? from - 1 : seen;
+                long window = 1_000 * seconds / epochMs;
+                long visit = firstVisit(low, high, seconds, Math.max(from, seen + window + 1));
+                if (next == null || visit < next) {
+                    return visit;
+                }
+                seen = from <= epoch ? Math.min(visit - window - 1, next - 1) : seen;
+            }
+            wasOff = seconds == 0;
+        }
+        return NEVER;
+    }
+
+    private long firstVisit(long low, long high, long seconds, long earliest) {
+        long slackMs = Math.max(1_000 * seconds / 30, 20_000);
+        long laps = Math.clamp(slackMs / 60_000, 1, 32);
+        long stride = Math.max(Math.max(1, 500 / epochMs), Math.ceilDiv(slackMs / epochMs, 32_768));
+        long steps = slackMs / epochMs / stride / laps;
+        Sharding keys = new Sharding(published.seed, 1);
+        long step = BigInteger.valueOf(keys.key(low))
+                        .multiply(BigInteger.valueOf(published.settings.parts() * steps))
+                        .shiftRight(50)
+                        .longValueExact()
+                % steps;
+        long phase = (keys.key(high) % laps * steps + step) * stride;
+        return earliest + Math.floorMod(phase - earliest, laps * steps * stride);
+    }
+}

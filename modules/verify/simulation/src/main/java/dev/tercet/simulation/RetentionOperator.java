@@ -1,0 +1,66 @@
+package dev.tercet.simulation;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Progress;
+import dev.tercet.cluster.Rules;
+import dev.tercet.cluster.Schedule;
+import dev.tercet.model.Json;
+import dev.tercet.platform.Registry;
+import dev.tercet.platform.Scope;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Changes retention now and then, whatever the faults, and notes each setting as the registry publishes it. */
+final class RetentionOperator {
+    static final List<Long> WINDOWS_S = List.of(0L, 3L, 10L, 10L, 25L, 60L);
+
+    private static final int MAX_GAP_MILLIS = 70_000;
+    private static final int WATCH_MILLIS = 1_000;
+
+    private final Cluster cluster;
+    private final History history;
+    private final Scope scope;
+    private final NavigableMap<Long, Long> retentionS = new TreeMap<>();
+
+    RetentionOperator(Cluster cluster, History history) {
+        this.cluster = cluster;
+        this.history = history;
+        this.scope = cluster.world.scope();
+    }
+
+    void start() {
+        scope.spawn("retention operator", () -> {
+            while (true) {
+                cluster.sleep(cluster.random.nextLong(MAX_GAP_MILLIS));
+                long seconds = cluster.pick(WINDOWS_S);
+                cluster.ask(cluster.pick(cluster.world.machines()), engine -> engine.privacy().setRetention(seconds, true));
+            }
+        });
+        scope.spawn("retention watch", () -> {
+            while (true) {
+                cluster.sleep(WATCH_MILLIS);
+                note();
+            }
+        });
+    }
+
+    /** A setting is published seconds before it starts, so none that an answer depends on is missed. */
+    private void note() {
+        Registry.Document document = cluster.world.document(ClusterRecord.KEY);
+        if (document.version() == Registry.ABSENT) {
+            return;
+        }
+        ClusterRecord record = Json.read(document.bytes(), ClusterRecord.class);
+        Schedule schedule = Progress.of(cluster.world.document(Progress.KEY), record).schedule();
+        for (Rules rules : record.rules()) {
+            if (rules.number() >= schedule.oldest() && rules.number() <= schedule.newest()) {
+                long from = schedule.startOf(rules.number());
+                if (retentionS.isEmpty() || from > retentionS.lastKey() && rules.retention().seconds() != retentionS.lastEntry().getValue()) {
+                    retentionS.put(from, rules.retention().seconds());
+                }
+            }
+        }
+        history.published = new Lifetimes.Published(record.settings(), record.seed(), retentionS);
+    }
+}
