@@ -23,7 +23,11 @@ public interface Privacy {
     record Order(long stamp, long done, List<String> fingerprints) {}
 
     /** @param complete false once the list has been so full that its oldest orders were dropped */
-    record OrderPage(String salt, boolean complete, List<Order> erasures, @Nullable String next) {}
+    record OrderPage(
+            String salt,
+            boolean complete,
+            List<Order> erasures,
+            @Nullable String next) {}
 
     /** @param through it has nothing of a number whose erasure was done by this stamp; 0 if that is not known */
     record Holder(String node, String what, long through) {}
@@ -41,7 +45,8 @@ public interface Privacy {
      * @param since the stamp of the first epoch that has this setting
      * @param seed as text, because JSON numbers lose the low bits of a long
      */
-    record Retention(long retentionS, long since, List<RetentionPolicy.Era> eras, int epochMs, int parts, String seed) {}
+    record Retention(
+            long retentionS, long since, List<RetentionPolicy.Era> eras, int epochMs, int parts, String seed) {}
 
     /** @param leaving about how many of the edges are already older than a window */
     record Estimate(long edges, long leaving) {}

@@ -17,7 +17,8 @@ public record AgeSample(double edges, double older) {
             counts[0] += number <= Numbers.MAX ? 1 : 0;
             if (number < neighbour) {
                 counts[1]++;
-                counts[2] += calendar.lastSeen(key, neighbour, ageOf(shard, key, neighbour, scratch), now) < before ? 1 : 0;
+                counts[2] +=
+                        calendar.lastSeen(key, neighbour, ageOf(shard, key, neighbour, scratch), now) < before ? 1 : 0;
             }
         });
         double scale = (double) shard.digest().entries() / Math.max(1, counts[0]);

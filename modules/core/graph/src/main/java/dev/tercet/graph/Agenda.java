@@ -19,9 +19,9 @@ public record Agenda(List<Pending> erasures, long activeThrough) {
     public static final Agenda EMPTY = new Agenda(List.of(), 0);
 
     /** An erased hub gets this many more steps, whose passes take its number off the list of hubs. */
-public static final int SETTLING_STEPS = 16;
+    public static final int SETTLING_STEPS = 16;
 
-private static final long ACTIVE = Numbers.MAX + 1_000;
+    private static final long ACTIVE = Numbers.MAX + 1_000;
 
     /** Lists the slots that are in use. Each has the four rows that {@link Pending#row} names. */
     private static final long SLOTS = ACTIVE + 1;

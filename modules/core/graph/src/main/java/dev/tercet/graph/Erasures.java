@@ -11,7 +11,6 @@ import java.util.function.BiPredicate;
 
 /** What the erasures on the {@link Agenda} mean for one group in one epoch. */
 final class Erasures {
-    
 
     private final List<Pending> all;
     private final long epoch;
@@ -84,7 +83,9 @@ final class Erasures {
         return all.stream()
                 .filter(pending -> epoch
                         < pending.lastEpoch(stepEpochs)
-                                + (Arrays.binarySearch(hubs, pending.number()) >= 0 ? Agenda.SETTLING_STEPS * stepEpochs : 0))
+                                + (Arrays.binarySearch(hubs, pending.number()) >= 0
+                                        ? Agenda.SETTLING_STEPS * stepEpochs
+                                        : 0))
                 .toList();
     }
 

@@ -135,7 +135,9 @@ final class TopologyRules {
                 settings.retentionS() >= 0 && settings.retentionS() <= RetentionPolicy.MAX_SECONDS,
                 "retention_s must be 0 to " + RetentionPolicy.MAX_SECONDS);
         // A tally names a number for four histories after its last edge.
-require(settings.erasureS() >= Math.max(300, 8L * settings.historyS()), "erasure_s must be at least 300, and eight times history_s");
+        require(
+                settings.erasureS() >= Math.max(300, 8L * settings.historyS()),
+                "erasure_s must be at least 300, and eight times history_s");
         require(isAmount(settings.delayWeight()), "delay_weight must be 0 or more");
         require(settings.locality() >= 0 && settings.locality() <= 1, "locality must be 0 to 1");
     }

@@ -1,6 +1,5 @@
 package dev.tercet.bookkeeper;
 
-import java.util.function.Supplier;
 import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -21,6 +20,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.common.util.OrderedExecutor;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.net.BookieId;
@@ -37,7 +37,7 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
     private static final long WATCH_MILLIS = 100;
 
     private final LedgerIds ids;
-private volatile Supplier<CompletableFuture<Void>> localFiles = Ledgers.super::replaceLocalFiles;
+    private volatile Supplier<CompletableFuture<Void>> localFiles = Ledgers.super::replaceLocalFiles;
     private final Addresses addresses;
     private final EventLoopGroup sockets;
     private final OrderedExecutor callbacks;

@@ -12,9 +12,9 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 /** BookKeeper, set up for a small footprint, short-lived ledgers and long links. */
 final class BookieSettings {
     /** The size of a journal, and of an entry log. */
-static final int FILE_MIB = 32;
+    static final int FILE_MIB = 32;
 
-private static final int MIB = 1 << 20;
+    private static final int MIB = 1 << 20;
 
     private BookieSettings() {}
 

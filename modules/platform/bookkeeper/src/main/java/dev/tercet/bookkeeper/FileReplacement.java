@@ -57,8 +57,12 @@ final class FileReplacement {
         Path journals = folders.current().resolve(LocalBookie.JOURNAL);
         Path logs = folders.entryLogs();
         return Stream.of(
-                        Folders.names(journals).stream().filter(name -> name.endsWith(".txn")).map(journals::resolve),
-                        Folders.names(logs).stream().filter(name -> name.contains(".log")).map(logs::resolve),
+                        Folders.names(journals).stream()
+                                .filter(name -> name.endsWith(".txn"))
+                                .map(journals::resolve),
+                        Folders.names(logs).stream()
+                                .filter(name -> name.contains(".log"))
+                                .map(logs::resolve),
                         folders.setAside().stream())
                 .flatMap(paths -> paths)
                 .toList();

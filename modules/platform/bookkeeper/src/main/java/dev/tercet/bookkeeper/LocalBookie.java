@@ -1,6 +1,5 @@
 package dev.tercet.bookkeeper;
 
-import org.jspecify.annotations.Nullable;
 import com.google.common.io.Closer;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
@@ -24,6 +23,7 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +57,7 @@ final class LocalBookie implements AutoCloseable {
     private final CompletableFuture<Void> writable = new CompletableFuture<>();
     private final Supervisor supervisor;
     private volatile @Nullable FileReplacement replacement;
-private int failedOpenings;
+    private int failedOpenings;
     private int failedReplays;
 
     /** @param identity must be confirmed, since another cluster's ledgers have the same numbers */

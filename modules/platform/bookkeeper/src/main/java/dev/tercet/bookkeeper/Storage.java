@@ -130,7 +130,7 @@ public final class Storage implements AutoCloseable {
         LocalBookie bookie =
                 own(new LocalBookie(self, bookieFolders, identity, credentials, ids, counters, failure::complete));
         ledgers.replaceLocalFilesWith(bookie::replaceFiles);
-try {
+        try {
             if (CompletableFuture.anyOf(bookie.writable(), failure).get() instanceof String reason) {
                 throw new IOException(reason);
             }

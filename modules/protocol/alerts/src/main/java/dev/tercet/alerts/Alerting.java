@@ -39,7 +39,10 @@ public final class Alerting {
 
     /** The epoch through which this node's files of alerts name no erased number. It deletes those that are replaced. */
     public long purgedThrough() {
-        long pending = store.index().lists().erasures().stream().mapToLong(Erasure::stamp).min().orElse(Long.MAX_VALUE);
+        long pending = store.index().lists().erasures().stream()
+                .mapToLong(Erasure::stamp)
+                .min()
+                .orElse(Long.MAX_VALUE);
         store.deleteReplaced();
         return membership.state().record().settings().epochAt(pending) - 1;
     }

@@ -128,7 +128,8 @@ final class Inbox implements Alerts {
 
     @Override
     public void forget(List<Long> numbers, long stamp) {
-lifecycle.forget(numbers.stream().map(number -> new Erasure(number, stamp)).toList());
+        lifecycle.forget(
+                numbers.stream().map(number -> new Erasure(number, stamp)).toList());
     }
 
     private StoredAlert edited(StoredAlert alert, Edit edit, String author) {

@@ -58,13 +58,13 @@ final class Lifecycle {
     }
 
     private void forget(Draft draft, Erasure erasure) {
-            draft.setLists(draft.lists().without(erasure));
-            platform.scheduler()
-                    .offload(() -> draft.base().pages().entrySet().stream()
-                            .filter(page -> page.getValue().mayName(erasure.number()))
-                            .toList())
-                    .forEach(page ->
-                            draft.rewrite(page.getKey().page(), alerts -> alerts.map(alert -> alert.without(erasure))));
+        draft.setLists(draft.lists().without(erasure));
+        platform.scheduler()
+                .offload(() -> draft.base().pages().entrySet().stream()
+                        .filter(page -> page.getValue().mayName(erasure.number()))
+                        .toList())
+                .forEach(page ->
+                        draft.rewrite(page.getKey().page(), alerts -> alerts.map(alert -> alert.without(erasure))));
     }
 
     /** Deletes the alerts that are too old by the given time, and the erasures that the scans have passed. */

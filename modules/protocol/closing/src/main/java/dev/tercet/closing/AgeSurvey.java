@@ -41,13 +41,21 @@ public final class AgeSurvey {
     public double shareOlderThan(long seconds) {
         Deadlines deadlines = platform.tuning().deadlines();
         Hedge.Patience patience = new Hedge.Patience(deadlines.lateMillis, deadlines.refusalMillis);
-        List<Part> parts = IntStream.range(0, state.record().layout().duties()).mapToObj(duty -> new Part(duty, 0)).toList();
+        List<Part> parts = IntStream.range(0, state.record().layout().duties())
+                .mapToObj(duty -> new Part(duty, 0))
+                .toList();
         Hedge hedge = new Hedge(platform, membership);
         Nearest nearest = new Nearest(platform, membership);
         AgeSample all = new FanOut(platform)
-                .each(parts, part -> hedge.call(nearest.graphs(part, state.progress().watermark()), SAMPLE, _ -> new Ask(part, seconds), patience))
-                .stream()
-                .reduce(AgeSample.NONE, AgeSample::plus);
+                        .each(
+                                parts,
+                                part -> hedge.call(
+                                        nearest.graphs(part, state.progress().watermark()),
+                                        SAMPLE,
+                                        _ -> new Ask(part, seconds),
+                                        patience))
+                        .stream()
+                        .reduce(AgeSample.NONE, AgeSample::plus);
         return all.edges() == 0 ? 0 : all.older() / all.edges();
     }
 
@@ -59,12 +67,15 @@ public final class AgeSurvey {
             int shard = ask.part.index() * store.grouping().shardsPerGroup() + index;
             long epoch = store.position();
             Calendar calendar = state.rulesAt(epoch)
-                    .map(inForce -> new Calendar(inForce.rules().retention(), state.record().settings(), store.grouping()))
+                    .map(inForce -> new Calendar(
+                            inForce.rules().retention(), state.record().settings(), store.grouping()))
                     .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, "this replica is catching up"));
-            // The shards may move on before they are read, and no age may be from after the moment that it is judged at.
+            // The shards may move on before they are read, and no age may be from after the moment that it is judged
+            // at.
             long now = epoch + state.record().epochs(platform.tuning().deadlines().freshMillis);
             long before = epoch - state.record().epochs(1_000 * ask.seconds);
-            all = all.plus(store.read(shards -> AgeSample.of(shards.apply(shard), calendar, now, before)).value());
+            all = all.plus(store.read(shards -> AgeSample.of(shards.apply(shard), calendar, now, before))
+                    .value());
         }
         return all;
     }

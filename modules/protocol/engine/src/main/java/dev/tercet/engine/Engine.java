@@ -1,14 +1,12 @@
 package dev.tercet.engine;
 
-import dev.tercet.closing.AgeSurvey;
-import java.util.List;
-import dev.tercet.api.Privacy;
 import dev.tercet.alerts.Alerting;
 import dev.tercet.alerts.Poster;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
-import dev.tercet.api.Ingest;
 import dev.tercet.api.Operations;
+import dev.tercet.api.Privacy;
+import dev.tercet.closing.AgeSurvey;
 import dev.tercet.closing.Graphs;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
@@ -24,6 +22,7 @@ import dev.tercet.query.Answerer;
 import dev.tercet.reads.GraphReads;
 import dev.tercet.store.Stores;
 import dev.tercet.tally.Tallies;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,7 +44,7 @@ public final class Engine {
     private @Nullable Answerer answerer;
     private @Nullable Alerting alerting;
     private @Nullable Privacy privacy;
-private @Nullable ControlPlane control;
+    private @Nullable ControlPlane control;
 
     /** @param configured founds the cluster if there is none; after that the cluster's own record counts */
     public Engine(Platform platform, Topology configured, String name) {
@@ -68,7 +67,7 @@ private @Nullable ControlPlane control;
         new Graphs(platform, membership, feeds, stores).start();
         new GraphReads(platform, membership, stores::get).start();
         Tallies tallies = new Tallies(platform, membership, feeds);
-tallies.start();
+        tallies.start();
         answerer = new Answerer(platform, membership);
         alerting = new Alerting(platform, membership, answerer);
         ClusterState state = membership.state();
@@ -76,12 +75,20 @@ tallies.start();
         platform.scope().spawn("ledger purge", ledgerPurge::run);
         privacy = new PrivacyDesk(
                 new Eraser(platform, state, lanes, answerer, alerting.alerts(), new ErasureList(platform)),
-                new Purges(platform, membership, List.of(
-                        new Purges.Keeper("graphs", stores::purgedThrough),
-                        new Purges.Keeper("tallies", tallies::purgedThrough),
-                        new Purges.Keeper("lanes", ledgerPurge::purgedThrough),
-                        new Purges.Keeper("alerts", alerting::purgedThrough))),
-                new RetentionChanges(state, new RecordEditor(platform, state), answerer, new AgeSurvey(platform, membership, stores), platform.tuning().deadlines().refusalMillis));
+                new Purges(
+                        platform,
+                        membership,
+                        List.of(
+                                new Purges.Keeper("graphs", stores::purgedThrough),
+                                new Purges.Keeper("tallies", tallies::purgedThrough),
+                                new Purges.Keeper("lanes", ledgerPurge::purgedThrough),
+                                new Purges.Keeper("alerts", alerting::purgedThrough))),
+                new RetentionChanges(
+                        state,
+                        new RecordEditor(platform, state),
+                        answerer,
+                        new AgeSurvey(platform, membership, stores),
+                        platform.tuning().deadlines().refusalMillis));
         control = new ControlPlane(platform, configured, membership, lanes);
         platform.scope().spawn("publisher", new Publisher(platform, membership)::run);
         platform.scope().spawn("retirement watch", () -> awaitRetirement(membership.state()));
@@ -102,10 +109,10 @@ tallies.start();
     }
 
     public Privacy privacy() {
-return onceJoined(privacy);
-}
+        return onceJoined(privacy);
+    }
 
-public Alerts alerts() {
+    public Alerts alerts() {
         return onceJoined(alerting).alerts();
     }
 

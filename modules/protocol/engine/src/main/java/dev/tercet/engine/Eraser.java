@@ -18,7 +18,8 @@ record Eraser(Platform platform, ClusterState state, Lanes lanes, Answers answer
     Privacy.Receipt erase(List<Long> given) {
         List<Long> numbers = given.stream().distinct().toList();
         if (numbers.isEmpty() || numbers.size() > Privacy.MAX_NUMBERS) {
-            throw new TercetException(ErrorCode.BAD_REQUEST, "an erasure takes 1 to " + Privacy.MAX_NUMBERS + " numbers");
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST, "an erasure takes 1 to " + Privacy.MAX_NUMBERS + " numbers");
         }
         String salt;
         int steps;
@@ -29,17 +30,30 @@ record Eraser(Platform platform, ClusterState state, Lanes lanes, Answers answer
             throw e.code().mayHaveLanded() ? new TercetException(ErrorCode.NOT_READY, e.getMessage()) : e;
         }
         // Under a name, it can be tried again through a failover without being saved twice.
-String producer = "erasure-" + Long.toHexString(platform.scheduler().random().nextLong());
-long stamp = lanes.erase(producer, 0, numbers.stream().map(number -> new Erasure(number, steps)).toList()).stamp();
+        String producer =
+                "erasure-" + Long.toHexString(platform.scheduler().random().nextLong());
+        long stamp = lanes.erase(
+                        producer,
+                        0,
+                        numbers.stream()
+                                .map(number -> new Erasure(number, steps))
+                                .toList())
+                .stamp();
         Settings settings = state.record().settings();
         long done = stamp + settings.stampOf((steps - 1) * settings.stepEpochs());
         try {
-            list.add(new Privacy.Order(stamp, done, numbers.stream().map(number -> Privacy.fingerprint(salt, number)).toList()));
+            list.add(new Privacy.Order(
+                    stamp,
+                    done,
+                    numbers.stream()
+                            .map(number -> Privacy.fingerprint(salt, number))
+                            .toList()));
             alerts.forget(numbers, done);
         } catch (TercetException e) {
             throw new TercetException(
                     ErrorCode.IN_DOUBT,
-                    "the edges will leave, but the erasure may be missing from its list or the alerts, so send it again: " + e.getMessage());
+                    "the edges will leave, but the erasure may be missing from its list or the alerts, so send it again: "
+                            + e.getMessage());
         }
         return new Privacy.Receipt(stamp, steps == 1 ? null : done);
     }

@@ -54,7 +54,11 @@ final class ErasureList {
             }
             Page next = isFull(newest)
                     ? new Page(newest.salt, newest.number + 1, List.of(order))
-                    : new Page(newest.salt, newest.number, Stream.concat(newest.orders.stream(), Stream.of(order)).toList());
+                    : new Page(
+                            newest.salt,
+                            newest.number,
+                            Stream.concat(newest.orders.stream(), Stream.of(order))
+                                    .toList());
             if ((!isFull(newest) || keep(newest)) && write(KEY, document, next)) {
                 return;
             }
@@ -81,12 +85,16 @@ final class ErasureList {
     /** A full page never changes, so whoever copies it writes the same. Returns whether it is in the ring. */
     private boolean keep(Page full) {
         Registry.Document slot = scheduler.await(registry.read(keyOf(full.number)));
-        return slot.version() != Registry.ABSENT && pageOf(slot).number >= full.number || write(keyOf(full.number), slot, full);
+        return slot.version() != Registry.ABSENT && pageOf(slot).number >= full.number
+                || write(keyOf(full.number), slot, full);
     }
 
     /** An order's stamps take about as much room as two fingerprints. */
     private boolean isFull(Page page) {
-        return page.orders.stream().mapToInt(order -> 2 + order.fingerprints().size()).sum() >= tuning.erasuresPerPage;
+        return page.orders.stream()
+                        .mapToInt(order -> 2 + order.fingerprints().size())
+                        .sum()
+                >= tuning.erasuresPerPage;
     }
 
     private String keyOf(long page) {

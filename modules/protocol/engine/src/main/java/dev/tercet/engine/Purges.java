@@ -41,7 +41,12 @@ final class Purges {
         this.scheduler = platform.scheduler();
         this.membership = membership;
         this.state = membership.state();
-        this.keepers = Stream.concat(keepers.stream(), Stream.of(new Keeper("files in " + LabelledDisk.SET_ASIDE + "/, which only an operator deletes", this::setAside))).toList();
+        this.keepers = Stream.concat(
+                        keepers.stream(),
+                        Stream.of(new Keeper(
+                                "files in " + LabelledDisk.SET_ASIDE + "/, which only an operator deletes",
+                                this::setAside)))
+                .toList();
         membership.network().serve(ASK, _ -> holdings());
     }
 
@@ -61,26 +66,38 @@ final class Purges {
     }
 
     private CompletableFuture<Holdings> ask(String node) {
-        return membership.crossSite().call(node, ASK, state.self(), platform.tuning().deadlines().refusalMillis)
-                .exceptionally(_ -> new Holdings(List.of(new Privacy.Holder(node, "unknown, since it does not reply", 0))));
+        return membership
+                .crossSite()
+                .call(node, ASK, state.self(), platform.tuning().deadlines().refusalMillis)
+                .exceptionally(
+                        _ -> new Holdings(List.of(new Privacy.Holder(node, "unknown, since it does not reply", 0))));
     }
 
     private Holdings holdings() {
-        return new Holdings(keepers.stream().map(keeper -> new Privacy.Holder(state.self(), keeper.what, stampOf(keeper))).toList());
+        return new Holdings(keepers.stream()
+                .map(keeper -> new Privacy.Holder(state.self(), keeper.what, stampOf(keeper)))
+                .toList());
     }
 
     /** An erased hub's number is in the graph for some steps after its last edge. */
     private long stampOf(Keeper keeper) {
         ClusterRecord record = state.record();
         try {
-            long through = Math.min(keeper.purgedThrough.getAsLong(), state.progress().watermark());
-            return record.settings().stampOf(Math.max(0, through - Agenda.SETTLING_STEPS * record.settings().stepEpochs()));
+            long through =
+                    Math.min(keeper.purgedThrough.getAsLong(), state.progress().watermark());
+            return record.settings()
+                    .stampOf(Math.max(
+                            0,
+                            through - Agenda.SETTLING_STEPS * record.settings().stepEpochs()));
         } catch (TercetException unknown) {
             return 0;
         }
     }
 
     private long setAside() {
-        return scheduler.offload(platform.disk()::paths).stream().anyMatch(path -> path.startsWith(LabelledDisk.SET_ASIDE + "/")) ? 0 : Long.MAX_VALUE;
+        return scheduler.offload(platform.disk()::paths).stream()
+                        .anyMatch(path -> path.startsWith(LabelledDisk.SET_ASIDE + "/"))
+                ? 0
+                : Long.MAX_VALUE;
     }
 }

@@ -15,7 +15,8 @@ import java.util.Locale;
 import java.util.function.UnaryOperator;
 
 /** Shows and changes how long edges stay. */
-record RetentionChanges(ClusterState state, RecordEditor editor, Answers answers, AgeSurvey survey, long patienceMillis) {
+record RetentionChanges(
+        ClusterState state, RecordEditor editor, Answers answers, AgeSurvey survey, long patienceMillis) {
     Privacy.Retention present() {
         return describe(editor.change(UnaryOperator.identity()));
     }
@@ -39,7 +40,8 @@ record RetentionChanges(ClusterState state, RecordEditor editor, Answers answers
             awaitEpochOf(record);
             Progress progress = state.progress();
             return record.withRules(
-                    rules -> rules.withRetention(rules.retention().changedTo(seconds, progress.watermark(), record.settings())),
+                    rules -> rules.withRetention(
+                            rules.retention().changedTo(seconds, progress.watermark(), record.settings())),
                     progress.schedule());
         }));
     }
@@ -47,20 +49,42 @@ record RetentionChanges(ClusterState state, RecordEditor editor, Answers answers
     private String warning(long present, long seconds) {
         Privacy.Estimate estimate = estimate(seconds);
         return present == 0
-                ? String.format(Locale.ROOT, "all %,d edges will leave after %,d s, unless they are seen again; this needs confirmation", estimate.edges(), seconds)
-                : String.format(Locale.ROOT, "about %,d of %,d edges are older than %,d s, and will leave for good; this needs confirmation", estimate.leaving(), estimate.edges(), seconds);
+                ? String.format(
+                        Locale.ROOT,
+                        "all %,d edges will leave after %,d s, unless they are seen again; this needs confirmation",
+                        estimate.edges(),
+                        seconds)
+                : String.format(
+                        Locale.ROOT,
+                        "about %,d of %,d edges are older than %,d s, and will leave for good; this needs confirmation",
+                        estimate.leaving(),
+                        estimate.edges(),
+                        seconds);
     }
 
     private Privacy.Retention describe(ClusterRecord record) {
         awaitEpochOf(record);
-        RetentionPolicy policy = record.newestRulesIn(state.progress().schedule()).retention();
+        RetentionPolicy policy =
+                record.newestRulesIn(state.progress().schedule()).retention();
         Settings settings = record.settings();
-        long since = policy.eras().isEmpty() ? 0 : settings.stampOf(policy.eras().getLast().from());
-        return new Privacy.Retention(policy.seconds(), since, policy.eras(), settings.epochMs(), settings.parts(), Long.toString(record.seed()));
+        long since = policy.eras().isEmpty()
+                ? 0
+                : settings.stampOf(policy.eras().getLast().from());
+        return new Privacy.Retention(
+                policy.seconds(),
+                since,
+                policy.eras(),
+                settings.epochMs(),
+                settings.parts(),
+                Long.toString(record.seed()));
     }
 
     private void awaitEpochOf(ClusterRecord record) {
-        state.changed().await(() -> state.progress().schedule().newest() >= record.newestRules().number(), patienceMillis);
+        state.changed()
+                .await(
+                        () -> state.progress().schedule().newest()
+                                >= record.newestRules().number(),
+                        patienceMillis);
     }
 
     private static void requireValid(long seconds) {

@@ -32,14 +32,19 @@ class PrivacyTest {
     @Test
     void anErasedNumberLeavesEveryFileWithinTheBoundAndIsNotSaidToBeGoneBefore() {
         try (Cluster cluster = cluster(0)) {
-            cluster.topology.nodeNames().forEach(node -> cluster.call(node, engine -> {
-                engine.watchForRings((_, _) -> CompletableFuture.completedFuture(null));
-                return true;
-            }));
+            cluster.topology
+                    .nodeNames()
+                    .forEach(node -> cluster.call(node, engine -> {
+                        engine.watchForRings((_, _) -> CompletableFuture.completedFuture(null));
+                        return true;
+                    }));
             cluster.world.runFor(10_000);
             save(cluster, clique(LongStream.concat(LongStream.rangeClosed(100, 107), LongStream.of(ERASED))));
             cluster.world.runFor(80_000);
-            assertThat(cluster.call("b-1", engine -> engine.alerts().get(1)).alert().members()).contains(ERASED);
+            assertThat(cluster.call("b-1", engine -> engine.alerts().get(1))
+                            .alert()
+                            .members())
+                    .contains(ERASED);
             cluster.call("b-1", engine -> engine.alerts().add(Alerts.ListName.WATCH, ERASED, "", "kari"));
 
             Privacy.Receipt receipt = privacy(cluster, privacy -> privacy.erase(List.of(ERASED)));
@@ -47,20 +52,26 @@ class PrivacyTest {
             assertThat(count(cluster, receipt.stamp() - 1).triangles()).isEqualTo(84);
             assertThat(count(cluster, receipt.stamp()).triangles()).isEqualTo(56);
             for (String kind : List.of("/shards/", "/changes/", "/table/snapshot", "alerts/")) {
-                assertThat(filesWithTheNumber(cluster)).as("the search can see it in %s", kind).anyMatch(path -> path.contains(kind));
+                assertThat(filesWithTheNumber(cluster))
+                        .as("the search can see it in %s", kind)
+                        .anyMatch(path -> path.contains(kind));
             }
 
             Machine absent = cluster.world.machine("c-2");
             absent.kill();
             cluster.world.runFor(20_000);
-            assertThat(privacy(cluster, Privacy::purge).holders().getFirst()).isEqualTo(new Privacy.Holder("c-2", "unknown, since it does not reply", 0));
+            assertThat(privacy(cluster, Privacy::purge).holders().getFirst())
+                    .isEqualTo(new Privacy.Holder("c-2", "unknown, since it does not reply", 0));
             cluster.start(absent);
             for (Privacy.Purge purge; (purge = privacy(cluster, Privacy::purge)).purgedThrough() < receipt.stamp(); ) {
-                assertThat(cluster.world.nowMillis() - receipt.stamp()).as("%s", purge).isLessThan(1_000 * ERASURE_S);
+                assertThat(cluster.world.nowMillis() - receipt.stamp())
+                        .as("%s", purge)
+                        .isLessThan(1_000 * ERASURE_S);
                 cluster.world.runFor(1_000);
             }
             assertThat(filesWithTheNumber(cluster)).isEmpty();
-            assertThat(NumberSearch.isIn(cluster.world.document("erasures").bytes())).isFalse();
+            assertThat(NumberSearch.isIn(cluster.world.document("erasures").bytes()))
+                    .isFalse();
         }
     }
 
@@ -87,16 +98,26 @@ class PrivacyTest {
     void theListOfErasuresIsReadBackPageByPage() {
         try (Cluster cluster = cluster(0)) {
             List<Privacy.Receipt> receipts = Stream.of(1, 2, 3, 4, 5)
-                    .map(order -> LongStream.range(1_000L * order, 1_000L * order + 600).boxed().toList())
+                    .map(order -> LongStream.range(1_000L * order, 1_000L * order + 600)
+                            .boxed()
+                            .toList())
                     .map(numbers -> privacy(cluster, privacy -> privacy.erase(numbers)))
                     .toList();
             long since = receipts.getFirst().stamp();
             List<Privacy.OrderPage> pages = new ArrayList<>();
             do {
-                pages.add(privacy(cluster, privacy -> privacy.erasures(since, pages.isEmpty() ? null : pages.getLast().next())));
+                pages.add(privacy(
+                        cluster,
+                        privacy -> privacy.erasures(
+                                since, pages.isEmpty() ? null : pages.getLast().next())));
             } while (pages.getLast().next() != null);
-            assertThat(pages).hasSize(3).flatMap(Privacy.OrderPage::erasures).map(order -> order.fingerprints().getFirst())
-                    .isEqualTo(Stream.of(2_000, 3_000, 4_000, 5_000).map(number -> Privacy.fingerprint(pages.getFirst().salt(), number)).toList());
+            assertThat(pages)
+                    .hasSize(3)
+                    .flatMap(Privacy.OrderPage::erasures)
+                    .map(order -> order.fingerprints().getFirst())
+                    .isEqualTo(Stream.of(2_000, 3_000, 4_000, 5_000)
+                            .map(number -> Privacy.fingerprint(pages.getFirst().salt(), number))
+                            .toList());
         }
     }
 
@@ -110,23 +131,30 @@ class PrivacyTest {
             assertThatThrownBy(() -> privacy(cluster, privacy -> privacy.setRetention(80, false)))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT)
                     .hasMessageContaining("of 8,000 edges are older than 80 s");
-            assertThat(privacy(cluster, privacy -> privacy.estimate(80)).leaving()).isBetween(3_600L, 4_400L);
-            long since = privacy(cluster, privacy -> privacy.setRetention(80, true)).since();
+            assertThat(privacy(cluster, privacy -> privacy.estimate(80)).leaving())
+                    .isBetween(3_600L, 4_400L);
+            long since =
+                    privacy(cluster, privacy -> privacy.setRetention(80, true)).since();
             cluster.world.runFor(35_000);
             assertThat(count(cluster, since - 1).edges()).isEqualTo(8_000);
             for (int second = 1; second <= 20; second++) {
-                long left = count(cluster, since + 1_000 * second - 1_001).edges() - count(cluster, since + 1_000 * second - 1).edges();
+                long left = count(cluster, since + 1_000 * second - 1_001).edges()
+                        - count(cluster, since + 1_000 * second - 1).edges();
                 assertThat(left).isBetween(130L, 270L);
             }
             assertThat(count(cluster, since + 20_000).edges()).isEqualTo(4_000);
-            assertThat(privacy(cluster, privacy -> privacy.setRetention(0, false)).retentionS()).isZero();
+            assertThat(privacy(cluster, privacy -> privacy.setRetention(0, false))
+                            .retentionS())
+                    .isZero();
             cluster.world.runFor(100_000);
-            assertThat(count(cluster, cluster.world.nowMillis() - 2_000).edges()).isEqualTo(4_000);
+            assertThat(count(cluster, cluster.world.nowMillis() - 2_000).edges())
+                    .isEqualTo(4_000);
         }
     }
 
     private static Cluster cluster(long retentionS) {
-        Settings settings = new Settings(null, null, null, 30, null).withParts(2, 2).withForgetting(retentionS, ERASURE_S);
+        Settings settings =
+                new Settings(null, null, null, 30, null).withParts(2, 2).withForgetting(retentionS, ERASURE_S);
         return new Cluster(5, Topologies.of(3, 2, settings)).startAll();
     }
 
@@ -135,7 +163,8 @@ class PrivacyTest {
     }
 
     private static long save(Cluster cluster, Edges records) {
-        return cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records))).stamp();
+        return cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records)))
+                .stamp();
     }
 
     private static Answers.Count count(Cluster cluster, long stamp) {
@@ -152,7 +181,8 @@ class PrivacyTest {
     }
 
     private static Edges pairs(int from, int to) {
-        return Edges.wrap(LongStream.range(2L * from, 2L * to).map(i -> 10_000_000 + i).toArray());
+        return Edges.wrap(
+                LongStream.range(2L * from, 2L * to).map(i -> 10_000_000 + i).toArray());
     }
 
     private static List<String> filesWithTheNumber(Cluster cluster) {

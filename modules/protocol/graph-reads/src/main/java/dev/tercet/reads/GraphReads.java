@@ -59,15 +59,16 @@ public final class GraphReads {
                 new DutyRows(platform, client, ask.duty(), ask.since(), ask.epoch()).among(lows, lows, ask.numbers());
         return platform.scheduler().offload(() -> {
             List<GraphCalls.Edge> edges = new ArrayList<>();
-List<GraphCalls.Flip> flips = new ArrayList<>();
+            List<GraphCalls.Flip> flips = new ArrayList<>();
             for (int i = 0; i < lows.length; i++) {
                 long[] events = rows.get(i).events();
-for (int at = 0; at < events.length; at += 2) {
-if (plan.edgeCounter(homes.of(lows[i]), homes.of(events[at])) == ask.duty()) {
-flips.add(new GraphCalls.Flip(lows[i], events[at], Math.abs(events[at + 1]), events[at + 1] > 0));
-}
-}
-Map<Long, Long> arrivals = rows.get(i).arrivalByNeighbour();
+                for (int at = 0; at < events.length; at += 2) {
+                    if (plan.edgeCounter(homes.of(lows[i]), homes.of(events[at])) == ask.duty()) {
+                        flips.add(
+                                new GraphCalls.Flip(lows[i], events[at], Math.abs(events[at + 1]), events[at + 1] > 0));
+                    }
+                }
+                Map<Long, Long> arrivals = rows.get(i).arrivalByNeighbour();
                 for (long high : rows.get(i).neighbours()) {
                     if (plan.edgeCounter(homes.of(lows[i]), homes.of(high)) == ask.duty()) {
                         edges.add(new GraphCalls.Edge(lows[i], high, arrivals.containsKey(high)));

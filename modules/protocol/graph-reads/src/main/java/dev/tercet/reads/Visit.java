@@ -28,8 +28,8 @@ final class Visit {
     }
 
     /** 1 for arrivals, -1 for departures, and 0 for entries that only move. */
-static int signOf(Changes changes) {
-return changes.isMove() ? 0 : changes.half().departures() ? -1 : 1;
+    static int signOf(Changes changes) {
+        return changes.isMove() ? 0 : changes.half().departures() ? -1 : 1;
     }
 
     int shard() {

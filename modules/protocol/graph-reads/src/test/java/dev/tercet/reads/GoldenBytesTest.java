@@ -25,7 +25,8 @@ class GoldenBytesTest {
                         new GraphCalls.ListTriangles(2, 7, 47, corners, 20),
                         new GraphCalls.Triangles(List.of(corners), Corners.END),
                         new GraphCalls.ListEdges(2, 6, 7, numbers),
-                        new GraphCalls.EdgeList(List.of(new GraphCalls.Edge(5, 6, true)), List.of(new GraphCalls.Flip(5, 6, 7, true))),
+                        new GraphCalls.EdgeList(
+                                List.of(new GraphCalls.Edge(5, 6, true)), List.of(new GraphCalls.Flip(5, 6, 7, true))),
                         new GraphCalls.ListContacts(2, 6, 7, numbers, 5, 20),
                         new GraphCalls.ContactLists(List.of(numbers)),
                         new GraphCalls.ScanEdges(part, 7, 1, 4, 5, 20),

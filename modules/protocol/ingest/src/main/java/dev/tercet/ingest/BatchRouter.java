@@ -78,8 +78,9 @@ final class BatchRouter {
     }
 
     Ingest.Receipt erase(String producer, long sequence, List<Erasure> erasures) {
-        StoredBatch stored = StoredBatch.of(BatchId.of(producer, sequence), erasures, state.record().seed());
-return save(stored, producer, Deadline.after(scheduler, tuning.replyMillis));
+        StoredBatch stored = StoredBatch.of(
+                BatchId.of(producer, sequence), erasures, state.record().seed());
+        return save(stored, producer, Deadline.after(scheduler, tuning.replyMillis));
     }
 
     private Ingest.Receipt save(StoredBatch stored, @Nullable String producer, Deadline deadline) {

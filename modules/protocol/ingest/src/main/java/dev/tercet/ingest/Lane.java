@@ -111,11 +111,11 @@ final class Lane {
     }
 
     /** No record of this epoch or an earlier one is left. */
-long trimmedThrough() {
-return log.trimmedMark();
-}
+    long trimmedThrough() {
+        return log.trimmedMark();
+    }
 
-TrafficMix traffic() {
+    TrafficMix traffic() {
         return traffic;
     }
 

@@ -27,7 +27,7 @@ public final class Lanes implements Ingest {
 
     private static final Rpc<LaneId, Long> TRIMMED = new Rpc<>("lane-trimmed", LaneId.class, Long.class);
 
-private final Platform platform;
+    private final Platform platform;
     private final ClusterState state;
     private final Peers peers;
     private final Network network;
@@ -66,7 +66,7 @@ private final Platform platform;
         feeds.resolveWith(new LocalCopies(platform));
         router.serve();
         lookup.serve(network);
-network.serve(TRIMMED, id -> leadership.lane(id).trimmedThrough());
+        network.serve(TRIMMED, id -> leadership.lane(id).trimmedThrough());
         network.serve(TRAFFIC, id -> leadership.lane(id).traffic().perHour());
         platform.scope().spawn("lane leadership", () -> {
             Deadlines deadlines = platform.tuning().deadlines();
@@ -95,8 +95,8 @@ network.serve(TRIMMED, id -> leadership.lane(id).trimmedThrough());
     }
 
     /** Saves the erasures as a batch that has no records. */
-public Receipt erase(String producer, long sequence, List<Erasure> erasures) {
-return router.erase(producer, sequence, erasures);
+    public Receipt erase(String producer, long sequence, List<Erasure> erasures) {
+        return router.erase(producer, sequence, erasures);
     }
 
     /** The epoch through which all lanes have let their records go, or 0 if some lane does not say. */
@@ -104,10 +104,14 @@ return router.erase(producer, sequence, erasures);
         long timeoutMillis = platform.tuning().ingest().replyMillis;
         List<CompletableFuture<Long>> replies = LaneId.all(state.record()).stream()
                 .map(id -> id.leader(peers)
-                        .map(node -> crossSite.call(node, TRIMMED, id, timeoutMillis).exceptionally(_ -> 0L))
+                        .map(node ->
+                                crossSite.call(node, TRIMMED, id, timeoutMillis).exceptionally(_ -> 0L))
                         .orElseGet(() -> CompletableFuture.completedFuture(0L)))
                 .toList();
-        return replies.stream().mapToLong(reply -> platform.scheduler().await(reply)).min().orElse(0);
+        return replies.stream()
+                .mapToLong(reply -> platform.scheduler().await(reply))
+                .min()
+                .orElse(0);
     }
 
     /** What is too full for more batches to be taken, in words. */

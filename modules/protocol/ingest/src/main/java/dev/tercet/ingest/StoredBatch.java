@@ -33,9 +33,9 @@ record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] b
         BatchId id = batch.producer() == null ? null : BatchId.of(batch.producer(), batch.sequence());
         long contentHash = id == null ? 0 : hash(batch.records(), seed);
         return of(id, contentHash, batch.records().size(), codec.encode(batch.records()));
-}
+    }
 
-private static StoredBatch of(@Nullable BatchId id, long contentHash, int records, byte[] edges) {
+    private static StoredBatch of(@Nullable BatchId id, long contentHash, int records, byte[] edges) {
         ByteBuffer out = ByteBuffer.allocate(HEADER_BYTES + edges.length).put(VERSION);
         out.put((byte) (id == null ? 0 : 1))
                 .putLong(id == null ? 0 : id.producer())
@@ -47,8 +47,8 @@ private static StoredBatch of(@Nullable BatchId id, long contentHash, int record
     static StoredBatch of(BatchId id, List<Erasure> erasures, long seed) {
         byte[] section = Erasure.encode(erasures);
         Edges content = new Edges(erasures.size());
-erasures.forEach(erasure -> content.add(erasure.number(), -erasure.steps()));
-return of(id, hash(content, seed), 0, section);
+        erasures.forEach(erasure -> content.add(erasure.number(), -erasure.steps()));
+        return of(id, hash(content, seed), 0, section);
     }
 
     static StoredBatch decode(byte[] bytes) {

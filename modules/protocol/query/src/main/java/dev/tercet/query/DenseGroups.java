@@ -32,12 +32,16 @@ final class DenseGroups {
     private final long[] contacts;
     private final BitSet[] linked;
     private final BitSet[] recent;
-private final List<GraphCalls.Flip> newestFirst;
+    private final List<GraphCalls.Flip> newestFirst;
 
     /** @param numbers ascending, with each one's number of contacts beside it */
     DenseGroups(long[] numbers, long[] contacts, List<GraphCalls.Edge> edges, List<GraphCalls.Flip> flips) {
-// An epoch's arrivals come after its departures.
-this.newestFirst = flips.stream().sorted(Comparator.comparingLong(GraphCalls.Flip::epoch).thenComparing(GraphCalls.Flip::arrived).reversed()).toList();
+        // An epoch's arrivals come after its departures.
+        this.newestFirst = flips.stream()
+                .sorted(Comparator.comparingLong(GraphCalls.Flip::epoch)
+                        .thenComparing(GraphCalls.Flip::arrived)
+                        .reversed())
+                .toList();
         this.numbers = numbers;
         this.contacts = contacts;
         this.linked = Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);
@@ -88,7 +92,8 @@ this.newestFirst = flips.stream().sorted(Comparator.comparingLong(GraphCalls.Fli
             int b = Arrays.binarySearch(numbers, flip.high());
             if (group.get(a) && group.get(b)) {
                 if (flip.arrived()) {
-                    reopened += both(then[a], then[b]).cardinality() - (lasting[a].get(b) ? both(lasting[a], lasting[b]).cardinality() : 0);
+                    reopened += both(then[a], then[b]).cardinality()
+                            - (lasting[a].get(b) ? both(lasting[a], lasting[b]).cardinality() : 0);
                     lasting[a].clear(b);
                     lasting[b].clear(a);
                 }

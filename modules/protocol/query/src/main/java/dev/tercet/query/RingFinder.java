@@ -68,12 +68,13 @@ final class RingFinder {
         List<Integer> duties =
                 IntStream.range(0, state.record().layout().duties()).boxed().toList();
         List<GraphCalls.EdgeList> lists = new FanOut(platform)
-                        .each(
-                                duties,
-                                duty -> graphs.edges(
-                                        new GraphCalls.ListEdges(duty, window.since, window.epoch, numbers)));
-List<GraphCalls.Edge> edges = lists.stream().flatMap(list -> list.edges().stream()).toList();
-List<GraphCalls.Flip> flips = lists.stream().flatMap(list -> list.flips().stream()).toList();
+                .each(
+                        duties,
+                        duty -> graphs.edges(new GraphCalls.ListEdges(duty, window.since, window.epoch, numbers)));
+        List<GraphCalls.Edge> edges =
+                lists.stream().flatMap(list -> list.edges().stream()).toList();
+        List<GraphCalls.Flip> flips =
+                lists.stream().flatMap(list -> list.flips().stream()).toList();
         return platform.scheduler().offload(() -> new DenseGroups(numbers, contacts, edges, flips).rings());
     }
 

@@ -196,13 +196,18 @@ final class Replica {
         for (LoadedShard loaded : shards.all()) {
             needed = Math.min(needed, loaded.epoch);
         }
-        log.trim(isCompleteOnDisk() ? needed : Long.MIN_VALUE, Math.max(1, rewriteEpochs() / node.tuning.logFilesPerRewrite));
+        log.trim(
+                isCompleteOnDisk() ? needed : Long.MIN_VALUE,
+                Math.max(1, rewriteEpochs() / node.tuning.logFilesPerRewrite));
     }
 
     /** An erased entry lasts until the next rewrite, and in the log until every shard has had that. */
     private long rewriteEpochs() {
         long boundMillis = 1_000 * state.record().settings().erasureS();
-        return state.record().epochs(Math.min(node.tuning.rewriteMillis, boundMillis / node.platform.tuning().forgetting().rewritesPerBound));
+        return state.record()
+                .epochs(Math.min(
+                        node.tuning.rewriteMillis,
+                        boundMillis / node.platform.tuning().forgetting().rewritesPerBound));
     }
 
     /** Succeeds only if what is on the device has been read, and makes up every shard. */

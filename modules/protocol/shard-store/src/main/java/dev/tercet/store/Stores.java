@@ -1,8 +1,7 @@
 package dev.tercet.store;
 
-import dev.tercet.cluster.HostedParts;
-import java.util.regex.Pattern;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.feed.Feeds;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** A node's replicas of the graph, and what they share: its memory, its rate of copying, and the calls from other nodes. */
 public final class Stores {
@@ -30,7 +30,7 @@ public final class Stores {
 
     private static final Pattern EPOCH_IN_NAME = Pattern.compile("/(?:\\d+-)?(\\d{1,18})(?:\\.[^/]*)?$");
 
-final Platform platform;
+    final Platform platform;
     final Membership membership;
     final Feeds feeds;
     final StoreTuning tuning;

@@ -73,14 +73,14 @@ final class Session {
     }
 
     boolean uses(String path) {
-return path.startsWith(identity.folder() + "/") && !SetAside.isOne(path);
-}
+        return path.startsWith(identity.folder() + "/") && !SetAside.isOne(path);
+    }
 
-long purgedThrough() {
-return scheduler.await(scope.async(store::purgedThrough));
-}
+    long purgedThrough() {
+        return scheduler.await(scope.async(store::purgedThrough));
+    }
 
-TallyReport report() {
+    TallyReport report() {
         return new TallyReport(
                 identity.part(),
                 store.applied(),

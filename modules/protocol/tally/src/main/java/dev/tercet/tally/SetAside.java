@@ -44,10 +44,10 @@ final class SetAside {
     }
 
     static boolean isOne(String path) {
-return path.contains(SUFFIX);
-}
+        return path.contains(SUFFIX);
+    }
 
-static List<String> paths(Disk disk, Identity identity) {
+    static List<String> paths(Disk disk, Identity identity) {
         return Stream.of(identity.tableFolder(), identity.tablePath(Store.LOG))
                 .flatMap(folder -> disk.list(folder).stream()
                         .filter(name -> name.matches("\\w+\\" + SUFFIX + "\\d+"))

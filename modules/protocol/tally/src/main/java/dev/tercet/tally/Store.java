@@ -46,7 +46,7 @@ final class Store implements AutoCloseable {
     private long durable;
     private long snapshotEpoch;
     private long oldestTombstoneInSnapshot = Long.MAX_VALUE;
-private long oldestZeroInSnapshot = Long.MAX_VALUE;
+    private long oldestZeroInSnapshot = Long.MAX_VALUE;
     private long tableBytes;
 
     Store(Platform platform, MemoryShare share, Identity identity) {
@@ -85,7 +85,7 @@ private long oldestZeroInSnapshot = Long.MAX_VALUE;
             log.cut(reached);
             table.finishLoading(reached);
             oldestZeroInSnapshot = oldestZero();
-snapshotEpoch = began;
+            snapshotEpoch = began;
             mark = QuietMark.read(disk, identity);
             applied = mark.completeThrough(reached);
         });
@@ -130,7 +130,9 @@ snapshotEpoch = began;
     long purgedThrough() {
         long inTable = settled(this::oldestZero);
         List<Stored> sinceSnapshot = log.span().between(snapshotEpoch, lastEntryEpoch());
-        long inSnapshot = sinceSnapshot.isEmpty() ? Long.MAX_VALUE : sinceSnapshot.getFirst().epoch();
+        long inSnapshot = sinceSnapshot.isEmpty()
+                ? Long.MAX_VALUE
+                : sinceSnapshot.getFirst().epoch();
         return Math.min(applied, Math.min(Math.min(inSnapshot, oldestZeroInSnapshot), inTable) - 1);
     }
 
@@ -254,7 +256,7 @@ snapshotEpoch = began;
     }
 
     private void writeSnapshot() {
-long oldestZero = settled(this::oldestZero);
+        long oldestZero = settled(this::oldestZero);
         String path = identity.tablePath(NEW_SNAPSHOT);
         try (Disk.File file = scheduler.offload(() -> disk.open(path))) {
             scheduler.offload(() -> file.truncate(0));
@@ -268,7 +270,7 @@ long oldestZero = settled(this::oldestZero);
                 disk.rename(path, identity.tablePath(SNAPSHOT));
             });
             snapshotEpoch = began(sections);
-oldestZeroInSnapshot = oldestZero;
+            oldestZeroInSnapshot = oldestZero;
             oldestTombstoneInSnapshot = table.oldestTombstone();
             hasSnapshot = true;
         } catch (TercetException e) {

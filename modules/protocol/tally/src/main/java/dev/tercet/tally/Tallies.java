@@ -1,6 +1,5 @@
 package dev.tercet.tally;
 
-import java.util.List;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.HostedParts;
@@ -10,6 +9,7 @@ import dev.tercet.model.Part;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
+import java.util.List;
 
 /** Runs a {@link Replica} for each tally that this node hosts, and routes calls to them. */
 public final class Tallies {
@@ -50,7 +50,9 @@ public final class Tallies {
         boolean hasStrays = platform.scheduler().offload(platform.disk()::paths).stream()
                 .filter(path -> path.startsWith(HostedParts.TALLIES + "/"))
                 .anyMatch(path -> sessions.stream().noneMatch(session -> session.uses(path)));
-        return hasStrays ? 0 : sessions.stream().mapToLong(Session::purgedThrough).min().orElse(Long.MAX_VALUE);
+        return hasStrays
+                ? 0
+                : sessions.stream().mapToLong(Session::purgedThrough).min().orElse(Long.MAX_VALUE);
     }
 
     private Session session(Part part) {

@@ -84,7 +84,7 @@ public final class ApiServer implements AutoCloseable {
         routes.add(new WatchEndpoint(backend.answers(), ticker, status, gate, audit, metrics, limits).route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());
         routes.addAll(new PrivacyEndpoints(backend.privacy(), audit).routes());
-routes.addAll(new TokenEndpoints(backend.operations(), audit, metrics).routes());
+        routes.addAll(new TokenEndpoints(backend.operations(), audit, metrics).routes());
 
         server = new Server(threads());
         connector = connector(options, connections);

@@ -17,12 +17,24 @@ record PrivacyEndpoints(Privacy privacy, AuditLog audit) {
 
     List<Route> routes() {
         return List.of(
-                new Route("DELETE", SUBSCRIBER, true, Set.of(), Set.of(), exchange -> erase(exchange, List.of(exchange.parameters().subscriber("number")))),
-                Route.post(ERASURES, exchange -> erase(exchange, exchange.parameters().subscribers("numbers"))).taking("numbers"),
+                new Route(
+                        "DELETE",
+                        SUBSCRIBER,
+                        true,
+                        Set.of(),
+                        Set.of(),
+                        exchange ->
+                                erase(exchange, List.of(exchange.parameters().subscriber("number")))),
+                Route.post(
+                                ERASURES,
+                                exchange ->
+                                        erase(exchange, exchange.parameters().subscribers("numbers")))
+                        .taking("numbers"),
                 Route.get(ERASURES, this::list).taking("since", "cursor"),
                 Route.get("/v1/purge", exchange -> exchange.reply(privacy.purge())),
                 Route.get(RETENTION, exchange -> exchange.reply(privacy.retention())),
-                Route.get(RETENTION + "/estimate", exchange -> exchange.reply(privacy.estimate(seconds(exchange)))).taking(SECONDS),
+                Route.get(RETENTION + "/estimate", exchange -> exchange.reply(privacy.estimate(seconds(exchange))))
+                        .taking(SECONDS),
                 new Route("PUT", RETENTION, true, Set.of(), Set.of(SECONDS, "confirm"), this::setRetention));
     }
 
@@ -53,7 +65,11 @@ record PrivacyEndpoints(Privacy privacy, AuditLog audit) {
     private void setRetention(Exchange exchange) throws IOException {
         long seconds = seconds(exchange);
         boolean confirmed = exchange.parameters().flag("confirm");
-        audit.record(exchange.token(), exchange.client(), confirmed ? "confirm-retention" : "retention", Map.of(SECONDS, seconds));
+        audit.record(
+                exchange.token(),
+                exchange.client(),
+                confirmed ? "confirm-retention" : "retention",
+                Map.of(SECONDS, seconds));
         exchange.reply(privacy.setRetention(seconds, confirmed));
     }
 

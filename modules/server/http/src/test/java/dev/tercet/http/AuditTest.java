@@ -1,6 +1,5 @@
 package dev.tercet.http;
 
-import dev.tercet.model.TercetException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,7 @@ import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -62,13 +62,17 @@ class AuditTest extends Served {
     @Test
     void recordsEveryErasureAndChangeOfRetentionWhateverItsOutcome() throws IOException {
         assertThat(call("DELETE /v1/subscribers/47", operator).text()).isEqualTo("{\"stamp\":700}");
-        assertThat(call("DELETE /v1/subscribers/48", token(Role.ANALYST)).field("outcome")).isEqualTo("refused");
+        assertThat(call("DELETE /v1/subscribers/48", token(Role.ANALYST)).field("outcome"))
+                .isEqualTo("refused");
         cluster.privacy.failure = new TercetException(ErrorCode.IN_DOUBT, "not confirmed");
-        assertThat(call("POST /v1/erasures?numbers=5,6", operator).field("outcome")).isEqualTo("unknown");
+        assertThat(call("POST /v1/erasures?numbers=5,6", operator).field("outcome"))
+                .isEqualTo("unknown");
         call("PUT /v1/retention?retention_s=60&confirm=true", operator);
 
         assertThat(cluster.privacy.erased).containsExactly(47L);
-        assertThat(entries("kari")).map(AuditTest::act).contains("erase[47]", "erase[5,6]", "confirm-retention{\"retention_s\":60}");
+        assertThat(entries("kari"))
+                .map(AuditTest::act)
+                .contains("erase[47]", "erase[5,6]", "confirm-retention{\"retention_s\":60}");
     }
 
     @Test

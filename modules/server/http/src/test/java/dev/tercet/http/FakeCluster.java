@@ -21,7 +21,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
     static final long START = 1_000_000;
 
     final FakePrivacy privacy = new FakePrivacy();
-final FakeAlerts alerts = new FakeAlerts();
+    final FakeAlerts alerts = new FakeAlerts();
     final List<Batch> saved = new CopyOnWriteArrayList<>();
     final List<Moment> moments = new CopyOnWriteArrayList<>();
     final Set<String> revoked = ConcurrentHashMap.newKeySet();

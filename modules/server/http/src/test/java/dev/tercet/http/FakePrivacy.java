@@ -1,23 +1,23 @@
 package dev.tercet.http;
 
+import dev.tercet.api.Privacy;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.TercetException;
-import java.util.concurrent.CopyOnWriteArrayList;
-import dev.tercet.api.Privacy;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 final class FakePrivacy implements Privacy {
-final List<Long> erased = new CopyOnWriteArrayList<>();
-volatile @Nullable TercetException failure;
+    final List<Long> erased = new CopyOnWriteArrayList<>();
+    volatile @Nullable TercetException failure;
 
     @Override
     public Receipt erase(List<Long> numbers) {
         if (failure != null) {
-throw failure;
-}
-erased.addAll(numbers);
-return new Receipt(700, numbers.size() == 1 ? null : 1_200L);
+            throw failure;
+        }
+        erased.addAll(numbers);
+        return new Receipt(700, numbers.size() == 1 ? null : 1_200L);
     }
 
     @Override

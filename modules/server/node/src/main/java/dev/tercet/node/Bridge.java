@@ -35,7 +35,8 @@ final class Bridge {
                 new BridgedIngest(this),
                 new BridgedAnswers(this),
                 new BridgedOperations(this, amendStatus),
-                new BridgedAlerts(this), new BridgedPrivacy(this));
+                new BridgedAlerts(this),
+                new BridgedPrivacy(this));
     }
 
     /** Makes the call in a new task, and waits for it. */

@@ -1,7 +1,7 @@
 package dev.tercet.node;
 
-import java.util.List;
 import dev.tercet.api.Alerts;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Alerts} for HTTP threads. */

@@ -142,7 +142,12 @@ public final class Node {
                                                 scheduler.offload(() -> storage.scrub(PageCache::dropIfPossible))));
                         bridge.open(
                                 platform.scope(),
-                                new Backend(engine.ingest(), engine.answers(), engine.operations(), engine.alerts(), engine.privacy()));
+                                new Backend(
+                                        engine.ingest(),
+                                        engine.answers(),
+                                        engine.operations(),
+                                        engine.alerts(),
+                                        engine.privacy()));
                         engine.watchForRings(new HttpPoster());
                         network.dialAll();
                         return scheduler.await(engine.retired());

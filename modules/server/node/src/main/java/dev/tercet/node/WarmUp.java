@@ -138,7 +138,8 @@ final class WarmUp implements AutoCloseable {
             engine.start();
             bridge.open(
                     platform.scope(),
-                    new Backend(engine.ingest(), engine.answers(), engine.operations(), engine.alerts(), engine.privacy()));
+                    new Backend(
+                            engine.ingest(), engine.answers(), engine.operations(), engine.alerts(), engine.privacy()));
         });
         return bridge.outside();
     }

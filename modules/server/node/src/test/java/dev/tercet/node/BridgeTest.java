@@ -38,7 +38,12 @@ class BridgeTest {
         try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
             bridge.open(
                     scheduler.scope(),
-                    new Backend(new Saving(() -> scheduler.offload(() -> new Ingest.Receipt(7, 1))), null, null, null, null));
+                    new Backend(
+                            new Saving(() -> scheduler.offload(() -> new Ingest.Receipt(7, 1))),
+                            null,
+                            null,
+                            null,
+                            null));
             assertThat(outside.save(BATCH).stamp()).isEqualTo(7);
             assertThatThrownBy(() -> outside.stampOf("oslo", "p", 1))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);

@@ -21,13 +21,15 @@ import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
-import picocli.CommandLine.TypeConversionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
-@Command(name = "erase", description = "Erase subscribers: their edges, their triangles, and in time every byte of them.")
+@Command(
+        name = "erase",
+        description = "Erase subscribers: their edges, their triangles, and in time every byte of them.")
 final class EraseCommand implements Callable<Integer> {
     /** Few enough for a URL. */
     private static final int NUMBERS_AT_A_TIME = 400;
@@ -36,10 +38,19 @@ final class EraseCommand implements Callable<Integer> {
 
     /** The erasures that a restored backup has not seen. */
     static final class Again {
-        @Option(names = "--again", required = true, paramLabel = "LIST", description = "After a restore, apply a list from 'tercet erasures --out'. Do it before ingest resumes.")
+        @Option(
+                names = "--again",
+                required = true,
+                paramLabel = "LIST",
+                description =
+                        "After a restore, apply a list from 'tercet erasures --out'. Do it before ingest resumes.")
         private Path list;
 
-        @Option(names = "--since", required = true, paramLabel = "STAMP", description = "With --again: the backup's watermark. Erasures that were done by then are left out.")
+        @Option(
+                names = "--since",
+                required = true,
+                paramLabel = "STAMP",
+                description = "With --again: the backup's watermark. Erasures that were done by then are left out.")
         private long since;
     }
 
@@ -76,7 +87,8 @@ final class EraseCommand implements Callable<Integer> {
                 result,
                 () -> result.subscribers == 0
                         ? "There is nobody to erase."
-                        : "Subscribers erased: " + Words.number(result.subscribers) + ". No answer counts them from stamp " + result.done
+                        : "Subscribers erased: " + Words.number(result.subscribers)
+                                + ". No answer counts them from stamp " + result.done
                                 + ".\n`tercet erasures` says when they have left the disks.");
         return 0;
     }
@@ -106,7 +118,8 @@ final class EraseCommand implements Callable<Integer> {
     /** The whole file is checked before anybody is erased. */
     private static List<Long> read(InputFile input) throws IOException {
         List<Long> numbers = new ArrayList<>();
-        try (BufferedReader lines = new BufferedReader(new InputStreamReader(input.decompress(input.openRaw(), true), StandardCharsets.UTF_8))) {
+        try (BufferedReader lines = new BufferedReader(
+                new InputStreamReader(input.decompress(input.openRaw(), true), StandardCharsets.UTF_8))) {
             int count = 0;
             for (String line; (line = lines.readLine()) != null; ) {
                 count++;
@@ -125,7 +138,8 @@ final class EraseCommand implements Callable<Integer> {
     /** The list has no numbers, so the fingerprint of every subscriber is looked up in it. */
     private List<Long> find(TercetClient client, ErasureFile list, long since) {
         if (!list.complete()) {
-            output.note("This list has lost its oldest erasures. Apply an earlier export too, if the backup is that old.");
+            output.note(
+                    "This list has lost its oldest erasures. Apply an earlier export too, if the backup is that old.");
         }
         Set<String> wanted = list.erasures().stream()
                 .filter(order -> order.done() > since)
@@ -134,13 +148,14 @@ final class EraseCommand implements Callable<Integer> {
         List<Long> found = new ArrayList<>();
         String cursor = null;
         do {
-            Answers.ExportPage page = client.export(ExportTable.SUBSCRIBERS, Answers.MAX_EXPORT_ROWS, cursor, Moment.LATEST);
+            Answers.ExportPage page =
+                    client.export(ExportTable.SUBSCRIBERS, Answers.MAX_EXPORT_ROWS, cursor, Moment.LATEST);
             for (long[] row : page.rows()) {
-if (wanted.contains(Privacy.fingerprint(list.salt(), row[0]))) {
-found.add(row[0]);
-}
-}
-cursor = page.next();
+                if (wanted.contains(Privacy.fingerprint(list.salt(), row[0]))) {
+                    found.add(row[0]);
+                }
+            }
+            cursor = page.next();
         } while (cursor != null);
         return found;
     }

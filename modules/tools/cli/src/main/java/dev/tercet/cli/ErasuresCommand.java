@@ -16,15 +16,26 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "erasures", description = "Say whether erased numbers have left the disks, or export the list of erasures.")
+@Command(
+        name = "erasures",
+        description = "Say whether erased numbers have left the disks, or export the list of erasures.")
 final class ErasuresCommand implements Callable<Integer> {
     /** @param due when the last of those that are left should be gone, or null if none is left */
-    private record Result(long erased, long purged, @Nullable Long due, long purgedThrough, List<Privacy.Holder> holders) {}
+    private record Result(
+            long erased, long purged, @Nullable Long due, long purgedThrough, List<Privacy.Holder> holders) {}
 
-    @Option(names = "--subscriber", paramLabel = "NUMBER", converter = SubscriberNumber.class, description = "Ask only about this number's erasures.")
+    @Option(
+            names = "--subscriber",
+            paramLabel = "NUMBER",
+            converter = SubscriberNumber.class,
+            description = "Ask only about this number's erasures.")
     private @Nullable Long subscriber;
 
-    @Option(names = "--out", paramLabel = "FILE", description = "Write the list, for 'tercet erase --again' after a restore. It has fingerprints, not numbers.")
+    @Option(
+            names = "--out",
+            paramLabel = "FILE",
+            description =
+                    "Write the list, for 'tercet erase --again' after a restore. It has fingerprints, not numbers.")
     private @Nullable Path out;
 
     @Mixin
@@ -43,9 +54,19 @@ final class ErasuresCommand implements Callable<Integer> {
         }
         List<Privacy.Order> orders = subscriber == null ? list.erasures() : ordersOf(subscriber, list);
         Privacy.Purge purge = client.purge();
-        List<Privacy.Order> left = orders.stream().filter(order -> order.done() > purge.purgedThrough()).toList();
-        Long due = left.stream().map(order -> order.done() + 1_000 * purge.erasureS()).max(Long::compare).orElse(null);
-        Result result = new Result(count(orders), count(orders) - count(left), due, purge.purgedThrough(), left.isEmpty() ? List.of() : purge.holders());
+        List<Privacy.Order> left = orders.stream()
+                .filter(order -> order.done() > purge.purgedThrough())
+                .toList();
+        Long due = left.stream()
+                .map(order -> order.done() + 1_000 * purge.erasureS())
+                .max(Long::compare)
+                .orElse(null);
+        Result result = new Result(
+                count(orders),
+                count(orders) - count(left),
+                due,
+                purge.purgedThrough(),
+                left.isEmpty() ? List.of() : purge.holders());
         output.print(result, () -> describe(result));
         return 0;
     }
@@ -67,12 +88,16 @@ final class ErasuresCommand implements Callable<Integer> {
     }
 
     private static String describe(Result result) {
-        String summary = "Erasures: " + Words.number(result.erased) + ". Gone from every disk: " + Words.number(result.purged) + ".";
+        String summary = "Erasures: " + Words.number(result.erased) + ". Gone from every disk: "
+                + Words.number(result.purged) + ".";
         if (result.due == null) {
             return summary;
         }
         Table table = new Table("NODE", "WHAT", "PURGED THROUGH");
-        result.holders.forEach(holder -> table.row(holder.node(), holder.what(), holder.through() == 0 ? "not known yet" : Instant.ofEpochMilli(holder.through())));
+        result.holders.forEach(holder -> table.row(
+                holder.node(),
+                holder.what(),
+                holder.through() == 0 ? "not known yet" : Instant.ofEpochMilli(holder.through())));
         return summary + " The rest are due by " + Instant.ofEpochMilli(result.due) + ". Furthest behind:\n" + table;
     }
 }

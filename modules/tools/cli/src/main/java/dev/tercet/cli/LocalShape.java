@@ -48,12 +48,19 @@ final class LocalShape {
                     "How long a new cluster's nodes warm up on scratch data. Default: 20 with 16 cores or more, otherwise 0.")
     private int warmUpS = ClusterOptions.defaultWarmUpS();
 
-    @Option(names = "--retention", paramLabel = "SPAN", converter = Span.Seconds.class, description = "How long an edge stays after its last record. Default: for ever.")
+    @Option(
+            names = "--retention",
+            paramLabel = "SPAN",
+            converter = Span.Seconds.class,
+            description = "How long an edge stays after its last record. Default: for ever.")
     private @Nullable Integer retentionS;
 
     Topology topology() {
         Topology sites = topology == null ? Topology.halvard() : TopologyFile.read(topology);
-        return retentionS == null ? sites : sites.with(sites.settings().withForgetting(retentionS, sites.settings().erasureS()));
+        return retentionS == null
+                ? sites
+                : sites.with(sites.settings()
+                        .withForgetting(retentionS, sites.settings().erasureS()));
     }
 
     LocalCluster up(Path directory, boolean owned) {

@@ -1,11 +1,11 @@
 package dev.tercet.client;
 
-import dev.tercet.api.Privacy;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
@@ -183,7 +183,9 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
 
     /** See {@link Privacy#erasures}. */
     public Privacy.OrderPage erasures(long since, @Nullable String cursor) {
-        return get("/v1/erasures?since=" + since + (cursor == null ? "" : "&cursor=" + encoded(cursor)), Privacy.OrderPage.class);
+        return get(
+                "/v1/erasures?since=" + since + (cursor == null ? "" : "&cursor=" + encoded(cursor)),
+                Privacy.OrderPage.class);
     }
 
     public Privacy.Purge purge() {

@@ -33,26 +33,41 @@ class ForgettingTest {
 
     @Test
     void anErasedNumberLeavesTheDataFoldersAndOldEdgesExpire() throws Exception {
-        Settings quick = new Settings(null, null, null, 10, null).withParts(2, 2).withForgetting(0, 300);
-        Path topology = Files.write(folder.resolve("three.json"), Json.write(Clique.threeSites().with(quick)));
-        tercet("cluster", "up", cluster(), "--topology", topology, "--nodes-per-site", 1, "--retention", 3_600).exitsWith(0);
+        Settings quick =
+                new Settings(null, null, null, 10, null).withParts(2, 2).withForgetting(0, 300);
+        Path topology = Files.write(
+                folder.resolve("three.json"), Json.write(Clique.threeSites().with(quick)));
+        tercet("cluster", "up", cluster(), "--topology", topology, "--nodes-per-site", 1, "--retention", 3_600)
+                .exitsWith(0);
         try {
             ingestClique(100, 101, 102, 103, 104, 105, ERASED);
-            assertThat(filesWithTheNumber()).anyMatch(path -> path.contains("/bookie/")).anyMatch(path -> path.contains("/graphs/")).anyMatch(path -> path.contains("/tallies/"));
+            assertThat(filesWithTheNumber())
+                    .anyMatch(path -> path.contains("/bookie/"))
+                    .anyMatch(path -> path.contains("/graphs/"))
+                    .anyMatch(path -> path.contains("/tallies/"));
 
             Path numbers = Files.writeString(folder.resolve("numbers.txt"), ERASED + "\n+105\n");
-            assertThat(trianglesAfter(tercet("erase", "--file", numbers, "--json"))).isEqualTo(10);
+            assertThat(trianglesAfter(tercet("erase", "--file", numbers, "--json")))
+                    .isEqualTo(10);
             assertThat(purged()).isZero();
 
             // A backup from before the erasure would bring the number back in the same way.
             Path list = folder.resolve("erasures.json");
             tercet("erasures", "--out", list).exitsWith(0);
             ingestClique(100, 101, 105);
-            assertThat(trianglesAfter(tercet("erase", "--again", list, "--since", 0, "--json"))).isEqualTo(10);
+            assertThat(trianglesAfter(tercet("erase", "--again", list, "--since", 0, "--json")))
+                    .isEqualTo(10);
 
-            assertThat(tercet("retention", "5s").exitsWith(2).err()).contains("of 10 edges are older than 5 s", "--yes");
+            assertThat(tercet("retention", "5s").exitsWith(2).err())
+                    .contains("of 10 edges are older than 5 s", "--yes");
             tercet("retention", "5s", "--yes").exitsWith(0);
-            await("all edges have expired", () -> tercet("count", "--json").json(JsonNode.class).get("edges").asLong() == 0);
+            await(
+                    "all edges have expired",
+                    () -> tercet("count", "--json")
+                                    .json(JsonNode.class)
+                                    .get("edges")
+                                    .asLong()
+                            == 0);
 
             await("the number is said to be gone", () -> purged() == 1);
             assertThat(filesWithTheNumber()).singleElement().asString().contains("/audit/");
@@ -66,34 +81,47 @@ class ForgettingTest {
         for (long a : members) {
             LongStream.of(members).filter(b -> b < a).forEach(b -> lines.add(a + "," + b));
         }
-        tercet("ingest", Files.write(folder.resolve("calls.csv"), lines), "--wait").exitsWith(0);
+        tercet("ingest", Files.write(folder.resolve("calls.csv"), lines), "--wait")
+                .exitsWith(0);
     }
 
     private long trianglesAfter(Program erasure) throws Exception {
         long done = erasure.json(JsonNode.class).get("done").asLong();
-        return tercet("count", "--min-watermark", done, "--timeout", "2m", "--json").json(JsonNode.class).get("triangles").asLong();
+        return tercet("count", "--min-watermark", done, "--timeout", "2m", "--json")
+                .json(JsonNode.class)
+                .get("triangles")
+                .asLong();
     }
 
     private long purged() throws Exception {
-        return tercet("erasures", "--subscriber", ERASED, "--json").json(JsonNode.class).get("purged").asLong();
+        return tercet("erasures", "--subscriber", ERASED, "--json")
+                .json(JsonNode.class)
+                .get("purged")
+                .asLong();
     }
 
     private void await(String what, Callable<Boolean> condition) throws Exception {
         for (Instant deadline = Instant.now().plus(PATIENCE); !condition.call(); Thread.sleep(3_000)) {
             if (Instant.now().isAfter(deadline)) {
-                throw new AssertionError("not yet: " + what + "\n" + tercet("erasures").exitsWith(0).out());
+                throw new AssertionError("not yet: " + what + "\n"
+                        + tercet("erasures").exitsWith(0).out());
             }
         }
     }
 
     private List<String> filesWithTheNumber() {
-        return filesIn(cluster().toFile()).filter(ForgettingTest::hasTheNumber).map(File::toString).toList();
+        return filesIn(cluster().toFile())
+                .filter(ForgettingTest::hasTheNumber)
+                .map(File::toString)
+                .toList();
     }
 
     /** Files come and go meanwhile. */
     private static Stream<File> filesIn(File file) {
         File[] children = file.listFiles();
-        return children == null ? Stream.of(file).filter(File::isFile) : Stream.of(children).flatMap(ForgettingTest::filesIn);
+        return children == null
+                ? Stream.of(file).filter(File::isFile)
+                : Stream.of(children).flatMap(ForgettingTest::filesIn);
     }
 
     /** The JVM's and RocksDB's own binaries are left out. */

@@ -34,7 +34,10 @@ final class Audit {
             for (int i = 0; i < some.size(); i++) {
                 Batch batch = some.get(i);
                 boolean counts = markers.get(i).contacts() > 0;
-                inquiries.add(cluster.scenario.forgets() ? () -> settleByStamp(batch, producers, analysts) : () -> settle(batch, counts, watermark, producers));
+                inquiries.add(
+                        cluster.scenario.forgets()
+                                ? () -> settleByStamp(batch, producers, analysts)
+                                : () -> settle(batch, counts, watermark, producers));
             }
         }
         inquiries.add(new Inquiry(cluster, analysts, PROMISE, cluster.liveMachines(), Moment.LATEST)::demandEverything);

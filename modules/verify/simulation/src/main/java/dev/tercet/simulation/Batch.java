@@ -23,9 +23,9 @@ final class Batch {
     final long[] ends;
 
     /** If there are any, the batch has these instead of its records. */
-List<Erasure> erasures = List.of();
+    List<Erasure> erasures = List.of();
 
-/** A number that occurs in this batch only, so that its contacts show whether the batch counts. */
+    /** A number that occurs in this batch only, so that its contacts show whether the batch counts. */
     final long marker;
 
     /** It reuses the producer and sequence of a batch that was already acknowledged. */

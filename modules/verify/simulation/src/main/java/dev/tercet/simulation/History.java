@@ -1,10 +1,10 @@
 package dev.tercet.simulation;
 
-import java.util.TreeMap;
-import dev.tercet.model.Settings;
 import dev.tercet.api.Moment;
+import dev.tercet.model.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 
 /** All that clients sent and got back, and the periods in which the faults were mild enough for further promises to apply. */
 final class History {

@@ -41,7 +41,8 @@ final class Lifetimes {
     }
 
     void add(Erasure erasure, long stamp) {
-        erasures.computeIfAbsent(erasure.number(), _ -> new ArrayList<>()).add(new Order(stamp / epochMs, erasure.steps()));
+        erasures.computeIfAbsent(erasure.number(), _ -> new ArrayList<>())
+                .add(new Order(stamp / epochMs, erasure.steps()));
     }
 
     /** An edge that is seen in the epoch in which it leaves begins a new life. */
@@ -50,7 +51,8 @@ final class Lifetimes {
         for (long stamp : stamps) {
             long epoch = stamp / epochMs;
             if (!isErasedAt(low, epoch) && !isErasedAt(high, epoch)) {
-                long end = Math.min(expiry(low, high, epoch), Math.min(erasure(low, high, epoch), erasure(high, low, epoch)));
+                long end = Math.min(
+                        expiry(low, high, epoch), Math.min(erasure(low, high, epoch), erasure(high, low, epoch)));
                 long from = !lives.isEmpty() && lives.getLast().covers(stamp) ? lives.removeLast().from : stamp;
                 lives.add(new Life(from, end == NEVER ? NEVER : end * epochMs));
             }
@@ -74,7 +76,9 @@ final class Lifetimes {
     private long expiry(long low, long high, long epoch) {
         long seen = epoch;
         boolean wasOff = false;
-        for (Long from = published.retentionS.floorKey(epoch); from != null; from = published.retentionS.higherKey(from)) {
+        for (Long from = published.retentionS.floorKey(epoch);
+                from != null;
+                from = published.retentionS.higherKey(from)) {
             Long next = published.retentionS.higherKey(from);
             long seconds = published.retentionS.getOrDefault(from, 0L);
             if (seconds > 0) {

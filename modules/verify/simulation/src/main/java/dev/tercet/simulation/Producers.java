@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 final class Producers {
     private static final int MAX_GAP_MILLIS = 1_200;
     private static final int MAX_ATTEMPTS = 6;
-private static final int ERASURE_ONE_IN = 20;
+    private static final int ERASURE_ONE_IN = 20;
 
     private final Cluster cluster;
     private final Traffic traffic;
@@ -46,12 +46,13 @@ private static final int ERASURE_ONE_IN = 20;
     private void produce(int site) {
         for (long sequence = 0; !stopped; sequence += 1 + cluster.random.nextInt(2)) {
             // Only history can show when a batch without a producer was saved.
-            boolean anonymous = cluster.oneIn(10) && !Shapes.hasShortHistory(cluster.topology()) && !cluster.scenario.forgets();
+            boolean anonymous =
+                    cluster.oneIn(10) && !Shapes.hasShortHistory(cluster.topology()) && !cluster.scenario.forgets();
             String producer = anonymous ? null : "p" + cluster.random.nextInt(3);
             Batch batch = new Batch(site, producer, sequence, traffic.nextBatch(), false);
-if (cluster.scenario.forgets() && cluster.oneIn(ERASURE_ONE_IN)) {
-batch.erasures = traffic.nextErasures();
-}
+            if (cluster.scenario.forgets() && cluster.oneIn(ERASURE_ONE_IN)) {
+                batch.erasures = traffic.nextErasures();
+            }
             history.batches.add(batch);
             launch(() -> deliver(batch));
             if (cluster.oneIn(2)) {
@@ -108,8 +109,12 @@ batch.erasures = traffic.nextErasures();
         Ingest.Batch request = new Ingest.Batch(batch.producer, batch.sequence, Edges.wrap(batch.ends.clone()));
         Machine machine = cluster.pick(cluster.machines(batch.site));
         BooleanSupplier keptRunning = machine.watchRunning();
-        Cluster.Reply<Ingest.Receipt> reply =
-                cluster.ask(machine, engine -> batch.erasures.isEmpty() ? engine.ingest().save(request) : engine.ingest().erase(Objects.requireNonNull(batch.producer), batch.sequence, batch.erasures));
+        Cluster.Reply<Ingest.Receipt> reply = cluster.ask(
+                machine,
+                engine -> batch.erasures.isEmpty()
+                        ? engine.ingest().save(request)
+                        : engine.ingest()
+                                .erase(Objects.requireNonNull(batch.producer), batch.sequence, batch.erasures));
         if (keptRunning.getAsBoolean()) {
             batch.longestWaitMillis = Math.max(batch.longestWaitMillis, cluster.now() - sentMillis);
         }

@@ -35,7 +35,9 @@ final class Recount {
                 long low = Math.min(batch.ends[i], batch.ends[i + 1]);
                 long high = Math.max(batch.ends[i], batch.ends[i + 1]);
                 if (low != high) {
-                    stamps.computeIfAbsent(low, _ -> new TreeMap<>()).computeIfAbsent(high, _ -> new TreeSet<>()).add(stamp);
+                    stamps.computeIfAbsent(low, _ -> new TreeMap<>())
+                            .computeIfAbsent(high, _ -> new TreeSet<>())
+                            .add(stamp);
                 }
             }
         }
@@ -43,21 +45,28 @@ final class Recount {
         stamps.forEach((low, ofLow) -> ofLow.forEach((high, seen) ->
                 higher.computeIfAbsent(low, _ -> new TreeMap<>()).put(high, lifetimes.of(low, high, seen))));
         higher.forEach((a, ofA) -> ofA.forEach((b, ab) -> {
-            Stream.of(a, b, EVERYONE).forEach(number -> edges.computeIfAbsent(number, _ -> new ArrayList<>()).addAll(ab));
+            Stream.of(a, b, EVERYONE)
+                    .forEach(number -> edges.computeIfAbsent(number, _ -> new ArrayList<>())
+                            .addAll(ab));
             higher.getOrDefault(b, Map.of()).forEach((c, bc) -> {
                 if (ofA.containsKey(c)) {
-                    overlap(ab, overlap(bc, ofA.get(c))).forEach(life -> triangles.add(new Triangle(List.of(a, b, c), life)));
+                    overlap(ab, overlap(bc, ofA.get(c)))
+                            .forEach(life -> triangles.add(new Triangle(List.of(a, b, c), life)));
                 }
             });
         }));
     }
 
     long triangles(long number, long at) {
-        return existing(at).filter(members -> number == EVERYONE || members.contains(number)).count();
+        return existing(at)
+                .filter(members -> number == EVERYONE || members.contains(number))
+                .count();
     }
 
     long edges(long number, long at) {
-        return edges.getOrDefault(number, List.of()).stream().filter(life -> life.covers(at)).count();
+        return edges.getOrDefault(number, List.of()).stream()
+                .filter(life -> life.covers(at))
+                .count();
     }
 
     Stream<List<Long>> existing(long at) {
@@ -73,7 +82,9 @@ final class Recount {
 
     private static List<Life> overlap(List<Life> some, List<Life> others) {
         return some.stream()
-                .flatMap(one -> others.stream().map(other -> new Life(Math.max(one.from(), other.from()), Math.min(one.until(), other.until()))))
+                .flatMap(one -> others.stream()
+                        .map(other ->
+                                new Life(Math.max(one.from(), other.from()), Math.min(one.until(), other.until()))))
                 .filter(life -> life.from() < life.until())
                 .toList();
     }

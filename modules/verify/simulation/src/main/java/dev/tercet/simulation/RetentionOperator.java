@@ -34,7 +34,9 @@ final class RetentionOperator {
             while (true) {
                 cluster.sleep(cluster.random.nextLong(MAX_GAP_MILLIS));
                 long seconds = cluster.pick(WINDOWS_S);
-                cluster.ask(cluster.pick(cluster.world.machines()), engine -> engine.privacy().setRetention(seconds, true));
+                cluster.ask(
+                        cluster.pick(cluster.world.machines()),
+                        engine -> engine.privacy().setRetention(seconds, true));
             }
         });
         scope.spawn("retention watch", () -> {
@@ -52,11 +54,15 @@ final class RetentionOperator {
             return;
         }
         ClusterRecord record = Json.read(document.bytes(), ClusterRecord.class);
-        Schedule schedule = Progress.of(cluster.world.document(Progress.KEY), record).schedule();
+        Schedule schedule =
+                Progress.of(cluster.world.document(Progress.KEY), record).schedule();
         for (Rules rules : record.rules()) {
             if (rules.number() >= schedule.oldest() && rules.number() <= schedule.newest()) {
                 long from = schedule.startOf(rules.number());
-                if (retentionS.isEmpty() || from > retentionS.lastKey() && rules.retention().seconds() != retentionS.lastEntry().getValue()) {
+                if (retentionS.isEmpty()
+                        || from > retentionS.lastKey()
+                                && rules.retention().seconds()
+                                        != retentionS.lastEntry().getValue()) {
                     retentionS.put(from, rules.retention().seconds());
                 }
             }

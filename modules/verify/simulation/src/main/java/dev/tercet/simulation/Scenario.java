@@ -34,7 +34,10 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
             case PLANS ->
                 seed % 2 == 0 ? plans(seed, random) : plans(seed, random).tuned(random);
             case TUNED -> basic(seed, random).tuned(random);
-            case FORGETTING -> seed % 3 == 0 ? forgetting(seed, random) : forgetting(seed, random).tuned(random);
+            case FORGETTING ->
+                seed % 3 == 0
+                        ? forgetting(seed, random)
+                        : forgetting(seed, random).tuned(random);
             case COMBINED, MOVES ->
                 seed % 2 == 0 ? combined(seed, random) : combined(seed, random).tuned(random);
         };
@@ -67,13 +70,23 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
     }
 
     private static Scenario forgetting(long seed, RandomGenerator random) {
-        List<Act> acts = Stream.generate(() -> Act.draw(random, Shapes.pick(random, List.of(Family.BASIC, Family.MOVES))))
+        List<Act> acts = Stream.generate(() ->
+                        Act.draw(random, Shapes.pick(random, List.of(Family.BASIC, Family.MOVES))))
                 .limit(2)
                 .toList();
-        Scenario drawn = seed % 4 == 3 ? new Scenario(seed, Shapes.withShortHistory(Shapes.draw(random, USUAL_SITES)), List.of(Act.draw(random, Family.PLANS))) : new Scenario(seed, Shapes.draw(random, USUAL_SITES), acts);
+        Scenario drawn = seed % 4 == 3
+                ? new Scenario(
+                        seed,
+                        Shapes.withShortHistory(Shapes.draw(random, USUAL_SITES)),
+                        List.of(Act.draw(random, Family.PLANS)))
+                : new Scenario(seed, Shapes.draw(random, USUAL_SITES), acts);
         Topology topology = drawn.topology;
         Settings settings = topology.settings();
-        return new Scenario(seed, topology.with(settings.withForgetting(Shapes.pick(random, RetentionOperator.WINDOWS_S), settings.erasureS())), drawn.acts);
+        return new Scenario(
+                seed,
+                topology.with(
+                        settings.withForgetting(Shapes.pick(random, RetentionOperator.WINDOWS_S), settings.erasureS())),
+                drawn.acts);
     }
 
     private Scenario tuned(RandomGenerator random) {
@@ -87,10 +100,10 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
     }
 
     boolean forgets() {
-return Family.of(seed) == Family.FORGETTING;
-}
+        return Family.of(seed) == Family.FORGETTING;
+    }
 
-/** Tiny buffers limit throughput, so a cramped tuning keeps every promise except the 15 s. */
+    /** Tiny buffers limit throughput, so a cramped tuning keeps every promise except the 15 s. */
     boolean promises(String promise) {
         return !cramped || !promise.equals(Checker.FRESH_THROUGH_ONE_FAULT.name());
     }

@@ -109,9 +109,9 @@ final class Simulation {
         Producers producers = new Producers(cluster, traffic, history);
         Analysts analysts = new Analysts(cluster, traffic, history);
         if (cluster.scenario.forgets()) {
-new RetentionOperator(cluster, history).start();
-}
-producers.start();
+            new RetentionOperator(cluster, history).start();
+        }
+        producers.start();
         analysts.start();
         Director director = new Director(cluster, history, analysts);
         director.open();

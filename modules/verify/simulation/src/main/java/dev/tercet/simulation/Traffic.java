@@ -1,12 +1,12 @@
 package dev.tercet.simulation;
 
-import java.util.stream.Stream;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.Numbers;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Draws numbers and edges. Most fall among a few recent numbers, so triangles keep closing, within and across regions.
@@ -18,7 +18,7 @@ final class Traffic {
     private static final int CRAMPED_GIANT_EDGES = 300;
     private static final int GIANT_ONE_IN = 4_000;
     private static final int FAN_ONE_IN = 30;
-private static final int BULK_EDGES = 90;
+    private static final int BULK_EDGES = 90;
     private static final int BULK_NUMBERS_PER_REGION = 50;
     private static final long FIRST_CALLER = 100_000;
     private static final long FIRST_CALLEE = 200_000;
@@ -56,9 +56,9 @@ private static final int BULK_EDGES = 90;
         }
         boolean isBulky = Shapes.hasShortHistory(cluster.topology()) || cluster.oneIn(15);
         if (cluster.scenario.forgets() && cluster.oneIn(FAN_ONE_IN)) {
-return LongStream.concat(LongStream.of(ends), fan()).toArray();
-}
-LongStream more = cluster.oneIn(GIANT_ONE_IN) ? giant() : isBulky ? bulk() : LongStream.empty();
+            return LongStream.concat(LongStream.of(ends), fan()).toArray();
+        }
+        LongStream more = cluster.oneIn(GIANT_ONE_IN) ? giant() : isBulky ? bulk() : LongStream.empty();
         return LongStream.concat(LongStream.of(ends), more).toArray();
     }
 
@@ -74,7 +74,9 @@ LongStream more = cluster.oneIn(GIANT_ONE_IN) ? giant() : isBulky ? bulk() : Lon
     /** Makes a number a hub for a while, so that its row is sliced, and joined again once those edges have left. */
     private LongStream fan() {
         long hub = anyNumber();
-        return IntStream.range(0, BULK_EDGES).mapToObj(_ -> inAnyRegion(FIRST_CALLEE + cluster.random.nextInt(BULK_NUMBERS_PER_REGION))).flatMapToLong(callee -> LongStream.of(hub, callee));
+        return IntStream.range(0, BULK_EDGES)
+                .mapToObj(_ -> inAnyRegion(FIRST_CALLEE + cluster.random.nextInt(BULK_NUMBERS_PER_REGION)))
+                .flatMapToLong(callee -> LongStream.of(hub, callee));
     }
 
     /** Too large for one ledger entry. Its numbers are random and far apart, so that they do not compress well. */
@@ -99,7 +101,7 @@ LongStream more = cluster.oneIn(GIANT_ONE_IN) ? giant() : isBulky ? bulk() : Lon
     long anyNumber() {
         return switch (cluster.random.nextInt(12)) {
             // Ages lie with the smaller end, so where edges leave, the least number is a hub too.
-case 0 -> numbers.get(cluster.scenario.forgets() ? cluster.random.nextInt(2) : 0);
+            case 0 -> numbers.get(cluster.scenario.forgets() ? cluster.random.nextInt(2) : 0);
             case 1 ->
                 cluster.oneIn(3)
                         ? inAnyRegion(FIRST_CALLER + cluster.random.nextInt(BULK_NUMBERS_PER_REGION))

@@ -18,7 +18,7 @@ public record Tuning(
         TallyTuning tally,
         QueryTuning query,
         AlertTuning alerts,
-ForgettingTuning forgetting,
+        ForgettingTuning forgetting,
         EngineTuning engine) {
     public static final Tuning SHIPPED = from(Draw.SHIPPED);
 
@@ -43,7 +43,7 @@ ForgettingTuning forgetting,
                 new TallyTuning(draw, deadlines),
                 new QueryTuning(draw, deadlines),
                 new AlertTuning(draw, deadlines),
-new ForgettingTuning(draw, deadlines),
+                new ForgettingTuning(draw, deadlines),
                 new EngineTuning(draw, deadlines));
     }
 }
