@@ -54,6 +54,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 ## Bugs
 
 - [Two good replicas gave themselves up to copy a damaged one](bugs/good-copies-given-up.md)
+- [Replicas gave up history that a peer still had](bugs/history-given-up-too-soon.md)
 - [A node removed itself and told nobody](bugs/leaver-told-nobody.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [An empty replica hid what T was waiting for](bugs/empty-replica-hid-a-wait.md)
@@ -114,6 +115,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [T stood still when one replica was down and the other had lost its totals](bugs/stuck-beside-a-dead-twin.md)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](bugs/swapped-disk.md)
 - [Two limits that a tally would have reached with age](bugs/tally-limits.md)
+- [A tally that had lost its oldest file halted its node](bugs/tally-lost-its-oldest-file.md)
 - ["Token nils is revoked", and it still worked](bugs/tokens-that-could-not-be-revoked.md)
 - [A crash during its very first write kept a new node out for good](bugs/torn-identity.md)
 - [After a cold start, two sites believed the wrong one of their two clocks](bugs/two-clocks-after-a-cold-start.md)

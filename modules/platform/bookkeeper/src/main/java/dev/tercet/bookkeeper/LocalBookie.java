@@ -23,6 +23,7 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LocalBookie implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LocalBookie.class);
-    private static final String JOURNAL = "journal/current";
+    static final String JOURNAL = "journal/current";
     private static final String LAST_MARK = "ledgers/current/lastMark";
     private static final long POLL_MILLIS = 250;
     private static final int POLLS_PER_COLLECTION = 20;
@@ -55,6 +56,7 @@ final class LocalBookie implements AutoCloseable {
     private final Counters counters;
     private final CompletableFuture<Void> writable = new CompletableFuture<>();
     private final Supervisor supervisor;
+    private volatile @Nullable FileReplacement replacement;
     private int failedOpenings;
     private int failedReplays;
 
@@ -81,6 +83,13 @@ final class LocalBookie implements AutoCloseable {
         return writable;
     }
 
+    /** See {@link Ledgers#replaceLocalFiles}. One at a time. */
+    CompletableFuture<Void> replaceFiles() {
+        FileReplacement begun = new FileReplacement();
+        replacement = begun;
+        return begun.done;
+    }
+
     private void run() throws Exception {
         identity.checkLabels();
         Path folder = folders.current();
@@ -103,6 +112,10 @@ final class LocalBookie implements AutoCloseable {
                 boolean room = Folders.freeBytes(folder) >= Folders.ROOM_BYTES;
                 if (storage.hasFailed() && room) {
                     return;
+                }
+                FileReplacement wanted = replacement;
+                if (wanted != null && !wanted.done.isDone() && room) {
+                    wanted.advance(server.getBookie(), folders, firstLedger);
                 }
                 if (poll % POLLS_PER_COLLECTION == 0) {
                     // BookKeeper's own schedule begins one period later for each bookie that the process has had.

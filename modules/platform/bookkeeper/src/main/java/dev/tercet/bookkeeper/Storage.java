@@ -129,6 +129,7 @@ public final class Storage implements AutoCloseable {
         identity.confirm(registry);
         LocalBookie bookie =
                 own(new LocalBookie(self, bookieFolders, identity, credentials, ids, counters, failure::complete));
+        ledgers.replaceLocalFilesWith(bookie::replaceFiles);
         try {
             if (CompletableFuture.anyOf(bookie.writable(), failure).get() instanceof String reason) {
                 throw new IOException(reason);

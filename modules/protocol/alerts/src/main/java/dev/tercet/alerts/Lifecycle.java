@@ -50,17 +50,21 @@ final class Lifecycle {
         });
     }
 
-    void forget(Erasure erasure) {
+    void forget(List<Erasure> erasures) {
         store.change(draft -> {
-            draft.setLists(draft.lists().without(erasure));
-            platform.scheduler()
-                    .offload(() -> draft.base().pages().entrySet().stream()
-                            .filter(page -> page.getValue().mayName(erasure.number()))
-                            .toList())
-                    .forEach(page ->
-                            draft.rewrite(page.getKey().page(), alerts -> alerts.map(alert -> alert.without(erasure))));
+            erasures.forEach(erasure -> forget(draft, erasure));
             return true;
         });
+    }
+
+    private void forget(Draft draft, Erasure erasure) {
+        draft.setLists(draft.lists().without(erasure));
+        platform.scheduler()
+                .offload(() -> draft.base().pages().entrySet().stream()
+                        .filter(page -> page.getValue().mayName(erasure.number()))
+                        .toList())
+                .forEach(page ->
+                        draft.rewrite(page.getKey().page(), alerts -> alerts.map(alert -> alert.without(erasure))));
     }
 
     /** Deletes the alerts that are too old by the given time, and the erasures that the scans have passed. */

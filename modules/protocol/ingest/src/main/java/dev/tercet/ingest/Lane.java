@@ -110,6 +110,11 @@ final class Lane {
         return feed;
     }
 
+    /** No record of this epoch or an earlier one is left. */
+    long trimmedThrough() {
+        return log.trimmedMark();
+    }
+
     TrafficMix traffic() {
         return traffic;
     }

@@ -54,7 +54,7 @@ final class Replica {
         this.pages = pages;
         log = new ChangeLog(platform, shape, folder + CHANGES);
         files = new ShardFolder(platform, pages, shape, folder + SHARDS, log.through());
-        RewriteRule rule = new RewriteRule(node.tuning, state.record().epochs(node.tuning.rewriteMillis), shape.hash());
+        RewriteRule rule = new RewriteRule(node.tuning, rewriteEpochs(), shape.hash());
         shards = new LoadedShards(platform.scheduler(), pages, rule);
         others = new OtherReplicas(platform, node.membership, shape.part());
         comparer = new Comparer(platform, others, shape.part());
@@ -182,16 +182,32 @@ final class Replica {
         }
     }
 
+    /** No rewind and no question can reach the epochs through this one. */
+    long unaskedThrough() {
+        long historyEpochs =
+                state.record().epochs(1_000L * state.record().settings().historyS());
+        return Math.min(state.progress().archived(), state.progress().watermark() - historyEpochs);
+    }
+
     /** The log keeps what any file, any rewind and any question about the recent past may need. */
     private void trim() {
         ClusterRecord record = state.record();
-        long historyEpochs = record.epochs(1_000L * record.settings().historyS());
-        long unasked = Math.min(state.progress().archived(), state.progress().watermark() - historyEpochs);
-        long needed = Math.min(files.oldestEpoch(), Math.max(log.start(), unasked));
+        long needed = Math.min(files.oldestEpoch(), Math.max(log.start(), unaskedThrough()));
         for (LoadedShard loaded : shards.all()) {
             needed = Math.min(needed, loaded.epoch);
         }
-        log.trim(isCompleteOnDisk() ? needed : Long.MIN_VALUE, record.epochs(node.tuning.logFileMillis));
+        log.trim(
+                isCompleteOnDisk() ? needed : Long.MIN_VALUE,
+                Math.max(1, rewriteEpochs() / node.tuning.logFilesPerRewrite));
+    }
+
+    /** An erased entry lasts until the next rewrite, and in the log until every shard has had that. */
+    private long rewriteEpochs() {
+        long boundMillis = 1_000 * state.record().settings().erasureS();
+        return state.record()
+                .epochs(Math.min(
+                        node.tuning.rewriteMillis,
+                        boundMillis / node.platform.tuning().forgetting().rewritesPerBound));
     }
 
     /** Succeeds only if what is on the device has been read, and makes up every shard. */

@@ -1,6 +1,7 @@
 package dev.tercet.store;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.TallyReport;
 import dev.tercet.feed.Feeds;
@@ -21,10 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 
 /** A node's replicas of the graph, and what they share: its memory, its rate of copying, and the calls from other nodes. */
 public final class Stores {
     private static final double BYTES_PER_MILLI_IN_MBIT_S = 125;
+
+    private static final Pattern EPOCH_IN_NAME = Pattern.compile("/(?:\\d+-)?(\\d{1,18})(?:\\.[^/]*)?$");
 
     final Platform platform;
     final Membership membership;
@@ -62,6 +66,19 @@ public final class Stores {
         stores.values().removeIf(PartStore::isClosed);
         stores.put(part, store);
         return store;
+    }
+
+    /**
+     * The epoch through which no graph on this node has anything of an erased number. Shard files, change logs and
+     * credits are all named after the epoch at which their content starts, whatever their suffix.
+     */
+    public long purgedThrough() {
+        return platform.scheduler().offload(platform.disk()::paths).stream()
+                .filter(path -> path.startsWith(HostedParts.GRAPHS + "/"))
+                .map(EPOCH_IN_NAME::matcher)
+                .mapToLong(name -> name.find() ? Long.parseLong(name.group(1)) : 0)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Fails with NOT_READY if the part is not running here. */

@@ -72,6 +72,14 @@ final class Session {
         return scheduler.await(outcome);
     }
 
+    boolean uses(String path) {
+        return path.startsWith(identity.folder() + "/") && !SetAside.isOne(path);
+    }
+
+    long purgedThrough() {
+        return scheduler.await(scope.async(store::purgedThrough));
+    }
+
     TallyReport report() {
         return new TallyReport(
                 identity.part(),

@@ -11,6 +11,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -19,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class FakeCluster implements Ingest, Answers, Operations {
     static final long START = 1_000_000;
 
+    final FakePrivacy privacy = new FakePrivacy();
     final FakeAlerts alerts = new FakeAlerts();
     final List<Batch> saved = new CopyOnWriteArrayList<>();
     final List<Moment> moments = new CopyOnWriteArrayList<>();
@@ -183,6 +185,16 @@ final class FakeCluster implements Ingest, Answers, Operations {
     @Override
     public int replan(Topology topology) {
         return topology == null ? 2 : topology.sites().size();
+    }
+
+    @Override
+    public int reassign(Map<String, String> owners) {
+        return owners.size();
+    }
+
+    @Override
+    public int cancelReassignment() {
+        return 0;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tercet.node;
 
 import dev.tercet.api.Alerts;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Alerts} for HTTP threads. */
@@ -56,7 +57,7 @@ record BridgedAlerts(Bridge bridge) implements Alerts {
     }
 
     @Override
-    public void forget(long number, long stamp) {
-        bridge.run(backend -> backend.alerts().forget(number, stamp));
+    public void forget(List<Long> numbers, long stamp) {
+        bridge.run(backend -> backend.alerts().forget(numbers, stamp));
     }
 }

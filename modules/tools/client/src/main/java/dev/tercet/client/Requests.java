@@ -5,6 +5,7 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
@@ -14,6 +15,7 @@ import dev.tercet.model.Topology;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -159,9 +161,45 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return Json.read(reply, Replanned.class).moves;
     }
 
+    /** See {@link Operations#reassign}. */
+    public int reassign(Map<String, String> owners) {
+        return Json.read(post("/v1/triples", Json.write(Map.of("owners", owners))), Replanned.class).moves;
+    }
+
+    /** See {@link Operations#cancelReassignment}. */
+    public int cancelReassignment() {
+        return Json.read(post("/v1/triples/cancel", new byte[0]), Replanned.class).moves;
+    }
+
     /** See {@link Operations#endDispute}. */
     public void endDispute() {
         post("/v1/dispute/end", new byte[0]);
+    }
+
+    /** See {@link Privacy#erase}. */
+    public Privacy.Receipt erase(List<Long> numbers) {
+        return Json.read(post("/v1/erasures?numbers=" + joined(numbers), new byte[0]), Privacy.Receipt.class);
+    }
+
+    /** See {@link Privacy#erasures}. */
+    public Privacy.OrderPage erasures(long since, @Nullable String cursor) {
+        return get(
+                "/v1/erasures?since=" + since + (cursor == null ? "" : "&cursor=" + encoded(cursor)),
+                Privacy.OrderPage.class);
+    }
+
+    public Privacy.Purge purge() {
+        return get("/v1/purge", Privacy.Purge.class);
+    }
+
+    public Privacy.Retention retention() {
+        return get("/v1/retention", Privacy.Retention.class);
+    }
+
+    /** See {@link Privacy#setRetention}. */
+    public Privacy.Retention setRetention(long retentionS, boolean confirmed) {
+        String target = "/v1/retention?retention_s=" + retentionS + "&confirm=" + confirmed;
+        return Json.read(change("PUT", target, new byte[0]), Privacy.Retention.class);
     }
 
     public List<Operations.ListedToken> tokens() {

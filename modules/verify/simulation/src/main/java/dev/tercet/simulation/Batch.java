@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.model.Erasure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,9 @@ final class Batch {
     final @Nullable String producer;
     final long sequence;
     final long[] ends;
+
+    /** If there are any, the batch has these instead of its records. */
+    List<Erasure> erasures = List.of();
 
     /** A number that occurs in this batch only, so that its contacts show whether the batch counts. */
     final long marker;

@@ -1,8 +1,10 @@
 package dev.tercet.simulation;
 
 import dev.tercet.api.Moment;
+import dev.tercet.model.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 
 /** All that clients sent and got back, and the periods in which the faults were mild enough for further promises to apply. */
 final class History {
@@ -33,6 +35,9 @@ final class History {
 
     /** False if the run ended early, so that nobody found out what became of the batches in doubt. */
     boolean isAudited;
+
+    /** Until a run that forgets says otherwise, edges stay for ever. */
+    Lifetimes.Published published = new Lifetimes.Published(Settings.DEFAULT, 0, new TreeMap<>());
 
     final List<Batch> batches = new ArrayList<>();
 
