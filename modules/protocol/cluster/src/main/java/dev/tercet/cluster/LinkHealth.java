@@ -204,7 +204,8 @@ public final class LinkHealth {
             Map<String, Long> untilByNode = complaints.computeIfAbsent(List.of(from, site), _ -> new HashMap<>());
             untilByNode.put(report.node(), now + tuning.slowReportMillis);
             untilByNode.values().removeIf(until -> until <= now);
-            if (untilByNode.size() * tuning.nodesPerComplaint >= topology().sites().get(from).nodes().size()) {
+            if (untilByNode.size() * tuning.nodesPerComplaint
+                    >= topology().sites().get(from).nodes().size()) {
                 reportedSlowUntilMillis[from][site] = now + tuning.slowReportMillis;
             }
         }

@@ -130,7 +130,8 @@ final class Routes {
         if (site == state.site() && want.share() != null) {
             // Every part reads every lane, so the lane's own leader acts as a gateway, and reads its log once for all.
             return direct(there)
-                    .map(route -> new Candidate(new Route(route.node, site, Pull.Role.GATEWAY, site), LinkHealth.NEVER));
+                    .map(route ->
+                            new Candidate(new Route(route.node, site, Pull.Role.GATEWAY, site), LinkHealth.NEVER));
         }
         if (site == state.site() || want.servesAs() == Pull.Role.RELAY) {
             return direct(there).map(route -> new Candidate(route, LinkHealth.NEVER));
