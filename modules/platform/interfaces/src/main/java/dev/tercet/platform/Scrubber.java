@@ -120,6 +120,13 @@ public final class Scrubber {
             reported.fire();
         }
 
+        /** For a check that has got past whatever stopped the last one, so that a long read does not show that problem. */
+        public void reading() {
+            if (problem != null && !isDamaged) {
+                problem = "it is being read back";
+            }
+        }
+
         private void noteDamage(String what) {
             if (!isDamaged) {
                 timesDamaged.merge(name, 1, Integer::sum);

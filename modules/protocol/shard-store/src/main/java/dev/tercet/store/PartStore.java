@@ -125,11 +125,16 @@ public final class PartStore implements AutoCloseable {
     /** Returns when every shard is loaded and stands at the end of the log, however long the copies and repairs take. */
     public void makeWhole() {
         group = null;
+        long beganMillis = scheduler.monotonicMillis();
         while (true) {
             Replica replica = opened == null ? new Replica(node, shape, scope.child(), folder, pages) : opened;
             opened = replica;
             Optional<Long> cut = new Loader(replica, node).run();
             if (cut.isEmpty()) {
+                long tookMillis = scheduler.monotonicMillis() - beganMillis;
+                if (tookMillis > node.tuning.retryMillis) {
+                    LOG.info("{} was made whole in {} ms, at epoch {}", folder, tookMillis, position());
+                }
                 return;
             }
             LOG.warn("{}: no replica has what follows epoch {}, so it will be computed again", folder, cut.get());

@@ -213,6 +213,7 @@ final class Replica {
     /** Succeeds only if what is on the device has been read, and makes up every shard. */
     private void scrub(LongConsumer throttle) {
         requireComplete();
+        scrub.reading();
         List<String> leftovers = files.leftovers();
         List<String> setAside = log.setAside();
         log.verify(throttle);
