@@ -97,6 +97,36 @@ class CopyTest {
         }
     }
 
+    @Test
+    void aCopiedFileIsNeverOnDiskBeforeTheLogThatReachesIt() {
+        try (Rig rig = new Rig(6, true).start()) {
+            rig.world.runFor(40_000);
+            rig.await("a file has the newest epoch", () -> hasFileAt(rig, "a-1", rig.sealed()));
+            rig.setFlowing(false);
+            Machine machine = rig.machine("a-2");
+            for (int round = 0; round < 20; round++) {
+                machine.wipe();
+                rig.boot("a-2");
+                rig.await("it has the log", () -> rig.store("a-2").logged() > rig.sealed() - 3);
+                // The log's own sync now hangs for a while, and those of the files do not.
+                machine.disk().slowFileSyncs(60_000);
+                rig.world.runFor(round * 60L);
+                machine.disk().heal();
+                rig.await("it has that file", () -> hasFileAt(rig, "a-2", rig.sealed()));
+                machine.losePower();
+                machine.isolate();
+                rig.boot("a-2");
+                rig.world.runFor(1_000);
+                assertThat(rig.store("a-2").logged()).isEqualTo(rig.sealed());
+                machine.reconnect();
+            }
+        }
+    }
+
+    private static boolean hasFileAt(Rig rig, String name, long epoch) {
+        return rig.shardFiles(name).stream().anyMatch(file -> file.endsWith("-" + epoch));
+    }
+
     private static long sentToA(Rig rig, Runnable spell) {
         long before = rig.machine("b-1").platform().bytesSent().get().get("a");
         spell.run();
