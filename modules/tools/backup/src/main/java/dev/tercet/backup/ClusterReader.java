@@ -24,11 +24,16 @@ public final class ClusterReader {
     private final List<Answers> clients;
     private final Executor executor;
     private final int pageRows;
+    private final Runnable giveWay;
     private final Progress progress;
     private volatile boolean hasFailed;
 
-    /** @param clients one for each share */
-    public ClusterReader(List<Answers> clients, Executor executor, int pageRows, Progress progress) {
+    /**
+     * @param clients one for each share
+     * @param giveWay runs before each page of edges, and may pause while the cluster is busy
+     */
+    public ClusterReader(List<Answers> clients, Executor executor, int pageRows, Runnable giveWay, Progress progress) {
+        this.giveWay = giveWay;
         this.clients = clients;
         this.executor = executor;
         this.pageRows = pageRows;
@@ -94,6 +99,9 @@ public final class ClusterReader {
 
         boolean read(long watermark, int pages) {
             for (int read = 0; read < pages && !hasFailed; read++) {
+                if (table == ExportTable.EDGES) {
+                    giveWay.run();
+                }
                 Answers.ExportPage page = fetch(watermark);
                 String next = page.next();
                 if (next == null) {

@@ -7,9 +7,14 @@ public final class Progress {
     private final AtomicLong done = new AtomicLong();
     private volatile String stage = "starting";
     private volatile long total;
+    private volatile long stageBeganNanos = System.nanoTime();
 
     public String stage() {
         return stage;
+    }
+
+    public long stageBeganNanos() {
+        return stageBeganNanos;
     }
 
     /** Of the present stage. */
@@ -20,6 +25,7 @@ public final class Progress {
     void begin(String nextStage, long units) {
         done.set(0);
         total = units;
+        stageBeganNanos = System.nanoTime();
         stage = nextStage;
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,6 +30,11 @@ final class BackupCommand implements Callable<Void> {
     static final String LOCATION = "FOLDER|s3://BUCKET/PREFIX";
 
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+    /** While T is older than this, each stream pauses between its pages. */
+    private static final Duration USUAL_AGE = Duration.ofMillis(1_200);
+
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
 
     /** @param needs the watermarks of the earlier backups without which this one cannot be restored */
     private record Result(long watermark, long triangles, long edges, long bytes, List<Long> needs) {
@@ -102,23 +108,34 @@ final class BackupCommand implements Callable<Void> {
 
     static void showing(Output output, Consumer<Progress> job) {
         Progress progress = new Progress();
-        try (JobProgress shown = new JobProgress(output, progress::shareDone, progress::stage)) {
+        try (JobProgress shown = new JobProgress(output, progress::shareDone, progress::stage, progress::stageBeganNanos)) {
             shown.start();
             job.accept(progress);
         }
     }
 
+    /** The pause is bounded, so that a backup ends even if T is always late. A frozen T is not waiting for processors. */
+    private static void giveWay(TercetClient cluster) {
+        Status status = cluster.status();
+        long lateMillis = status.now() - status.watermark() - USUAL_AGE.toMillis();
+        if (lateMillis > 0 && status.state() != Status.State.FROZEN) {
+            LockSupport.parkNanos(Duration.ofMillis(Math.min(LONGEST_PAUSE.toMillis(), 4 * lateMillis)).toNanos());
+        }
+    }
+
     private long take(Location location) {
-        Status status = target.ask(TercetClient::status);
+        TercetClient watcher = target.client(TIMEOUT);
+
+        Status status = target.client().status();
         // A fresh cluster's backup has all that was acknowledged before the command. One whose T is held back has less.
         Moment start = status.state() == Status.State.FRESH ? Moment.atLeast(status.now()) : Moment.LATEST;
         Progress progress = new Progress();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
                 BackupWriter writer = new BackupWriter(location, scratch.folder(), progress);
-                JobProgress shown = new JobProgress(output, progress::shareDone, progress::stage)) {
+                JobProgress shown = new JobProgress(output, progress::shareDone, progress::stage, progress::stageBeganNanos)) {
             shown.start();
             List<Answers> clients = List.copyOf(target.clients(streams, TIMEOUT));
-            long watermark = new ClusterReader(clients, threads, Answers.MAX_EXPORT_ROWS, progress).into(writer, start);
+            long watermark = new ClusterReader(clients, threads, Answers.MAX_EXPORT_ROWS, () -> giveWay(watcher), progress).into(writer, start);
             return writer.finish(watermark, full, output::note).watermark();
         }
     }

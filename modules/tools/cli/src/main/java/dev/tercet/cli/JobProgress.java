@@ -5,6 +5,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import me.tongfei.progressbar.DelegatingProgressBarConsumer;
 import me.tongfei.progressbar.ProgressBar;
@@ -22,7 +23,7 @@ final class JobProgress implements AutoCloseable {
     private static final int STEPS = 1_000;
 
     private final ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor();
-    private final long startNanos = System.nanoTime();
+    private final LongSupplier startNanos;
     private final Output output;
     private final DoubleSupplier shareDone;
     private final Supplier<String> detail;
@@ -30,6 +31,12 @@ final class JobProgress implements AutoCloseable {
 
     /** Both suppliers are called from another thread. */
     JobProgress(Output output, DoubleSupplier shareDone, Supplier<String> detail) {
+        this(output, shareDone, detail, fromNow());
+    }
+
+    /** For a job in stages, whose share and start are those of the present stage. */
+    JobProgress(Output output, DoubleSupplier shareDone, Supplier<String> detail, LongSupplier startNanos) {
+        this.startNanos = startNanos;
         this.output = output;
         this.shareDone = shareDone;
         this.detail = detail;
@@ -38,7 +45,7 @@ final class JobProgress implements AutoCloseable {
     void start() {
         if (!output.isTerminal()) {
             ticker.scheduleAtFixedRate(
-                    () -> output.note(detail.get() + ", " + estimate(shareDone.getAsDouble(), startNanos)),
+                    () -> output.note(detail.get() + ", " + estimate(shareDone.getAsDouble(), startNanos.getAsLong())),
                     LINE_EVERY_MS,
                     LINE_EVERY_MS,
                     TimeUnit.MILLISECONDS);
@@ -53,6 +60,11 @@ final class JobProgress implements AutoCloseable {
                 0,
                 BAR_EVERY_MS,
                 TimeUnit.MILLISECONDS);
+    }
+
+    private static LongSupplier fromNow() {
+        long nanos = System.nanoTime();
+        return () -> nanos;
     }
 
     static ProgressBarBuilder styled(Consumer<String> draw) {
