@@ -43,6 +43,10 @@ final class LoadedShard {
         return frozenAt != NOT_FROZEN;
     }
 
+    boolean isBefore(long laterEpoch) {
+        return !isDropped && epoch < laterEpoch;
+    }
+
     boolean canFreeze() {
         return !isFrozen() && epoch > file.epoch;
     }

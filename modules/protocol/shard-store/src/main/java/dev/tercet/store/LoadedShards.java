@@ -1,5 +1,6 @@
 package dev.tercet.store;
 
+import dev.tercet.feed.Chunk;
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.PageCache;
 import dev.tercet.graph.PageReader;
@@ -139,7 +140,7 @@ final class LoadedShards implements AutoCloseable {
         try {
             scheduler.offload(() -> {
                 for (Changes ofShard : changes) {
-                    Mismatch.guard(ofShard, () -> shard(ofShard.shard()).apply(ofShard));
+                    apply(ofShard);
                     applied.add(ofShard);
                 }
             });
@@ -151,25 +152,22 @@ final class LoadedShards implements AutoCloseable {
 
     /** Moves shards to the end of an epoch, whose changes are the staged ones. Needs the lock. */
     void reach(Collection<LoadedShard> moving, long epoch) {
-        for (Changes changes : staged) {
-            LoadedShard loaded = Objects.requireNonNull(shards.get(changes.shard()));
-            loaded.changedEntries += epoch > loaded.countedThrough ? changes.size() : 0;
-        }
-        for (LoadedShard loaded : moving) {
-            if (staged.isEmpty()) {
-                freezeIfScheduled(loaded, epoch);
-            }
-            loaded.epoch = epoch;
-            loaded.countedThrough = Math.max(loaded.countedThrough, epoch);
-            freezeIfScheduled(loaded, epoch);
-            if (loaded.canFreeze() && (loaded.isWanted || hasChangedEnough(loaded))) {
-                loaded.freeze(epoch);
-            }
-            if (loaded.isFrozen() && !loaded.isBeingRewritten) {
-                rewriteDue.fire();
-            }
-        }
+        reach(moving, staged, epoch);
         staged.clear();
+        announceRewrites();
+    }
+
+    /**
+     * Takes each shard through those of the logged epochs that lie ahead of it. They share one offload, since a restart
+     * may replay hundreds of thousands. Other tasks may meanwhile see the shards' epochs grow. Needs the lock.
+     */
+    void replay(List<LoadedShard> moving, List<Chunk.Item> items) {
+        try {
+            scheduler.offload(() -> items.forEach(item -> replay(moving, item)));
+        } finally {
+            shards.values().forEach(LoadedShard::measure);
+            announceRewrites();
+        }
     }
 
     /** Needs the lock. */
@@ -228,6 +226,52 @@ final class LoadedShards implements AutoCloseable {
         shards.values().forEach(loaded -> loaded.shard.close());
         abandoned.forEach(loaded -> loaded.shard.close());
         cache.close();
+    }
+
+    private void replay(List<LoadedShard> moving, Chunk.Item item) {
+        List<LoadedShard> behind =
+                moving.stream().filter(loaded -> loaded.isBefore(item.epoch())).toList();
+        List<Changes> changes = ChangeCodec.decode(
+                item.payload(), behind.stream().map(loaded -> loaded.number).toList());
+        behind.forEach(loaded -> freezeIfScheduled(loaded, item.epoch() - 1));
+        try {
+            changes.forEach(this::apply);
+        } catch (Mismatch mismatch) {
+            // Some of them are now halfway through the epoch.
+            behind.forEach(loaded -> loaded.isSuspect = true);
+            throw mismatch;
+        }
+        reach(behind, changes, item.epoch());
+    }
+
+    private void apply(Changes changes) {
+        Mismatch.guard(changes, () -> shard(changes.shard()).apply(changes));
+    }
+
+    private void reach(Collection<LoadedShard> moving, List<Changes> applied, long epoch) {
+        for (Changes changes : applied) {
+            LoadedShard loaded = Objects.requireNonNull(shards.get(changes.shard()));
+            loaded.changedEntries += epoch > loaded.countedThrough ? changes.size() : 0;
+        }
+        for (LoadedShard loaded : moving) {
+            if (applied.isEmpty()) {
+                freezeIfScheduled(loaded, epoch);
+            }
+            loaded.epoch = epoch;
+            loaded.countedThrough = Math.max(loaded.countedThrough, epoch);
+            freezeIfScheduled(loaded, epoch);
+            if (loaded.canFreeze() && (loaded.isWanted || hasChangedEnough(loaded))) {
+                loaded.freeze(epoch);
+            }
+        }
+    }
+
+    private void announceRewrites() {
+        for (LoadedShard loaded : shards.values()) {
+            if (loaded.isFrozen() && !loaded.isBeingRewritten) {
+                rewriteDue.fire();
+            }
+        }
     }
 
     /** @param unchangedThrough the shard does not change between its own epoch and the end of this one */

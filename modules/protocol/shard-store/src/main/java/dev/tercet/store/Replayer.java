@@ -1,7 +1,6 @@
 package dev.tercet.store;
 
 import dev.tercet.feed.Chunk;
-import dev.tercet.graph.Changes;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Scheduler;
@@ -14,24 +13,29 @@ final class Replayer {
     private final MemoryShares memory;
     private final ChangeLog log;
     private final LoadedShards shards;
+    private final long batchBytes;
 
     Replayer(Replica replica, Stores node) {
         this.scheduler = node.platform.scheduler();
         this.memory = node.memory;
         this.log = replica.log;
         this.shards = replica.shards;
+        this.batchBytes = Math.ceilDiv(node.platform.memoryBytes(), node.tuning.replayDivisor);
     }
 
     /** Brings those shards up to the epoch that stand before it, each from its own place. */
     void redo(List<LoadedShard> moving, long through) {
         long after = moving.stream().mapToLong(loaded -> loaded.epoch).min().orElse(through);
         log.forEach(after, through, items -> {
-            for (Chunk.Item item : items) {
-                redo(moving, item);
+            for (int from = 0, to; from < items.size(); from = to) {
+                to = endOfBatch(items, from);
+                List<Chunk.Item> batch = items.subList(from, to);
+                shards.locked(() -> shards.replay(moving, batch));
                 awaitRoom();
             }
         });
-        shards.locked(() -> shards.reach(before(moving, through), through));
+        shards.locked(() -> shards.reach(
+                moving.stream().filter(loaded -> loaded.isBefore(through)).toList(), through));
     }
 
     /**
@@ -48,8 +52,11 @@ final class Replayer {
             List<Chunk.Item> items = new ArrayList<>();
             log.forEach(after, stops.get(i), items::addAll);
             shards.locked(() -> {
-                List<Integer> numbers = numbers(List.copyOf(shards.all()));
-                items.reversed().forEach(item -> shards.undo(decode(item, numbers)));
+                List<Integer> numbers =
+                        shards.all().stream().map(loaded -> loaded.number).toList();
+                shards.undo(scheduler.offload(() -> items.stream()
+                        .flatMap(item -> ChangeCodec.decode(item.payload(), numbers).stream())
+                        .toList()));
                 shards.all().forEach(loaded -> loaded.epoch = after);
             });
         }
@@ -62,26 +69,12 @@ final class Replayer {
         }
     }
 
-    private void redo(List<LoadedShard> moving, Chunk.Item item) {
-        shards.locked(() -> {
-            List<LoadedShard> behind = before(moving, item.epoch());
-            List<Changes> changes = decode(item, numbers(behind));
-            shards.stage(behind, changes);
-            shards.reach(behind, item.epoch());
-        });
-    }
-
-    private List<Changes> decode(Chunk.Item item, List<Integer> numbers) {
-        return scheduler.offload(() -> ChangeCodec.decode(item.payload(), numbers));
-    }
-
-    private static List<LoadedShard> before(List<LoadedShard> moving, long epoch) {
-        return moving.stream()
-                .filter(loaded -> !loaded.isDropped && loaded.epoch < epoch)
-                .toList();
-    }
-
-    private static List<Integer> numbers(List<LoadedShard> shards) {
-        return shards.stream().map(loaded -> loaded.number).toList();
+    /** Memory is checked only between batches, so each is small beside the budget. */
+    private int endOfBatch(List<Chunk.Item> items, int from) {
+        int to = from;
+        for (long bytes = 0; to < items.size() && bytes < batchBytes; to++) {
+            bytes += items.get(to).payload().length;
+        }
+        return to;
     }
 }

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tercet.fakes.Machine;
 import dev.tercet.platform.Counter;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** An empty disk, an old disk and a long absence. */
+@Tag("slow")
 class CopyTest {
     @Test
     void anEmptyDiskFillsFromItsOwnSite() {

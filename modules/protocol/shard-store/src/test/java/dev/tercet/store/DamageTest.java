@@ -11,11 +11,13 @@ import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** Damaged, lost and wrong files. */
+@Tag("slow")
 class DamageTest {
     private static final int PAGE = 4_096;
     /** Further into a file than its label reaches. A shard file's label is padded to a page. */

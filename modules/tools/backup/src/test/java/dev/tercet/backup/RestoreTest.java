@@ -111,7 +111,8 @@ class RestoreTest {
                 });
         Progress progress = new Progress();
         try (BackupWriter writer = new BackupWriter(location, folder, progress)) {
-            long taken = new ClusterReader(List.of(growing, growing), Runnable::run, 4, () -> {}, progress).into(writer, moment);
+            long taken = new ClusterReader(List.of(growing, growing), Runnable::run, 4, () -> {}, progress)
+                    .into(writer, moment);
             writer.finish(taken, false, _ -> {});
             assertThat(taken - beganMillis).isGreaterThan(1_000L * HISTORY_S);
             assertThat(Model.edgesOf(Backup.open(location, taken)))

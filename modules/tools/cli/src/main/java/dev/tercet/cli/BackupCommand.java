@@ -108,7 +108,8 @@ final class BackupCommand implements Callable<Void> {
 
     static void showing(Output output, Consumer<Progress> job) {
         Progress progress = new Progress();
-        try (JobProgress shown = new JobProgress(output, progress::shareDone, progress::stage, progress::stageBeganNanos)) {
+        try (JobProgress shown =
+                new JobProgress(output, progress::shareDone, progress::stage, progress::stageBeganNanos)) {
             shown.start();
             job.accept(progress);
         }
@@ -119,7 +120,8 @@ final class BackupCommand implements Callable<Void> {
         Status status = cluster.status();
         long lateMillis = status.now() - status.watermark() - USUAL_AGE.toMillis();
         if (lateMillis > 0 && status.state() != Status.State.FROZEN) {
-            LockSupport.parkNanos(Duration.ofMillis(Math.min(LONGEST_PAUSE.toMillis(), 4 * lateMillis)).toNanos());
+            LockSupport.parkNanos(Duration.ofMillis(Math.min(LONGEST_PAUSE.toMillis(), 4 * lateMillis))
+                    .toNanos());
         }
     }
 
@@ -132,10 +134,13 @@ final class BackupCommand implements Callable<Void> {
         Progress progress = new Progress();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
                 BackupWriter writer = new BackupWriter(location, scratch.folder(), progress);
-                JobProgress shown = new JobProgress(output, progress::shareDone, progress::stage, progress::stageBeganNanos)) {
+                JobProgress shown =
+                        new JobProgress(output, progress::shareDone, progress::stage, progress::stageBeganNanos)) {
             shown.start();
             List<Answers> clients = List.copyOf(target.clients(streams, TIMEOUT));
-            long watermark = new ClusterReader(clients, threads, Answers.MAX_EXPORT_ROWS, () -> giveWay(watcher), progress).into(writer, start);
+            long watermark = new ClusterReader(
+                            clients, threads, Answers.MAX_EXPORT_ROWS, () -> giveWay(watcher), progress)
+                    .into(writer, start);
             return writer.finish(watermark, full, output::note).watermark();
         }
     }

@@ -41,6 +41,9 @@ public final class StoreTuning extends DerivedSection {
     /** The graph counts on this share of the node's budget, however large the tallies are. */
     public final double leastGraphShare = 0.25;
 
+    /** A replay takes at most this fraction of the budget from the log at a time. It grows a few times in a delta. */
+    public final int replayDivisor = 256;
+
     /** A node runs one rewrite at a time for this many of its threads, and leaves the others to new epochs. */
     public final int threadsPerRewrite = 2;
 
