@@ -28,7 +28,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [replicas](replicas.md): a replica as a log and files, and one way to fill it, whatever it lacks.
 - [shard-files](shard-files.md): the graph in immutable files on disk. The cluster does not use them yet.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
-- [tally](tally.md): totals, their history, and their recovery.
+- [tally](tally.md): totals and their history; repairing them piece by piece; letting subscribers leave.
+- [reading-the-past](reading-the-past.md): listings at T from a graph that has moved on, with hubs and departures.
 - [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.
 - [surges](surges.md): the exact top subscribers of any window.
 - [rings](rings.md): finding dense groups without searching the whole graph.
@@ -55,6 +56,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 - [Two good replicas gave themselves up to copy a damaged one](bugs/good-copies-given-up.md)
 - [Replicas gave up history that a peer still had](bugs/history-given-up-too-soon.md)
+- [A hub's listing crawled while T was frozen](bugs/listing-at-a-frozen-t.md)
 - [A node removed itself and told nobody](bugs/leaver-told-nobody.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [An empty replica hid what T was waiting for](bugs/empty-replica-hid-a-wait.md)

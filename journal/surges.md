@@ -45,5 +45,5 @@ about 110 on 32 cores. The 1 s rows include compiling the code.
 - The first question about a long window misses 500 ms. By extrapolation, 900 s takes about 4 s at 0.6M rows/s and
   over 20 s at 3M, which is past the asker's timeout; the scan runs on, and serves the next question. The same holds after
   a replica dies, since only the favoured replica keeps windows.
-- A tally keeps 128 MB of windows, but at least two and at most 32. At 45M subscribers that is two; more lengths than that
+- A tally keeps 24 MB of windows, but at least two and at most 32. From 5M subscribers on that is two; more lengths than that
   in use at once evict each other, and each question is then a first one.

@@ -4,15 +4,15 @@
 
 One tally may hold 45M subscribers and take 3M credit rows a second. It runs ahead of T, so even an ordinary question is
 about the past, and `at=` reaches 15 minutes back: 2.7 billion rows at that rate. That cannot live in memory, and a
-question must not read it all. The tally must also restart without a recount, and rebuild its peer replica while it works.
+question must not read it all. The tally must also restart quickly, and fill a new replica while it works.
 
 ## What we chose
 
 **One log does three jobs.** Each epoch becomes an entry of bit-packed changes. The entries are the redo log, the
 history of every subscriber, and the input of surges (see [surges.md](surges.md)).
 
-- **Dense ids.** A subscriber gets the next id of its shard when first seen; those first seen together go in the order
-  of their numbers. So the ids follow from the credits alone, and one replica can apply the other's entries.
+- **Dense ids.** A subscriber gets the lowest free id of its shard when first seen; those first seen together go in the order
+  of their numbers. So the ids follow from the credits alone, and one replica can apply another's entries.
 - **Back pointers.** A record says when it last changed, and each change says when the one before it was. A past count
   is the present count less the changes on that chain: the cost follows how often the subscriber changed, not the
   distance. A hub costs one small read an epoch.
@@ -26,6 +26,8 @@ We reasoned about two alternatives and built neither. Merging epochs into longer
 writes every row once per level. Keeping versions in the table needs memory for the whole window.
 
 ## Measured
+
+These runs predate departures, and had 64 shards where there are now 16.
 
 ```
 mvn -pl modules/protocol/tally -am test-compile
@@ -65,24 +67,60 @@ From that, 990 s of history at the top rate would take 16.5 GB of disk for each 
 - The first version took its memory from an `Arena`, which gets no huge pages. It now uses the same allocator as the graph. We could
   not separate that change's effect from the noise.
 
-## Recovery
+## A permanent record
 
-An old disk is harmless here, since a tally is a pure function of the credits: it is merely behind. A replica tries the slices, then the other
-replica's log, then a full copy. The sender verifies all that it sends. If neither replica can go on, they report themselves stuck and the counts
-are recomputed. `StoreTest` and `TallyFaultsTest` hold all this to a naive model.
-
-The scrubber reads every file back, and a question that meets damage starts a check at once. Meanwhile the question goes to another replica.
+A tally used to be disposable: if both replicas lost it, the cluster recounted. There is no recount any more, and credits are trimmed within seconds,
+so the tally is now held to the same rules as the graph's files. An old disk is still harmless, since a tally is a pure function of the credits: it is merely behind.
+A replica tries the graphs' credits, then the log of any other replica, nearest first, and then a copy. If nobody in reach has what it needs, it says so in status and waits.
 
 | Damaged | Repair |
 |---|---|
-| The snapshot | It is written again from memory. |
-| An entry of the log | It is fetched from the other replica, and its file is written again. |
-| A record of the global history | It is set aside, and fetched from any tally at any site. |
-| The same entry at both replicas, or files that cannot be loaded | The snapshot and the log are deleted, then copied or recounted. The global history stays. |
+| The snapshot, while the tally runs | It is written again from memory. Until then the replica reports nothing as durable. |
+| An entry of the log | It is fetched from any replica, and its file is written again. |
+| The same entry at every replica | A new snapshot makes it unnecessary. Questions that need it fail until it leaves the history. |
+| Files that cannot be loaded | They are set aside. The replica starts empty, which is only a very old state, and is copied. |
+| A record of the global history | It is set aside, and fetched from any tally that keeps one. |
 
-**The global history** was a list of points, in which a lost record would have passed for a quiet time. Now each record says "these were the counts from this
+**The hard case is a cold start at which all three replicas are damaged**, each in another place. Nobody is running, so nobody can send a table. Entries are the same bytes
+everywhere, and can be mixed. Snapshots are not, because each replica takes its own. We considered three ways out, and built only the last.
+
+- *Parity pages in the snapshot* repair a bit or a sector with no peer, but not a file that is cut short.
+- *Keeping two snapshots* doubles their room, and fails if both are hit.
+- *Sections that stand by themselves.* Each of the 16 shards has its own section, which names the stretch of the log that it needs. Every replica lists what is intact in its running tally and in what it has set aside.
+  `CopyPlan` picks the newest unbroken stretch of the log for which every shard has a section somewhere. An ordinary copy to a new node is the same plan with one source, so the rare path is run all the time.
+
+A tally is lost only if the same section, or the same entry after the snapshots, is lost at all three replicas. `TallyFaultsTest` and `TallyRepairTest` hold this to a naive model.
+
+## Letting subscribers leave
+
+With retention or erasure, counts fall to zero, and the number must then leave memory and disk. But ids are what makes the log small and a surge window cheap, and all
+replicas must give out the same ones. The obvious moment to free an id is when the history no longer needs it. That depends on T, which replicas learn at different times.
+
+| Option | Why not |
+|---|---|
+| Key the log by number | About two more bytes a row, and a window becomes a hash table: some 24 bytes for each active subscriber instead of 2. |
+| Let each replica choose its own ids | Entries would differ, so one could not repair another. |
+| Free after a fixed time, and stop while T is frozen for longer | After a long outage, every tally would have hours to catch up. |
+
+So a subscriber leaves after exactly three times `history_s` at zero, whatever T is, and that epoch gets an entry even if nothing else happens in it. If the history still reaches back
+to the subscriber, the replica keeps a *tombstone* of its own until it does not. Tombstones pile up only while T is frozen. The entry also starts a new file of the log and, one history later, a new snapshot, so the
+number is gone from every file about four times `history_s` after its last edge, or 66 minutes by default. `ForgettingTest` decodes the files to show that, and runs a year of churn in which the table and its files stay flat.
+
+## Memory
+
+A node's tallies keep at most half of `--memory-mb`. Beyond that, new blocks of their tables and surge windows are mapped from nameless scratch files, and the operating system
+decides what stays in memory. A tally that is far ahead of a frozen T also needs about 200 bytes of heap for each epoch. After 150,000 of them, which is over four hours, it waits for T.
+
+SPILLTABLE
+A node now has about six small tallies instead of one large one. So a table has 16 shards instead of 64, an idle tally writes its mark every 5 s instead of every second, and only the first
+tally of each duty keeps the global history.
+
+## The global history
+
+It was a list of points, in which a lost record would have passed for a quiet time. Now each record says "these were the counts from this
 epoch until that one". Every record is true by itself, so a loss is a visible gap, copies can be merged in any order, and thinning only means dropping the records
-that contain no whole minute. One scrub does the verifying, thinning and filling, and is also how a rebuilt replica gets its history.
+that contain no whole minute. One scrub does the verifying, thinning and filling, and is also how a new replica gets its history.
+It is the one thing in a tally that grows with age, because the API promises every minute for ever: at most 19 MB and 1,460 files a year.
 
 The scrub drops each file from the operating system's cache first, except the newest file of the log, which nearly every query reads.
 
