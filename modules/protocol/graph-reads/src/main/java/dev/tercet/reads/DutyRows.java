@@ -1,5 +1,9 @@
 package dev.tercet.reads;
 
+import java.util.HashSet;
+import java.util.function.LongPredicate;
+import java.util.Set;
+
 import dev.tercet.cluster.FanOut;
 import dev.tercet.graph.Grouping;
 import dev.tercet.model.Part;
@@ -23,6 +27,7 @@ final class DutyRows {
     private final int duty;
     private final long since;
     private final long epoch;
+    private final Set<Long> hubs = new HashSet<>();
 
     /** @param since arrivals after this epoch are dated */
     DutyRows(Platform platform, GraphClient client, int duty, long since, long epoch) {
@@ -60,33 +65,62 @@ final class DutyRows {
         List<List<Row>> slices = Stream.<List<Row>>generate(() -> new ArrayList<>(1))
                 .limit(numbers.length)
                 .toList();
-        Map<Integer, List<Integer>> own = IntStream.range(0, numbers.length)
-                .boxed()
-                .collect(Collectors.groupingBy(i -> grouping.groupOf(numbers[i]), TreeMap::new, Collectors.toList()));
-        List<Integer> hubs =
-                fanOut.each(own.entrySet(), part -> ask(part.getKey(), question, part.getValue(), slices)).stream()
-                        .flatMap(List::stream)
-                        .toList();
-        if (hubs.isEmpty()) {
-            return slices.stream().map(List::getFirst).toList();
-        }
-        fanOut.each(IntStream.range(0, grouping.groups()).boxed().toList(), part -> {
-            List<Integer> foreign = hubs.stream()
-                    .filter(i -> grouping.groupOf(numbers[i]) != part)
-                    .toList();
-            RowQuestion sliced = scheduler.offload(
-                    () -> question.sliced(grouping.groups(), neighbour -> grouping.groupOf(neighbour) == part));
-            return foreign.isEmpty() ? foreign : ask(part, sliced, foreign, slices);
-        });
-        return scheduler.offload(() -> slices.stream().map(Row::join).toList());
+        // Those who are known to be hubs need not wait for their own parts to say so.
+        List<Integer> known = hubsAmong(numbers, List.of());
+        List<Runnable> requests = new ArrayList<>(toOwnParts(question, slices));
+        requests.addAll(toOtherParts(question, known, slices));
+        run(requests);
+        run(toOtherParts(question, hubsAmong(numbers, known), slices));
+        return hubs.isEmpty()
+                ? slices.stream().map(List::getFirst).toList()
+                : scheduler.offload(() -> slices.stream().map(Row::join).toList());
     }
 
-    /** Adds what the part has of some of the subscribers to their slices, and returns those that are hubs. */
-    private List<Integer> ask(int part, RowQuestion question, List<Integer> indexes, List<List<Row>> slices) {
+    private List<Integer> hubsAmong(long[] numbers, List<Integer> except) {
+        return IntStream.range(0, numbers.length)
+                .filter(i -> hubs.contains(numbers[i]) && !except.contains(i))
+                .boxed()
+                .toList();
+    }
+
+    private List<Runnable> toOwnParts(RowQuestion question, List<List<Row>> slices) {
+        long[] numbers = question.numbers();
+        Map<Integer, List<Integer>> byPart = IntStream.range(0, numbers.length)
+                .boxed()
+                .collect(Collectors.groupingBy(i -> grouping.groupOf(numbers[i]), TreeMap::new, Collectors.toList()));
+        return byPart.entrySet().stream()
+                .<Runnable>map(part -> () -> ask(part.getKey(), question, part.getValue(), slices))
+                .toList();
+    }
+
+    private List<Runnable> toOtherParts(RowQuestion question, List<Integer> indexes, List<List<Row>> slices) {
+        List<Runnable> requests = new ArrayList<>();
+        IntStream.range(0, grouping.groups()).forEach(part -> {
+            List<Integer> foreign = indexes.stream()
+                    .filter(i -> grouping.groupOf(question.numbers()[i]) != part)
+                    .toList();
+            LongPredicate isThere = neighbour -> grouping.groupOf(neighbour) == part;
+            if (!foreign.isEmpty()) {
+                requests.add(() ->
+                        ask(part, scheduler.offload(() -> question.sliced(grouping.groups(), isThere)), foreign, slices));
+            }
+        });
+        return requests;
+    }
+
+    private void run(List<Runnable> requests) {
+        fanOut.each(requests, request -> {
+            request.run();
+            return true;
+        });
+    }
+
+    /** Adds what the part has of some of the subscribers to their slices, and notes which of them are hubs. */
+    private void ask(int part, RowQuestion question, List<Integer> indexes, List<List<Row>> slices) {
         RowQuestion.Reply reply = client.rows(new Part(duty, part), question.about(indexes));
         for (int i = 0; i < indexes.size(); i++) {
             slices.get(indexes.get(i)).add(reply.rows().get(i));
         }
-        return Arrays.stream(reply.sliced()).mapToObj(indexes::get).toList();
+        Arrays.stream(reply.sliced()).forEach(i -> hubs.add(question.numbers()[indexes.get(i)]));
     }
 }

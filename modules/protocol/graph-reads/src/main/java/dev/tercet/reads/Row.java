@@ -15,6 +15,8 @@ import java.util.Map;
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 record Row(long[] neighbours, long through, long[] events) {
+    static final Row NOTHING = new Row(new long[0], 0, new long[0]);
+
     /** Joins the slices of a hub's row, as far as all of them reach. */
     static Row join(List<Row> slices) {
         long through = slices.stream().mapToLong(Row::through).min().orElseThrow();
@@ -28,6 +30,10 @@ record Row(long[] neighbours, long through, long[] events) {
                 slices.stream()
                         .flatMapToLong(slice -> Arrays.stream(slice.events))
                         .toArray());
+    }
+
+    Row after(long neighbour) {
+        return new Row(Arrays.stream(neighbours).filter(next -> next > neighbour).toArray(), through, events);
     }
 
     boolean reachesEnd() {

@@ -34,6 +34,9 @@ final class TriangleSearch {
     private final GraphCalls.ListTriangles ask;
     private final List<Corners> found = new ArrayList<>();
 
+    /** The stretch of the subscriber's own row that was read last. */
+    private Row window = Row.NOTHING;
+
     TriangleSearch(Platform platform, ClusterState state, DutyRows rows, GraphCalls.ListTriangles ask) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().query();
@@ -62,8 +65,12 @@ final class TriangleSearch {
 
     /** Finds all triangles from a place through a later one, which it returns. */
     private Corners step(Corners place, int count) {
-        Row own =
-                rows.next(ask.number(), place.high() == Excerpt.END ? place.low() : place.low() - 1, tuning.rowWindow);
+        long passed = place.high() == Excerpt.END ? place.low() : place.low() - 1;
+        Row own = window.after(passed);
+        if (own.neighbours().length == 0 && !own.reachesEnd()) {
+            own = rows.next(ask.number(), passed, tuning.rowWindow);
+        }
+        window = own;
         long[] lows = Arrays.copyOf(own.neighbours(), Math.min(count, own.neighbours().length));
         Corners end = endOf(lows.length < own.neighbours().length ? lows[lows.length - 1] : own.through());
         if (lows.length == 0) {
