@@ -111,7 +111,14 @@ number is gone from every file about four times `history_s` after its last edge,
 A node's tallies keep at most half of `--memory-mb`. Beyond that, new blocks of their tables and surge windows are mapped from nameless scratch files, and the operating system
 decides what stays in memory. A tally that is far ahead of a frozen T also needs about 200 bytes of heap for each epoch. After 150,000 of them, which is over four hours, it waits for T.
 
-SPILLTABLE
+Spilling costs about a quarter more CPU while the operating system has room to cache the files. We could not limit that cache here, so **paging itself is not measured**; it costs up to two
+random reads for each row of credits. These are two runs each of `TallyBenchmark DIR 20000000 600000 70 4 MB`, with a table of 675 MB, at a load average of 70 to 100 on 32 cores.
+
+| Memory | CPU a row | Median epoch | Restart from the snapshot |
+|---|---|---|---|
+| Enough | 549, 581 ns | 16, 23 ms | 1.4, 1.4 s |
+| 200 MB, of which the tally keeps 100 | 698, 751 ns | 21, 21 ms | 1.7, 1.5 s |
+
 A node now has about six small tallies instead of one large one. So a table has 16 shards instead of 64, an idle tally writes its mark every 5 s instead of every second, and only the first
 tally of each duty keeps the global history.
 

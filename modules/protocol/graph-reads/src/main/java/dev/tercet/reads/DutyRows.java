@@ -1,9 +1,5 @@
 package dev.tercet.reads;
 
-import java.util.HashSet;
-import java.util.function.LongPredicate;
-import java.util.Set;
-
 import dev.tercet.cluster.FanOut;
 import dev.tercet.graph.Grouping;
 import dev.tercet.model.Part;
@@ -11,9 +7,12 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -101,8 +100,8 @@ final class DutyRows {
                     .toList();
             LongPredicate isThere = neighbour -> grouping.groupOf(neighbour) == part;
             if (!foreign.isEmpty()) {
-                requests.add(() ->
-                        ask(part, scheduler.offload(() -> question.sliced(grouping.groups(), isThere)), foreign, slices));
+                requests.add(() -> ask(
+                        part, scheduler.offload(() -> question.sliced(grouping.groups(), isThere)), foreign, slices));
             }
         });
         return requests;

@@ -53,8 +53,9 @@ final class PartReader {
     }
 
     RowQuestion.Reply rows(RowQuestion question) {
-        long epoch = Math.max(question.epoch(), state.record().firstEpoch());
-        long since = Math.clamp(question.since(), state.record().firstEpoch(), epoch);
+        long epoch = Math.max(question.epoch(), state.record().origin());
+        // The edges on which a cluster was founded have no dates.
+        long since = Math.min(epoch, Math.max(question.since(), state.record().firstEpoch()));
         if (since < epoch) {
             requireDates(since, epoch);
         }
@@ -72,7 +73,7 @@ final class PartReader {
     }
 
     GraphCalls.ScannedEdges edges(GraphCalls.ScanEdges ask) {
-        long epoch = Math.max(ask.epoch(), state.record().firstEpoch());
+        long epoch = Math.max(ask.epoch(), state.record().origin());
         return admit(epoch, store -> {
             EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask, epoch);
             List<Visit> visits = new ArrayList<>();

@@ -33,7 +33,8 @@ record Row(long[] neighbours, long through, long[] events) {
     }
 
     Row after(long neighbour) {
-        return new Row(Arrays.stream(neighbours).filter(next -> next > neighbour).toArray(), through, events);
+        return new Row(
+                Arrays.stream(neighbours).filter(next -> next > neighbour).toArray(), through, events);
     }
 
     boolean reachesEnd() {

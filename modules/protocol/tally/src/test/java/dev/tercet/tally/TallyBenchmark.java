@@ -16,10 +16,11 @@ import java.util.stream.IntStream;
 /**
  * Measures one tally on a real disk, with credits spread evenly, which is the worst case for caches and for surges.
  *
- * <p>Arguments: folder, subscribers, rows a second, seconds of history, threads. See journal/tally.md.
+ * <p>Arguments: folder, subscribers, rows a second, seconds of history, threads, and optionally the node's memory in MB.
+ * See journal/tally.md.
  */
 final class TallyBenchmark {
-    private static final int SLICES = 4;
+    private static final int DUTIES = 4;
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Platform platform;
@@ -78,7 +79,7 @@ final class TallyBenchmark {
         double[] times = new double[epochs];
         for (int i = 0; i < epochs; i++) {
             List<byte[]> payloads =
-                    IntStream.range(0, SLICES).mapToObj(_ -> credits()).toList();
+                    IntStream.range(0, DUTIES).mapToObj(_ -> credits()).toList();
             applyCpuNanos -= cpuNanos();
             times[i] = millis(() -> store.apply(store.applied() + 1, payloads));
             applyCpuNanos += cpuNanos();
@@ -122,7 +123,7 @@ final class TallyBenchmark {
 
     /** Subscriber 0 is a hub, and changes in every epoch. */
     private byte[] credits() {
-        int size = rowsPerEpoch / SLICES;
+        int size = rowsPerEpoch / DUTIES;
         int stride = subscribers / size;
         long[] numbers = new long[size];
         Arrays.setAll(numbers, i -> number(i == 0 ? 0 : i * stride + random.nextInt(stride)));
