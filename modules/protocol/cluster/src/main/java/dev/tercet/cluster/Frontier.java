@@ -25,6 +25,21 @@ public record Frontier(ClusterState state, Peers peers) {
         return finished;
     }
 
+    /**
+     * Every site that is not retired has shown that it was running after this epoch. A site's loss takes seconds to
+     * notice, and if its shadows were standing in for it, nothing else would stop T meanwhile.
+     */
+    public long witnessed() {
+        long[] bySite = new long[state.record().sites()];
+        state.record().retired().forEach(site -> bySite[site] = Long.MAX_VALUE);
+        for (Report report : peers.liveReports()) {
+            int site = peers.siteOf(report.node());
+            report.lanes().forEach(lane -> bySite[site] = Math.max(bySite[site], lane.sealed()));
+            report.tallies().forEach(tally -> bySite[site] = Math.max(bySite[site], tally.applied()));
+        }
+        return ranked(bySite, bySite.length);
+    }
+
     /** Every part's graph and tally are on disk through this epoch, each at two sites. */
     public long durable() {
         long durable = Long.MAX_VALUE;

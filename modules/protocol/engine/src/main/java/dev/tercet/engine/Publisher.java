@@ -99,7 +99,10 @@ final class Publisher {
         long watermark = disputed || !peers.missingSites().isEmpty()
                 ? present.watermark()
                 : Math.max(
-                        present.watermark(), frontier.finished(platform.tuning().deadlines().lateMillis));
+                        present.watermark(),
+                        Math.min(
+                                frontier.witnessed(),
+                                frontier.finished(platform.tuning().deadlines().lateMillis)));
         long slack = state.record().epochs(tuning.laneSlackMillis);
         long archived = Math.max(present.archived(), Math.min(watermark, frontier.durable()) - slack);
         boolean isSame =

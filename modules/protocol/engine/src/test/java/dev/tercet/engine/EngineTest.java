@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -209,6 +210,30 @@ class EngineTest {
         }
         world.runFor(15_000);
         assertExact(growClique(3, "c-2"));
+    }
+
+    /** Its shadows count for it meanwhile, and its partner still leads its lanes. */
+    @Test
+    void theWatermarkDoesNotPassTheSecondLossOfASiteThatWasCatchingUp() {
+        growClique(10, "a-1", "b-1", "c-1", "d-1");
+        world.machines(2).forEach(Machine::losePower);
+        world.runFor(20_000);
+        for (String name : topology.nodeNames(2)) {
+            world.machine(name).boot();
+            world.machine(name).setSlowness(300);
+            startEngine(name);
+        }
+        Supplier<Status> status =
+                () -> world.machine("a-1").call(engines.get("a-1").operations()::status);
+        while (!status.get().sites().get(2).reachable()) {
+            world.runFor(100);
+        }
+
+        world.machines(2).forEach(Machine::losePower);
+        long lostMillis = world.nowMillis();
+        world.runFor(10_000);
+
+        assertThat(status.get().watermark()).isLessThanOrEqualTo(lostMillis);
     }
 
     @Test
