@@ -33,13 +33,16 @@ record CreditFollower(Surroundings node, Part part, Scope scope, CreditLog credi
         try (Merge merge = node.feeds().merge(scope, credits.through())) {
             merge.addFromOtherReplicas(FeedId.credits(part), Sections.ALL);
             while (goOn.getAsBoolean()) {
+long beganMillis = node.platform().scheduler().monotonicMillis();
                 Merge.Step step = merge.next(tuning.feed().chunkBytes, tuning.deadlines().pollMillis);
-                credits.append(new Chunk(
+                Chunk chunk = new Chunk(
                         step.through(),
                         step.epochs().stream()
                                 .map(epoch -> new Chunk.Item(
                                         epoch.epoch(), epoch.payloads().getFirst()))
-                                .toList()));
+                                .toList());
+ credits.append(chunk);
+ node.copyThrottle().payIfFilling(part, chunk.through(), chunk.bytes(), beganMillis);
             }
         }
     }

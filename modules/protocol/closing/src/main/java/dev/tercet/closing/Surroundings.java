@@ -1,10 +1,11 @@
 package dev.tercet.closing;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.Peers;
 import dev.tercet.feed.Feeds;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 
 /** What all the graph replicas of one node share. */
-record Surroundings(Platform platform, ClusterState state, Peers peers, Network network, Feeds feeds) {}
+record Surroundings(Platform platform, ClusterState state, Peers peers, Network network, Feeds feeds, CopyThrottle copyThrottle) {}

@@ -16,6 +16,7 @@ public final class Membership {
     private final Scrubber scrubber;
     private final Reporter reporter;
     private final Diagnosis diagnosis;
+    private final CopyThrottle copyThrottle;
 
     /** @param boot higher than at any earlier start of this node */
     public Membership(Platform platform, String self, int boot, ClusterRecord record, Progress progress) {
@@ -26,6 +27,7 @@ public final class Membership {
         mesh = new Mesh(platform, state, peers);
         links = new LinkHealth(platform, state, peers, mesh);
         crossSite = new CrossSiteCalls(platform, state, peers, links, mesh);
+        copyThrottle = new CopyThrottle(platform, state, peers);
         scrubber = new Scrubber(platform);
         reporter = new Reporter(platform, state, clock, links, scrubber, boot);
         diagnosis = new Diagnosis(platform.tuning(), state, peers, links, clock);
@@ -71,6 +73,10 @@ public final class Membership {
 
     public Reporter reporter() {
         return reporter;
+    }
+
+    public CopyThrottle copyThrottle() {
+        return copyThrottle;
     }
 
     public Diagnosis diagnosis() {

@@ -1,5 +1,10 @@
 package dev.tercet.store;
 
+import dev.tercet.model.Topology;
+import dev.tercet.model.Part;
+import dev.tercet.cluster.From;
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.feed.Chunk;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Gap;
@@ -43,7 +48,9 @@ final class LogFollower implements AutoCloseable {
      * epoch the log can go on.
      */
     Patch next() {
+        long beganMillis = scheduler.monotonicMillis();
         Patch patch = fromSearch().orElseGet(this::fromFeed);
+        node.membership.copyThrottle().payIfFilling(replica.shape.part(), patch.chunk().through(), patch.chunk().bytes(), beganMillis);
         if (patch.chunk().through() > cursor) {
             cursor = patch.chunk().through();
             searchAtMillis = scheduler.monotonicMillis() + node.tuning.quietMillis;
@@ -57,6 +64,7 @@ final class LogFollower implements AutoCloseable {
     public void close() {
         scope.close();
     }
+
 
     private Patch fromFeed() {
         Patch nothing = new Patch(cursor, Chunk.empty(cursor));

@@ -24,9 +24,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 
-/** A node's replicas of the graph, and what they share: its memory, its rate of copying, and the calls from other nodes. */
+/** A node's replicas of the graph, and what they share: its memory and the calls from other nodes. */
 public final class Stores {
-    private static final double BYTES_PER_MILLI_IN_MBIT_S = 125;
 
     private static final Pattern EPOCH_IN_NAME = Pattern.compile("/(?:\\d+-)?(\\d{1,18})(?:\\.[^/]*)?$");
 
@@ -38,8 +37,6 @@ public final class Stores {
     final Permits rewrites;
     final Permits copies;
 
-    private final Throttle allCopies;
-    private final Throttle remoteCopies;
     private final Map<Part, PartStore> stores = new LinkedHashMap<>();
 
     public Stores(Platform platform, Membership membership, Feeds feeds) {
@@ -50,8 +47,6 @@ public final class Stores {
         memory = new MemoryShares(platform, this::tallyBytes, this::replicas);
         rewrites = new Permits(platform.scheduler(), Math.max(1, platform.threads() / tuning.threadsPerRewrite));
         copies = new Permits(platform.scheduler(), tuning.concurrentCopies);
-        allCopies = new Throttle(platform.scheduler());
-        remoteCopies = new Throttle(platform.scheduler());
         Network network = membership.network();
         network.serve(Calls.INVENTORY, part -> serve(part, Replica::inventory));
         network.serve(Calls.PATCH, epochs -> serve(epochs.part(), replica -> replica.log.patch(epochs.gap())));
@@ -101,21 +96,9 @@ public final class Stores {
                 received += pages.length;
             }
         }
-        throttleCopy(source, bytes, beganMillis);
+        membership.copyThrottle().pay(source, bytes, beganMillis);
     }
 
-    /** Waits until the bytes that have just come from the source fit the node's rate, and the link's. */
-    private void throttleCopy(String source, long bytes, long beganMillis) {
-        allCopies.pay(bytes, tuning.copyBytesPerMilli, beganMillis);
-        ClusterState state = membership.state();
-        Topology topology = state.record().topology();
-        if (topology.node(source).isPresent() && topology.siteOf(source) != state.site()) {
-            double linkBytesPerMilli =
-                    topology.link(state.site(), topology.siteOf(source)).mbitS() * BYTES_PER_MILLI_IN_MBIT_S;
-            int nodes = Math.max(1, topology.nodeNames(state.site()).size());
-            remoteCopies.pay(bytes, tuning.copyLinkShare * linkBytesPerMilli / nodes, beganMillis);
-        }
-    }
 
     private Collection<Replica> replicas() {
         List<Replica> open = new ArrayList<>(stores.size());

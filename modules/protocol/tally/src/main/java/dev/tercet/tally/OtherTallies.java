@@ -1,5 +1,7 @@
 package dev.tercet.tally;
 
+import java.util.function.ToLongFunction;
+import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.Peers;
@@ -32,15 +34,17 @@ final class OtherTallies {
     private final ClusterState state;
     private final Peers peers;
     private final Network network;
+    private final CopyThrottle throttle;
     private final Identity identity;
     private final Part part;
     private final long timeoutMillis;
 
-    OtherTallies(Platform platform, ClusterState state, Peers peers, Network network, Identity identity) {
+    OtherTallies(Platform platform, ClusterState state, Peers peers, Network network, CopyThrottle throttle, Identity identity) {
         this.scheduler = platform.scheduler();
         this.state = state;
         this.peers = peers;
         this.network = network;
+        this.throttle = throttle;
         this.identity = identity;
         this.part = identity.part();
         this.timeoutMillis = platform.tuning().tally().callTimeoutMillis;
@@ -112,13 +116,14 @@ final class OtherTallies {
                 node,
                 ReplicaCopy.ENTRIES,
                 new ReplicaCopy.AskEntries(part, after),
+                tail -> tail.entries().stream().mapToLong(entry -> entry.length).sum(),
                 tail -> receiver.test(tail) && !tail.entries().isEmpty());
     }
 
     /** Returns the epoch at which the section ended, or nothing if not all of it came. */
     OptionalLong section(CopyPlan.Offer offer, Consumer<byte[]> receiver) {
         var ask = new ReplicaCopy.AskSection(part, offer.section(), offer.isLive());
-        return stream(offer.node(), ReplicaCopy.SECTION, ask, piece -> {
+        return stream(offer.node(), ReplicaCopy.SECTION, ask, piece -> piece.bytes().length, piece -> {
                     if (piece.bytes().length > 0) {
                         receiver.accept(piece.bytes());
                     }
@@ -151,12 +156,17 @@ final class OtherTallies {
     }
 
     /** Returns the message that the receiver declined to go on from, or nothing if the stream broke first. */
-    private <Q, R> Optional<R> stream(String node, Rpc<Q, R> rpc, Q request, Predicate<R> receiver) {
+    private <Q, R> Optional<R> stream(String node, Rpc<Q, R> rpc, Q request, ToLongFunction<R> bytes, Predicate<R> receiver) {
         try (Network.Inbound<R> inbound = network.open(node, rpc, request)) {
             while (true) {
+                long beganMillis = scheduler.monotonicMillis();
                 Optional<R> message = attempt(node, () -> inbound.next(timeoutMillis));
                 if (message.isEmpty() || !receiver.test(message.get())) {
                     return message;
+                }
+                // A move must leave room on the links. A replica that is merely behind is not held up.
+                if (state.record().isFilling(part, state.self())) {
+                    throttle.pay(node, bytes.applyAsLong(message.get()), beganMillis);
                 }
             }
         }
