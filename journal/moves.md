@@ -35,6 +35,21 @@ The planner's figures for the reference sites, with the default number of parts 
 
 **The cost of whole parts.** At worst a quarter more nodes relieves some old node not at all, because a part cannot be split. More parts make that finer, and cost gossip and messages.
 
+## On a local cluster
+
+Three sites of two nodes, on a machine that was overloaded by other work, with `carrier` at 90,000 records/s. During the load, a node was added, another killed, replaced and removed, a voter removed, and a second node added.
+Each row is one run, and a full recount agreed with every answer in each.
+
+| Links | What was throttled | Refusals | Record to answer, p99 | Oldest T in an answer |
+|--:|---|--:|--:|--:|
+| 30 Mbit/s | Shard files | 2,841 | 7.4 s | 6.0 s |
+| 30 Mbit/s | Change logs and tallies too | 30,224 | 37.7 s | 16.4 s |
+| 300 Mbit/s | Credits too | 0 | 2.2 s | 2.9 s |
+
+In the first run, four fifths of a replica's bytes were its change log and its tally, which came as fast as the link allowed. Now `CopyThrottle` paces all that a move copies.
+**That did not cure the narrow links, and the second run was worse.** The likely cause is that a feed still arrives in bursts of several megabytes, which at 30 Mbit/s make the live feeds beside it look silent, and
+their rerouting adds more traffic. The third run has the narrowest link of the reference sites; it does not show what the throttle is worth, and 30 Mbit/s was not tried again.
+
 ## Shadow sites
 
 Each duty is counted at a second site, which is nearly free on the links if that is the lanes' partner. The first search priced a shadow by its disk alone, as half a home.

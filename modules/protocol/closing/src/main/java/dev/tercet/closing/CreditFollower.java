@@ -33,7 +33,7 @@ record CreditFollower(Surroundings node, Part part, Scope scope, CreditLog credi
         try (Merge merge = node.feeds().merge(scope, credits.through())) {
             merge.addFromOtherReplicas(FeedId.credits(part), Sections.ALL);
             while (goOn.getAsBoolean()) {
-long beganMillis = node.platform().scheduler().monotonicMillis();
+                long beganMillis = node.platform().scheduler().monotonicMillis();
                 Merge.Step step = merge.next(tuning.feed().chunkBytes, tuning.deadlines().pollMillis);
                 Chunk chunk = new Chunk(
                         step.through(),
@@ -41,8 +41,8 @@ long beganMillis = node.platform().scheduler().monotonicMillis();
                                 .map(epoch -> new Chunk.Item(
                                         epoch.epoch(), epoch.payloads().getFirst()))
                                 .toList());
- credits.append(chunk);
- node.copyThrottle().payIfFilling(part, chunk.through(), chunk.bytes(), beganMillis);
+                credits.append(chunk);
+                node.copyThrottle().payIfFilling(part, chunk.through(), chunk.bytes(), beganMillis);
             }
         }
     }

@@ -16,8 +16,13 @@ public final class Graphs {
 
     public Graphs(Platform platform, Membership membership, Feeds feeds, Stores stores) {
         this.membership = membership;
-        Surroundings node =
-                new Surroundings(platform, membership.state(), membership.peers(), membership.network(), feeds, membership.copyThrottle());
+        Surroundings node = new Surroundings(
+                platform,
+                membership.state(),
+                membership.peers(),
+                membership.network(),
+                feeds,
+                membership.copyThrottle());
         this.replicas = new HostedParts<>(
                 platform,
                 membership.state(),

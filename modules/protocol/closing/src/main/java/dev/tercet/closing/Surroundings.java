@@ -8,4 +8,5 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 
 /** What all the graph replicas of one node share. */
-record Surroundings(Platform platform, ClusterState state, Peers peers, Network network, Feeds feeds, CopyThrottle copyThrottle) {}
+record Surroundings(
+        Platform platform, ClusterState state, Peers peers, Network network, Feeds feeds, CopyThrottle copyThrottle) {}

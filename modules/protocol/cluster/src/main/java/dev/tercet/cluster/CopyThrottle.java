@@ -1,11 +1,11 @@
 package dev.tercet.cluster;
 
-import java.util.Comparator;
 import dev.tercet.model.Part;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.StoreTuning;
+import java.util.Comparator;
 
 /** Holds all that a node copies from other replicas to one rate, and what it copies from other sites to a lower one. */
 public final class CopyThrottle {
@@ -36,7 +36,8 @@ public final class CopyThrottle {
         all.pay(bytes, tuning.copyBytesPerMilli, beganMillis);
         Topology topology = state.record().topology();
         if (topology.node(source).isPresent() && topology.siteOf(source) != state.site()) {
-            double linkBytesPerMilli = topology.link(state.site(), topology.siteOf(source)).mbitS() * BYTES_PER_MILLI_IN_MBIT_S;
+            double linkBytesPerMilli =
+                    topology.link(state.site(), topology.siteOf(source)).mbitS() * BYTES_PER_MILLI_IN_MBIT_S;
             int nodes = Math.max(1, topology.nodeNames(state.site()).size());
             remote.pay(bytes, tuning.copyLinkShare * linkBytesPerMilli / nodes, beganMillis);
         }
@@ -51,9 +52,11 @@ public final class CopyThrottle {
         long watermark = state.progress().watermark();
         if (bytes > 0 && through < watermark && record.isFilling(part, state.self())) {
             peers.graphs(part).stream()
-                    .filter(other -> !other.node().equals(state.self()) && other.report().applied() >= watermark - record.epochs(lateMillis))
+                    .filter(other -> !other.node().equals(state.self())
+                            && other.report().applied() >= watermark - record.epochs(lateMillis))
                     .map(From::node)
-                    .min(Comparator.comparingDouble(other -> record.topology().roundTripMs(state.site(), peers.siteOf(other))))
+                    .min(Comparator.comparingDouble(
+                            other -> record.topology().roundTripMs(state.site(), peers.siteOf(other))))
                     .ifPresent(nearest -> pay(nearest, bytes, beganMillis));
         }
     }

@@ -1,10 +1,5 @@
 package dev.tercet.store;
 
-import dev.tercet.model.Topology;
-import dev.tercet.model.Part;
-import dev.tercet.cluster.From;
-import dev.tercet.cluster.ClusterRecord;
-import dev.tercet.cluster.ClusterState;
 import dev.tercet.feed.Chunk;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Gap;
@@ -50,7 +45,13 @@ final class LogFollower implements AutoCloseable {
     Patch next() {
         long beganMillis = scheduler.monotonicMillis();
         Patch patch = fromSearch().orElseGet(this::fromFeed);
-        node.membership.copyThrottle().payIfFilling(replica.shape.part(), patch.chunk().through(), patch.chunk().bytes(), beganMillis);
+        node.membership
+                .copyThrottle()
+                .payIfFilling(
+                        replica.shape.part(),
+                        patch.chunk().through(),
+                        patch.chunk().bytes(),
+                        beganMillis);
         if (patch.chunk().through() > cursor) {
             cursor = patch.chunk().through();
             searchAtMillis = scheduler.monotonicMillis() + node.tuning.quietMillis;
@@ -64,7 +65,6 @@ final class LogFollower implements AutoCloseable {
     public void close() {
         scope.close();
     }
-
 
     private Patch fromFeed() {
         Patch nothing = new Patch(cursor, Chunk.empty(cursor));

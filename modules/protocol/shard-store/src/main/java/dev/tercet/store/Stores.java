@@ -1,6 +1,5 @@
 package dev.tercet.store;
 
-import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.TallyReport;
@@ -10,7 +9,6 @@ import dev.tercet.graph.PageReader;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
-import dev.tercet.model.Topology;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
@@ -98,7 +96,6 @@ public final class Stores {
         }
         membership.copyThrottle().pay(source, bytes, beganMillis);
     }
-
 
     private Collection<Replica> replicas() {
         List<Replica> open = new ArrayList<>(stores.size());

@@ -1,8 +1,7 @@
 package dev.tercet.tally;
 
-import java.util.function.ToLongFunction;
-import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.From;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Progress;
@@ -21,6 +20,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -39,7 +39,13 @@ final class OtherTallies {
     private final Part part;
     private final long timeoutMillis;
 
-    OtherTallies(Platform platform, ClusterState state, Peers peers, Network network, CopyThrottle throttle, Identity identity) {
+    OtherTallies(
+            Platform platform,
+            ClusterState state,
+            Peers peers,
+            Network network,
+            CopyThrottle throttle,
+            Identity identity) {
         this.scheduler = platform.scheduler();
         this.state = state;
         this.peers = peers;
@@ -156,7 +162,8 @@ final class OtherTallies {
     }
 
     /** Returns the message that the receiver declined to go on from, or nothing if the stream broke first. */
-    private <Q, R> Optional<R> stream(String node, Rpc<Q, R> rpc, Q request, ToLongFunction<R> bytes, Predicate<R> receiver) {
+    private <Q, R> Optional<R> stream(
+            String node, Rpc<Q, R> rpc, Q request, ToLongFunction<R> bytes, Predicate<R> receiver) {
         try (Network.Inbound<R> inbound = network.open(node, rpc, request)) {
             while (true) {
                 long beganMillis = scheduler.monotonicMillis();

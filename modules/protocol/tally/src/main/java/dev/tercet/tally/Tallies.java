@@ -67,7 +67,8 @@ public final class Tallies {
         ClusterState state = membership.state();
         ClusterRecord record = state.record();
         Identity identity = Identity.of(record, part, folder);
-        OtherTallies others = new OtherTallies(platform, state, membership.peers(), membership.network(), membership.copyThrottle(), identity);
+        OtherTallies others = new OtherTallies(
+                platform, state, membership.peers(), membership.network(), membership.copyThrottle(), identity);
         return new Replica(platform, share, identity, others, scope, (store, serving) -> {
             Follower follower = new Follower(platform, feeds, others, store, serving);
             return new Session(platform, store, follower, others, membership.scrubber(), serving);
