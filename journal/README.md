@@ -25,6 +25,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [order](order.md): the order of edges that lets each triangle count once.
 - [layout](layout.md): how a site's graph is split and stored.
 - [leaders](leaders.md): which replicas compute an epoch, and how they agree on where to start without a lock.
+- [backup](backup.md): a backup as plain numbers, read while T moves on, and a restore that counts nothing again.
 - [replicas](replicas.md): a replica as a log and files, and one way to fill it, whatever it lacks.
 - [shard-files](shard-files.md): the graph in immutable files on disk. The cluster does not use them yet.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
@@ -54,6 +55,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 ## Bugs
 
+- [Two damaged replicas could not mend each other](bugs/files-that-could-not-mend-each-other.md)
 - [Two good replicas gave themselves up to copy a damaged one](bugs/good-copies-given-up.md)
 - [Replicas gave up history that a peer still had](bugs/history-given-up-too-soon.md)
 - [A hub's listing crawled while T was frozen](bugs/listing-at-a-frozen-t.md)

@@ -15,6 +15,7 @@ A replica is a change log and one file for each shard. It is whole when every sh
 | A log that lost its end | The files are ahead of it, so it is copied further |
 | A damaged record | A gap, which is [filled](repair.md) from any replica. If none can, the shards in memory are written to newer files |
 | A damaged page | The file is put together again, each page from the first source that has it intact |
+| A lost label | The file is set aside, and counts as damaged. Its pages identify themselves, so they still serve |
 | Another shard's or duty's file | Its label or its trailer says so, and it counts as damaged |
 | A well-formed file with other entries | The log's next record names another checksum |
 
@@ -33,9 +34,19 @@ The end of the log is then set aside, and the epochs are computed again.
 
 A shard is due when a quarter of its entries have changed, or 4 million if that is fewer, but not before 2% have. The middle figure bounds what a restart replays, and the last bounds the writing on a very large graph. These are choices, not measurements.
 
-**The price.** If all three files of a shard are damaged, and no two were written at the same epoch, their pages cannot be combined. Only a log that goes back to the cluster's start, or a backup, helps then.
+**Files of different epochs.** The first version could combine only files with the same bytes. The test of a full disk showed the hole: that replica could not rewrite, so the two differed, and each was damaged in another page.
+Now, as a last resort, the entries of the lost pages are taken from the other file and flipped by the log between the two epochs. That reads all of the other file, needs neither file's fences or trailer, and stops at 16 million lost entries.
 
 ## Comparing
 
 Every rewrite checks the file against the shard's running checksum, and every ten seconds the replicas compare those. Comparing files at a rewrite would find a difference up to six hours later, and not at all between files of different epochs.
 A follower copies its leader, so two against one proves nothing. Both sides stop answering and giving copies, and the cluster is in dispute until an operator ends that.
+
+## Planted bugs
+
+| Planted | Caught by |
+|---|---|
+| A rewritten file gets its name before the log is synced | 3 of the 12 seeds of `whatWasReportedDurableSurvivesAPowerCutOnASlowDisk` |
+| The log's end is reported as durable | All 12 |
+| A copied file gets its name before the log is synced | Nothing at first, since a copied file is seldom that new. `aCopiedFileIsNeverOnDiskBeforeTheLogThatReachesIt` was added, and catches it |
+| A draft is not synced | Nothing, and rightly: a rename syncs the file too |

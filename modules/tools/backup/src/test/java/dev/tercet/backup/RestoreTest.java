@@ -40,8 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 class RestoreTest {
     private static final int HISTORY_S = 60;
 
-    private final Topology topology =
-            Topologies.of(3, 2, new Settings(null, null, null, HISTORY_S, null).withParts(2, 3));
+    private Topology topology = Topologies.of(3, 2, new Settings(null, null, null, HISTORY_S, null).withParts(2, 3));
     private final World world = new World(1, topology);
     private final Model graph = new Model();
     private final Map<String, Engine> engines = new TreeMap<>();
@@ -131,6 +130,24 @@ class RestoreTest {
         }
         ingest(graph.grow(2_000));
         assertExact();
+    }
+
+    @Test
+    void restoredEdgesCanBeErasedAndStayForOneWindowAfterTheBackup() {
+        topology = topology.with(topology.settings().withForgetting(60, 86_400));
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        long erased = Model.number(3);
+        moment = Moment.atLeast(world.machine("a-1")
+                .call(() -> engines.get("a-1").privacy().erase(List.of(erased)))
+                .stamp());
+        graph.erase(erased);
+        world.runFor(watermark + 55_000 - world.nowMillis());
+        moment = Moment.asOf(watermark + 50_000);
+        assertExact();
+        world.runFor(30_000);
+        Answers.Count later = ask(answers -> answers.count(Moment.LATEST));
+        assertThat(List.of(later.triangles(), later.edges())).containsOnly(0L);
     }
 
     @Test
