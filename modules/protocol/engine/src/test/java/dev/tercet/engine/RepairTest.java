@@ -13,6 +13,7 @@ import dev.tercet.fakes.World;
 import dev.tercet.model.Part;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counter;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
@@ -154,6 +155,24 @@ class RepairTest {
         world.machines(SHADOW).forEach(cluster::start);
 
         cluster.awaitWhole();
+        cluster.assertDisksHoldEveryEdge();
+    }
+
+    /** Copying the shadow's files instead would make its damaged disk the last copy for a while. */
+    @Test
+    void aSiteThatReturnsComputesWhatTheOtherSitesLogHasLost() {
+        growCold(Kind.SHARD_FILE);
+        world.machines(HOME).forEach(Machine::losePower);
+        world.runFor(10_000);
+        cluster.grow(20);
+        PermanentRecord log = on(shadow(), Kind.CHANGE_LOG);
+        log.machine().disk().delete(log.files().get(log.files().size() - 4));
+        world.runFor(SCRUB_MILLIS);
+
+        world.machines(HOME).forEach(cluster::start);
+
+        cluster.awaitWhole();
+        assertThat(cluster.count(Counter.SHARD_COPIES)).isZero();
         cluster.assertDisksHoldEveryEdge();
     }
 

@@ -135,19 +135,19 @@ class LastCopyTest {
     /** Otherwise a replica that counts as durable could not load after a power cut. */
     @Test
     void aCopiedFileIsNeverAheadOfTheLogOnDisk() {
-        try (Rig rig = new Rig(7, true).start()) {
-            rig.world.runFor(20_000);
-            for (int round = 0; round < 10; round++) {
-                rig.machine("a-2").wipe();
-                rig.boot("a-2");
-                rig.await("it is whole", () -> {
-                    Replica replica = rig.store("a-2").opened();
-                    if (replica != null) {
-                        assertThat(replica.files.all()).allMatch(file -> file.epoch <= replica.log.durable());
-                    }
-                    return rig.store("a-2").isWhole();
+        try (Rig rig = new Rig(7, false)) {
+            rig.machine("a-1").setMemoryBytes(64_000);
+            rig.start().world.runFor(20_000);
+            Replica replica = rig.store("a-2").opened();
+            for (int round = 0; round < 5; round++) {
+                long rewrites = rig.count("a-1", Counter.SHARD_REWRITES);
+                rig.await("a-1 has a new file", () -> rig.count("a-1", Counter.SHARD_REWRITES) > rewrites);
+                rig.await("a-2 has its epoch", () -> replica.log.through() >= rig.store("a-1").logged());
+                rig.machine("a-2").run(() -> replica.files.all().forEach(file -> replica.markWrong(file, "a test")));
+                rig.await("it has copied them all", () -> {
+                    assertThat(replica.files.all()).allMatch(file -> file.epoch <= replica.log.durable());
+                    return replica.isCompleteOnDisk();
                 });
-                rig.world.runFor(1_000);
             }
         }
     }

@@ -103,6 +103,20 @@ class StoreTest {
     }
 
     @Test
+    void aTrimKeepsWhatTheSnapshotLacks() {
+        try (Run run = new Run(4, 50, 10)) {
+            run.boot();
+            run.machine.run(() -> {
+                IntStream.range(0, 100).forEach(_ -> run.applyNext());
+                run.store.trim(run.store.applied(), IDENTITY.retention(OneTally.ORIGIN));
+                run.sync();
+            });
+            run.boot();
+            assertThat(run.store.applied()).isEqualTo(run.durable);
+        }
+    }
+
+    @Test
     void aFullDiskChangesNothing() {
         try (Run run = new Run(2, 50, 10)) {
             run.boot();
