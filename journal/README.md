@@ -118,6 +118,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [The scrubs of voters and bookies read the page cache](bugs/storage-scrub-read-the-cache.md)
 - [T stood still when one replica was down and the other had lost its totals](bugs/stuck-beside-a-dead-twin.md)
 - [A swapped disk gave wrong answers, and the alarm did not stop them](bugs/swapped-disk.md)
+- [A tally's copy started again and again, and kept every attempt](bugs/tally-copy-outlasted-the-log.md)
 - [Two limits that a tally would have reached with age](bugs/tally-limits.md)
 - [A tally that had lost its oldest file halted its node](bugs/tally-lost-its-oldest-file.md)
 - ["Token nils is revoked", and it still worked](bugs/tokens-that-could-not-be-revoked.md)

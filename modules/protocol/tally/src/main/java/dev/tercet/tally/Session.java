@@ -44,6 +44,8 @@ final class Session {
     private final Scrubber.Item scrubbed;
     private final CompletableFuture<CopyPlan> outcome = new CompletableFuture<>();
     private int waitingQueries;
+    private long trimmedFor;
+    private long wantedUntilMillis = Long.MIN_VALUE;
 
     Session(Platform platform, Store store, Follower follower, OtherTallies others, Scrubber scrubber, Scope scope) {
         this.scheduler = platform.scheduler();
@@ -67,7 +69,7 @@ final class Session {
     CopyPlan run() {
         spawn("apply", () -> outcome.complete(follower.run()));
         repeat("sync", store::sync);
-        repeat("upkeep", new Upkeep(store, watermark)::run);
+        repeat("upkeep", new Upkeep(store, this::watermarkForTrimming)::run);
         repeat("surges", this::slideWindows);
         return scheduler.await(outcome);
     }
@@ -116,6 +118,7 @@ final class Session {
     }
 
     Inventory inventory() {
+        keepLogForCopy();
         long last = store.lastEntryEpoch();
         return new Inventory(
                 Inventory.Range.join(store.log().span().all().stream()
@@ -144,7 +147,11 @@ final class Session {
                     if (intact.size() < next.size() && !tableScrub.isDamaged(next.get(intact.size()))) {
                         scrubbed.damaged("an entry of its log is damaged");
                     }
-                    return intact.isEmpty() ? new ReplicaCopy.Tail(intact, after) : ReplicaCopy.Tail.of(intact);
+                    if (intact.isEmpty()) {
+                        return new ReplicaCopy.Tail(intact, after);
+                    }
+                    keepLogForCopy();
+                    return ReplicaCopy.Tail.of(intact);
                 }));
     }
 
@@ -165,7 +172,22 @@ final class Session {
                                     Long.MIN_VALUE,
                                     _ -> Snapshot.take(store, shard, scheduler, out)
                                             .ended()));
+        } finally {
+            keepLogForCopy();
         }
+    }
+
+    /** A copy needs all the entries that there were when it began, and may take longer than they would be kept. */
+    private void keepLogForCopy() {
+        wantedUntilMillis = scheduler.monotonicMillis() + tuning.lingerMillis;
+    }
+
+    /** It stands still while another replica is copying this one. */
+    private long watermarkForTrimming() {
+        if (scheduler.monotonicMillis() >= wantedUntilMillis) {
+            trimmedFor = watermark.getAsLong();
+        }
+        return trimmedFor;
     }
 
     /** Waits briefly for the required epochs, and returns all of those asked for that have been applied. */

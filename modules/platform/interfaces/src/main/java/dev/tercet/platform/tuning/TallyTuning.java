@@ -44,6 +44,9 @@ public final class TallyTuning extends DerivedSection {
     /** How long a call from one tally to another may take. It is repeated if it fails. */
     public final long callTimeoutMillis = deadlines.freshMillis / 3;
 
+    /** The log is not trimmed for this long after another replica has asked for a piece, since it will ask for more. */
+    public final long lingerMillis = 2 * callTimeoutMillis;
+
     /** The most that one replica sends to another in one message, so that even a slow link is never silent for long. */
     public final int copyBytes = shrink(256 << 10, 500);
 
