@@ -52,7 +52,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [baseline](baseline.md): the first whole version against a later one.
 - [local-links](local-links.md): distant sites on one machine.
 - [simulation](simulation.md): whole clusters under seeded faults, and what that cannot see.
-- [Eighteen bugs planted in the storage](planted-in-storage.md)
+- [planted-in-storage](planted-in-storage.md): eighteen bugs that could lose data, and the tests that notice them.
 
 ## Bugs
 

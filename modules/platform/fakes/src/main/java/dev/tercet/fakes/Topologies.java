@@ -1,10 +1,14 @@
 package dev.tercet.fakes;
 
+import dev.tercet.model.Layout;
+import dev.tercet.model.Plan;
+import dev.tercet.model.Regions;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Small topologies for tests. Sites are a, b, c and so on, with prefixes 1, 2, 3; their nodes are a-1, a-2, b-1. */
 public final class Topologies {
@@ -33,6 +37,21 @@ public final class Topologies {
             }
         }
         return new Topology(sites, links, settings);
+    }
+
+    /**
+     * For tests that count nothing. The first duty has every triple, and each duty's shadow is the next site.
+     *
+     * @param hosts by duty, and by part
+     */
+    public static Layout layout(List<List<List<String>>> hosts) {
+        int last = hosts.size() - 1;
+        List<Integer> sites = IntStream.rangeClosed(0, last).boxed().toList();
+        List<Integer> next =
+                sites.stream().map(site -> (site + 1) % hosts.size()).toList();
+        List<Integer> owners = Collections.nCopies(Regions.triple(last, last, last) + 1, 0);
+        return new Layout(
+                new Plan(owners, sites, next, next.stream().map(List::of).toList()), hosts);
     }
 
     public static Topology.Node node(int site, int index) {

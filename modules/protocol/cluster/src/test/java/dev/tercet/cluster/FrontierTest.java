@@ -23,7 +23,7 @@ class FrontierTest {
     @ValueSource(strings = {HostedParts.GRAPHS, HostedParts.TALLIES})
     void twoReplicasAtOneSiteAreOneCopy(String role) {
         try (World world = new World(1, Topologies.of(2, 2)).bootAll()) {
-            Layout layout = new Layout(null, List.of(List.of(REPLICAS), List.of(REPLICAS)));
+            Layout layout = Topologies.layout(List.of(List.of(REPLICAS), List.of(REPLICAS)));
             ClusterRecord record = ClusterRecord.first(1, 0, world.topology(), layout);
             List<Membership> nodes = new ArrayList<>();
             for (String name : REPLICAS) {

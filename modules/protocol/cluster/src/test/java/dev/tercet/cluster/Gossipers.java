@@ -3,7 +3,6 @@ package dev.tercet.cluster;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
-import dev.tercet.model.Layout;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
@@ -26,7 +25,7 @@ final class Gossipers implements AutoCloseable {
     Gossipers(int sites, int nodesPerSite, Map<String, Long> clockOffsets) {
         Topology topology = Topologies.of(sites, nodesPerSite);
         world = new World(5, topology);
-        record = ClusterRecord.first(1, 0, topology, new Layout(null, Collections.nCopies(sites, List.of())));
+        record = ClusterRecord.first(1, 0, topology, Topologies.layout(Collections.nCopies(sites, List.of())));
         for (Machine machine : world.machines()) {
             machine.setClockOffset(clockOffsets.getOrDefault(machine.name(), 0L));
             boot(machine.name());

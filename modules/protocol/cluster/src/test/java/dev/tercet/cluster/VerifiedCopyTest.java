@@ -23,7 +23,7 @@ class VerifiedCopyTest {
     void aCopyCountsOnlyAsFarAsItIsSyncedAndWhileItIsKnownToBeIntact(String role) {
         try (World world = new World(1, Topologies.of(2, 1)).bootAll()) {
             Machine machine = world.machine("a-1");
-            Layout layout = new Layout(null, List.of(List.of(List.of("a-1")), List.of()));
+            Layout layout = Topologies.layout(List.of(List.of(List.of("a-1")), List.of()));
             ClusterRecord record = ClusterRecord.first(1, 0, world.topology(), layout);
             Membership node = new Membership(
                     machine.platform(), "a-1", 1, record, new Progress(0, 90, DURABLE, false, Schedule.FIRST));

@@ -26,13 +26,17 @@ class LongCopyTest {
             Part part = new Part(0, 0);
             Machine shadow = cluster.replicas(part).getLast();
             shadow.kill();
-            new PermanentRecord(shadow, part, PermanentRecord.Kind.TALLY).files().forEach(shadow.disk()::delete);
+            new PermanentRecord(shadow, part, PermanentRecord.Kind.TALLY)
+                    .files()
+                    .forEach(shadow.disk()::delete);
             cluster.world.runFor(10_000);
             cluster.start(shadow);
 
             cluster.growInEveryEpoch(300);
 
-            assertThat(shadow.disk().files()).filteredOn(path -> path.contains("snapshot.aside")).isEmpty();
+            assertThat(shadow.disk().files())
+                    .filteredOn(path -> path.contains("snapshot.aside"))
+                    .isEmpty();
             assertThat(cluster.count(Counter.TALLY_COPIES)).isOne();
             cluster.awaitWhole();
             cluster.assertExact();

@@ -9,7 +9,6 @@ import dev.tercet.cluster.Progress;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
-import dev.tercet.model.Layout;
 import dev.tercet.model.Sections;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
@@ -35,7 +34,7 @@ class FeedsTest {
     @BeforeEach
     void start() {
         ClusterRecord record =
-                ClusterRecord.first(1, 0, topology, new Layout(null, List.of(List.of(), List.of(), List.of())));
+                ClusterRecord.first(1, 0, topology, Topologies.layout(List.of(List.of(), List.of(), List.of())));
         for (String name : List.of("a-1", "a-2", "b-1", "b-2", "c-1", "c-2")) {
             Machine machine = world.machine(name);
             machine.run(() -> {

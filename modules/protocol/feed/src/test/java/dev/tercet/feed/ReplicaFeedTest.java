@@ -74,7 +74,7 @@ class ReplicaFeedTest {
     }
 
     private void start(Machine machine) {
-        Layout layout = new Layout(null, List.of(List.of(List.of("a-1", "a-2")), List.of()));
+        Layout layout = Topologies.layout(List.of(List.of(List.of("a-1", "a-2")), List.of()));
         ClusterRecord record = ClusterRecord.first(1, 0, topology, layout);
         Platform platform = machine.platform();
         Membership membership = new Membership(platform, machine.name(), 0, record, Progress.initial(record));

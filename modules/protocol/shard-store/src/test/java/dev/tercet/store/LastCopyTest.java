@@ -142,7 +142,9 @@ class LastCopyTest {
             for (int round = 0; round < 5; round++) {
                 long rewrites = rig.count("a-1", Counter.SHARD_REWRITES);
                 rig.await("a-1 has a new file", () -> rig.count("a-1", Counter.SHARD_REWRITES) > rewrites);
-                rig.await("a-2 has its epoch", () -> replica.log.through() >= rig.store("a-1").logged());
+                rig.await(
+                        "a-2 has its epoch",
+                        () -> replica.log.through() >= rig.store("a-1").logged());
                 rig.machine("a-2").run(() -> replica.files.all().forEach(file -> replica.markWrong(file, "a test")));
                 rig.await("it has copied them all", () -> {
                     assertThat(replica.files.all()).allMatch(file -> file.epoch <= replica.log.durable());
