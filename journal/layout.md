@@ -48,7 +48,7 @@ It was not built. What was built:
   whole slice would be copied within a few epochs.
 - **Rows above 64 neighbours** become hash tables behind a Bloom filter of a byte a slot.
 
-`experiments/core/run.sh`, on `carrier` with 40M records (20.4M distinct edges), Halvard's plan and 4 slices a site:
+`experiments/core/run.sh` as it was at `80fd9a5`, on `carrier` with 40M records (20.4M distinct edges), Halvard's plan and 4 slices a site:
 
 | | |
 |---|---|

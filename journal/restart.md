@@ -3,7 +3,7 @@
 **Problem.** A slice came back by putting every edge of its site's first-seen logs into an empty graph. That closes no wedges, but
 it took 150 s for a node of 17 GB, and after a loss of power everywhere T waits for it.
 
-**Where the time went.** `experiments/core/run.sh carrier:200000000` (`Reload`): 102M edges, 1,659 MB of graph, four threads, on a
+**Where the time went.** `experiments/by-neighbour/kernel.sh carrier:200000000` (`Reload`): 102M edges, 1,659 MB of graph, four threads, on a
 machine shared with other work.
 
 | | Seconds | CPU seconds |

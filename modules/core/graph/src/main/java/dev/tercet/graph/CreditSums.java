@@ -13,6 +13,9 @@ final class CreditSums {
     /** A pass with more changing entries would not fit on the heap. */
     private static final int CONTACT_BITS = 28;
 
+    /** A sparse table is faster, but beyond this the heap matters more. */
+    private static final int SPARSE_SUBSCRIBERS = 1 << 18;
+
     private static final int BATCH = 128;
 
     private final long multiplier;
@@ -50,11 +53,12 @@ final class CreditSums {
     }
 
     void reserve(int subscribers) {
-        if (4L * subscribers < table.length) {
+        boolean isLarge = subscribers > SPARSE_SUBSCRIBERS;
+        if (subscribers < table.length / 2 * (isLarge ? 0.8 : 0.5)) {
             return;
         }
         long[] old = table;
-        table = new long[Math.toIntExact(Math.max(2L * old.length, 6L * subscribers + 2))];
+        table = new long[Math.toIntExact(isLarge ? 4L * subscribers : Math.max(2L * old.length, 6L * subscribers + 2))];
         for (int cell = 0; cell < old.length; cell += 2) {
             if (old[cell] != 0) {
                 add(old[cell], old[cell + 1], firstCell(old[cell]));
@@ -62,6 +66,7 @@ final class CreditSums {
         }
     }
 
+    /** The last call. It lets the table go, since the pass may be kept for a while. */
     Credits toCredits(int sign) {
         if (triangles >>> Long.SIZE - CONTACT_BITS != 0) {
             throw new IllegalStateException("one half-epoch changes " + triangles + " triangles, which is too many");
@@ -77,6 +82,7 @@ final class CreditSums {
             contacts[next] = sign * ((int) table[cell + 1] & (1 << CONTACT_BITS) - 1);
             next += (int) (-table[cell] >>> 63);
         }
+        table = new long[2];
         return new Credits(sign * triangles, sign * edges, size, subscribers, closed, contacts);
     }
 

@@ -12,6 +12,7 @@ final class Probe {
     private static final int SEARCH_RATIO = 8;
 
     private static final int MAX_SEARCHES = 128;
+    private static final int PIECE = 1024;
 
     final LongList numbers = new LongList();
     /** Scratch space for the layers. */
@@ -44,6 +45,10 @@ final class Probe {
 
     /** Flips, by the next {@link #finishSearches}, those in a range of the numbers that are in an ascending native list. */
     void search(long address, int length, int from, int to) {
+        if (to - from > MAX_SEARCHES && (long) SEARCH_RATIO * (to - from) > length) {
+            walk(address, length, from, to);
+            return;
+        }
         for (int index = from; index < to && length > 0; index++) {
             searchStarts[searches] = address;
             searchLengths[searches] = length;
@@ -105,6 +110,18 @@ final class Probe {
                 index += 1 - above;
                 i += 1 - below;
             }
+        }
+    }
+
+    /** Copies the list a piece at a time, so that the heap never holds a hub's slice. */
+    private void walk(long address, int length, int from, int to) {
+        for (int start = 0, first = from, end; start < length; start += PIECE, first = end) {
+            int count = Math.min(PIECE, length - start);
+            unpacked.size = 0;
+            unpacked.reserve(count);
+            Raw.read(address + (long) Long.BYTES * start, unpacked.values, 0, count);
+            end = LongList.lowerBound(numbers.values, first, to, unpacked.values[count - 1] + 1);
+            flipListed(first, end, unpacked.values, 0, count);
         }
     }
 
