@@ -23,11 +23,12 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [link-health](link-health.md): one view of which links work, with one backoff.
 - [striping](striping.md): carrying the full rate over links that lose packets.
 - [order](order.md): the order of edges that lets each triangle count once.
-- [layout](layout.md): how a site's graph is split and stored.
+- [layout](layout.md): how the first core split and stored a site's graph.
 - [leaders](leaders.md): which replicas compute an epoch, and how they agree on where to start without a lock.
 - [backup](backup.md): a backup as plain numbers, read while T moves on, and a restore that counts nothing again.
 - [replicas](replicas.md): a replica as a log and files, and one way to fill it, whatever it lacks.
-- [shard-files](shard-files.md): the graph in immutable files on disk. The cluster does not use them yet.
+- [shard-files](shard-files.md): the graph in immutable files on disk, the steps of an epoch, hubs, and what they cost.
+- [costly-batches](costly-batches.md): refusing a batch that would hold T back by itself.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
 - [tally](tally.md): totals and their history; repairing them piece by piece; letting subscribers leave.
 - [reading-the-past](reading-the-past.md): listings at T from a graph that has moved on, with hubs and departures.

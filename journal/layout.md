@@ -1,5 +1,7 @@
 # How a site's graph is split and stored
 
+This page is about the first core, which is now [an experiment](../experiments/by-neighbour/README.md). [Shard files](shard-files.md) replaced it.
+
 The tables come from a virtual machine with 8 AMD EPYC cores that ran nothing else, though its host was shared. Each figure is
 one run, and times there vary by 10% or more. Bytes are exact. "What we got wrong" was measured earlier, on 32 cores at load
 averages of 50 to 180. Later work on speed is in [kernel-speed.md](kernel-speed.md).

@@ -34,6 +34,7 @@ public enum Counter {
     ADMISSION_OUTAGE("Times that admission began to allow for an outage"),
     ADMISSION_CATCHING_UP("Times that admission began to allow for T catching up"),
     BACKLOG_REFUSALS("Batches refused because counting was too far behind"),
+    COST_REFUSALS("Batches refused because counting one would have held T back"),
     CAPACITY_REFUSALS("Batches refused for lack of memory, disk, buffer space, bandwidth or a second site"),
     NOT_READY_REFUSALS("Batches refused because their lane had no leader, or its leader could not stamp them"),
     BATCH_RETRIES("Attempts that were repeated because a lane's leader was missing or silent"),

@@ -69,6 +69,7 @@ public final class Engine {
         Tallies tallies = new Tallies(platform, membership, feeds);
         tallies.start();
         answerer = new Answerer(platform, membership);
+        lanes.weighWith(answerer::contactCounts);
         alerting = new Alerting(platform, membership, answerer);
         ClusterState state = membership.state();
         LedgerPurge ledgerPurge = new LedgerPurge(platform, state, lanes);

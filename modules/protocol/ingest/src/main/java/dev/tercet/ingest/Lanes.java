@@ -17,6 +17,8 @@ import dev.tercet.platform.tuning.Deadlines;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,8 @@ public final class Lanes implements Ingest {
     private final Leadership leadership;
     private final BatchRouter router;
     private final BatchLookup lookup;
+    private final CostLimit costs;
+    private Function<List<Long>, Map<Long, Long>> contacts = _ -> Map.of();
 
     public Lanes(Platform platform, Membership membership, Feeds feeds) {
         this.platform = platform;
@@ -58,8 +62,19 @@ public final class Lanes implements Ingest {
                         new Lane(platform, state, peers, membership.clock(), health, id, log, permitted));
         router = new BatchRouter(platform, state, peers, network, health, leadership);
         lookup = new BatchLookup(platform, state, peers, crossSite, leadership);
+        String site = state.record().topology().sites().get(state.site()).name();
+        costs = new CostLimit(
+                platform,
+                state.record().layout().parts(),
+                subscribers -> contacts.apply(subscribers),
+                batch -> lookup.stampOf(site, Objects.requireNonNull(batch.producer()), batch.sequence()));
         membership.reporter().lanes(leadership::reports);
         membership.reporter().laneWaits(leadership::waits);
+    }
+
+    /** Says how many contacts subscribers have, for judging what a batch costs. */
+    public void weighWith(Function<List<Long>, Map<Long, Long>> source) {
+        contacts = source;
     }
 
     public void start() {
@@ -81,7 +96,7 @@ public final class Lanes implements Ingest {
 
     @Override
     public Receipt save(Batch batch) {
-        return router.save(batch);
+        return router.save(batch, costs);
     }
 
     @Override

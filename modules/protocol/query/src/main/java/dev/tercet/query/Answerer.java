@@ -66,6 +66,12 @@ public final class Answerer implements Answers {
         return manySubscribers(numbers, moment);
     }
 
+    /** By subscriber, at the latest T that this site knows. */
+    public Map<Long, Long> contactCounts(List<Long> numbers) {
+        return manySubscribers(numbers, new Moment(true, 0, null, Moment.DEFAULT_TIMEOUT_MS)).subscribers().stream()
+                .collect(Collectors.toMap(Subscriber::subscriber, Subscriber::contacts));
+    }
+
     /** Like {@link #subscribers}, without the limit that clients have. One call reads the tallies' history only once. */
     public Subscribers manySubscribers(List<Long> numbers, Moment moment) {
         Map<Integer, List<Long>> byRegion = numbers.stream()

@@ -63,6 +63,15 @@ public final class AdmissionTuning extends DerivedSection {
     /** Ingest is refused when a disk has less room than this. The rest is for the backlog. */
     public final long minFreeDiskBytes = 512 << 20;
 
+    /** One batch may have each part compare this many contacts, which takes a few seconds. */
+    public final long batchStepsPerPart = 500_000_000;
+
+    /** No edge counts for more. Longer rows belong to hubs, which are too few for a sample to judge. */
+    public final long maxEdgeSteps = 1 << 16;
+
+    /** How long a large, dense batch waits to hear how many contacts its subscribers have. */
+    public final long contactsMillis = 1_000;
+
     AdmissionTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder(

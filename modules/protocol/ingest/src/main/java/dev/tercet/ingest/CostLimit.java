@@ -1,0 +1,87 @@
+package dev.tercet.ingest;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.AdmissionTuning;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+
+/** Refuses a batch that would hold T back by itself. An epoch cannot be split, so once it is saved that is too late. */
+final class CostLimit {
+    private final Platform platform;
+    private final Scheduler scheduler;
+    private final AdmissionTuning tuning;
+    private final long maxSteps;
+    private final Function<List<Long>, Map<Long, Long>> contacts;
+    private final ToLongFunction<Ingest.Batch> stamps;
+
+    /**
+     * @param contacts how many each subscriber has
+     * @param stamps of a batch that has a producer; fails with NOT_FOUND if it is not saved
+     */
+    CostLimit(
+            Platform platform,
+            int parts,
+            Function<List<Long>, Map<Long, Long>> contacts,
+            ToLongFunction<Ingest.Batch> stamps) {
+        this.platform = platform;
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().admission();
+        this.maxSteps = parts * tuning.batchStepsPerPart;
+        this.contacts = contacts;
+        this.stamps = stamps;
+    }
+
+    void check(Ingest.Batch batch, Deadline deadline) {
+        int records = batch.records().size();
+        if (records * tuning.maxEdgeSteps <= maxSteps) {
+            return;
+        }
+        long seed = scheduler.random().nextLong();
+        BatchSample sample = scheduler.offload(() -> new BatchSample(batch.records(), seed));
+        long steps = sample.steps(contactsOf(sample.subscribers()), tuning.maxEdgeSteps);
+        if (steps > maxSteps && !isSaved(batch, deadline)) {
+            platform.counters().increment(Counter.COST_REFUSALS);
+            throw new TercetException(
+                    ErrorCode.TOO_LARGE,
+                    "this batch links so many subscribers who have many contacts that counting it would delay all"
+                            + " answers; send it in batches of at most " + Math.max(1, records * maxSteps / steps / 2)
+                            + " records, each once the watermark has passed the one before");
+        }
+    }
+
+    /** Ingest goes on while a site is away, so without an answer the batch is judged by itself. */
+    private Map<Long, Long> contactsOf(List<Long> subscribers) {
+        if (subscribers.isEmpty()) {
+            return Map.of();
+        }
+        try {
+            return scheduler.await(platform.scope().async(() -> contacts.apply(subscribers)), tuning.contactsMillis);
+        } catch (TercetException noAnswer) {
+            return Map.of();
+        }
+    }
+
+    /** A resend must get its stamp, although its own edges have made it look costlier since. */
+    private boolean isSaved(Ingest.Batch batch, Deadline deadline) {
+        if (batch.producer() == null) {
+            return false;
+        }
+        try {
+            scheduler.await(platform.scope().async(() -> stamps.applyAsLong(batch)), deadline.remainingMillis());
+            return true;
+        } catch (TercetException failure) {
+            if (failure.code() == ErrorCode.NOT_FOUND) {
+                return false;
+            }
+            throw new TercetException(
+                    ErrorCode.NOT_READY, "cannot tell whether this costly batch is a resend: " + failure.getMessage());
+        }
+    }
+}
