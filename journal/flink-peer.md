@@ -1,5 +1,23 @@
 # The counting core against a hand-written Flink job
 
+## The core that splits by owner
+
+The target is 3 times the peer's rate on `warm`. **It is missed.** `experiments/flink-peer/run.sh` runs the race. The figures below are from its Java commands, on 8 threads that were not pinned, on a machine at a load of 70 to 180 on 32 cores.
+Rates mean little there, so the table has CPU time, compiling included. The answers agreed in every run.
+
+| Stream | CPU s: Tercet / Flink | An earlier build, and a run of the old kernel | Live MB |
+|---|--:|--:|--:|
+| `warm`, 100M | 54 / 44 | 61 / 53; 46 | 146 / 262 |
+| `carrier`, 30M | 44 / 72 | 54 / 80; 34 | 496 / 976 |
+| `kronecker`, 4M | 24 / 27 | | 127 / 269 |
+
+On `warm` the peer drops a repeat with one probe of a hash set of edges, where the core finds a row and bisects it. A cache of edges [brought the core level](shard-files.md#by-owner-against-by-neighbour), and no further:
+each new edge still ships and intersects a row of 200. The core here keeps its graph in deltas, and writes no log, as the peer takes no checkpoints.
+
+## The first core, which split by neighbour
+
+The rest of this page was measured at or before `80fd9a5`.
+
 The target: on 8 cores, at least 3 times the peer's rate in at most half its memory. **The memory is met. The rate is missed
 on `carrier`, at 2.7 to 2.8 times. On `kronecker` it is on the line:** five of six rounds reach 3, and the worst is 2.93.
 

@@ -57,7 +57,7 @@ final class FileSite implements AutoCloseable {
         }
         List<ShardFile> written = new ArrayList<>();
         for (Edges ofShard : entries) {
-            FileIdentity identity = new FileIdentity(sharding, written.size(), duty.classes(), 0);
+            FileIdentity identity = new FileIdentity(sharding, written.size(), 0, 0);
             written.add(files.write(identity, sink -> writeSorted(ofShard, new ShardWriter(identity, sink))));
         }
         long pages = written.stream().mapToLong(ShardFile::pages).sum();

@@ -7,16 +7,12 @@ import dev.tercet.graph.Shard;
 import dev.tercet.kernel.SliceGraph;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
-import dev.tercet.model.Homes;
 import dev.tercet.model.Numbers;
-import dev.tercet.model.Plan;
-import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
 import dev.tercet.workload.Spec;
 import dev.tercet.workload.Workload;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -88,7 +84,11 @@ public final class GraphTrial {
         double cacheShare = Double.parseDouble(args[3]);
         Edges history = trial.loadHistory(start);
         try (FileSite site = new FileSite(
-                new Duty(CoreRate.HOMES, CoreRate.PLAN, 0), SEED, groups, cacheShare > 0 ? history : new Edges(0), cacheShare)) {
+                new Duty(CoreRate.HOMES, CoreRate.PLAN, 0),
+                SEED,
+                groups,
+                cacheShare > 0 ? history : new Edges(0),
+                cacheShare)) {
             for (int from = 0; cacheShare == 0 && from < history.size(); from += LOAD_RECORDS) {
                 Edges piece = new Edges(LOAD_RECORDS);
                 for (int i = from; i < Math.min(history.size(), from + LOAD_RECORDS); i++) {
@@ -142,7 +142,8 @@ public final class GraphTrial {
         long warmUpReads = 0;
         for (int epoch = 0; epoch < epochs; epoch++) {
             if (epoch == epochs / 3) {
-                records = newEdges = triangles = filesNanos = filesWallNanos = kernelNanos = site.messageBytes = site.changeBytes = 0;
+                records = newEdges = triangles =
+                        filesNanos = filesWallNanos = kernelNanos = site.messageBytes = site.changeBytes = 0;
                 warmUpReads = site.cache.reads();
             }
             long from = start + (long) epoch * epochRecords;
@@ -152,7 +153,9 @@ public final class GraphTrial {
         print(
                 "%s: %,.0f edges; %,d records timed, %.1f%% new, closing %,d triangles; both agree",
                 spec.kind(), entries / 2, records, 100.0 * newEdges / records, triangles);
-        print("  CPU a record: by owner %.2f us (%.2f by the clock), by neighbour %.2f us", filesNanos / 1e3 / records, filesWallNanos / 1e3 / records, kernelNanos / 1e3 / records);
+        print(
+                "  CPU a record: by owner %.2f us (%.2f by the clock), by neighbour %.2f us",
+                filesNanos / 1e3 / records, filesWallNanos / 1e3 / records, kernelNanos / 1e3 / records);
         print(
                 "  reads a record %.3f; bytes a new edge: messages %.0f, change log %.1f",
                 (double) (site.cache.reads() - warmUpReads) / records,

@@ -1,7 +1,7 @@
 package dev.tercet.experiments.cells;
 
-import dev.tercet.experiments.neighbour.KernelRate;
 import dev.tercet.experiments.core.Recording;
+import dev.tercet.experiments.neighbour.KernelRate;
 import dev.tercet.kernel.SliceGraph;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;

@@ -77,7 +77,8 @@ public final class CoreRate {
     }
 
     private void run() throws IOException, InterruptedException {
-        List<Part> parts = IntStream.range(0, grouping.groups()).mapToObj(Part::new).toList();
+        List<Part> parts =
+                IntStream.range(0, grouping.groups()).mapToObj(Part::new).toList();
         Result result = new Result();
         for (Thread thread : parts.stream().map(Thread.ofPlatform()::start).toList()) {
             thread.join();
@@ -90,9 +91,13 @@ public final class CoreRate {
                 "tercet",
                 recording.records(),
                 parts.stream().mapToLong(part -> part.totals.fingerprint()).sum(),
-                parts.stream().flatMap(part -> part.shards.stream()).mapToLong(Shard::deltaBytes).sum());
+                parts.stream()
+                        .flatMap(part -> part.shards.stream())
+                        .mapToLong(Shard::deltaBytes)
+                        .sum());
         var cpu = parts.stream().mapToLong(part -> part.cpuNanos).summaryStatistics();
-        System.err.printf(Locale.ROOT, "       busiest part: %.2f times the mean CPU%n", cpu.getMax() / cpu.getAverage());
+        System.err.printf(
+                Locale.ROOT, "       busiest part: %.2f times the mean CPU%n", cpu.getMax() / cpu.getAverage());
     }
 
     private final class Part implements Runnable {
@@ -108,13 +113,14 @@ public final class CoreRate {
             Duty duty = new Duty(HOMES, PLAN, 0);
             List<byte[]> files = new ArrayList<>();
             // An empty file is one page.
-            PageReader reader = batch ->
-                    batch.forEach(read -> read.into().copyFrom(MemorySegment.ofArray(files.get(read.file()))));
+            PageReader reader =
+                    batch -> batch.forEach(read -> read.into().copyFrom(MemorySegment.ofArray(files.get(read.file()))));
             PageCache cache = new PageCache(reader, 4 * PageReader.PAGE_BYTES);
             for (int file = 0; file < SHARDS_PER_PART; file++) {
                 int shard = index * SHARDS_PER_PART + file;
-                new ShardWriter(new FileIdentity(grouping.sharding(), shard, duty.classes(), 0), files::add).finish();
-                shards.add(new Shard(ShardFile.open(reader, file, PageReader.PAGE_BYTES, grouping.sharding(), shard), cache));
+                new ShardWriter(new FileIdentity(grouping.sharding(), shard, 0, 0), files::add).finish();
+                shards.add(new Shard(
+                        ShardFile.open(reader, file, PageReader.PAGE_BYTES, grouping.sharding(), shard), cache));
             }
             group = new ShardGroup(grouping, index, duty, shards);
         }
@@ -159,7 +165,8 @@ public final class CoreRate {
         private List<long[]> split(Credits all) {
             int[] lengths = new int[grouping.groups()];
             for (int row = 0; row < all.size(); row++) {
-                lengths[Numbers.part(all.subscribers()[row], SEED, lengths.length)] += 2 * Long.signum(all.closed()[row]);
+                lengths[Numbers.part(all.subscribers()[row], SEED, lengths.length)] +=
+                        2 * Long.signum(all.closed()[row]);
             }
             long[][] pairs = Arrays.stream(lengths).mapToObj(long[]::new).toArray(long[][]::new);
             for (int row = 0; row < all.size(); row++) {

@@ -55,12 +55,16 @@ final class BatchSample {
             }
         }
         sampled.removeIf(pair -> pair.low == pair.high
-                || Math.min(recordsOfEnd.getOrDefault(pair.low, 0), recordsOfEnd.getOrDefault(pair.high, 0)) < BUSY_RECORDS);
+                || Math.min(recordsOfEnd.getOrDefault(pair.low, 0), recordsOfEnd.getOrDefault(pair.high, 0))
+                        < BUSY_RECORDS);
     }
 
     /** Those whose contacts matter. */
     List<Long> subscribers() {
-        return sampled.stream().flatMap(pair -> Stream.of(pair.low, pair.high)).distinct().toList();
+        return sampled.stream()
+                .flatMap(pair -> Stream.of(pair.low, pair.high))
+                .distinct()
+                .toList();
     }
 
     /**

@@ -60,7 +60,8 @@ class CostLimitTest {
         Random random = new Random(1);
         Edges records = new Edges(0);
         while (records.size() < Ingest.MAX_RECORDS) {
-            records.add(random.nextInt(5) == 0 ? 7 : random.nextLong(10, 100_000_000), random.nextLong(10, 100_000_000));
+            records.add(
+                    random.nextInt(5) == 0 ? 7 : random.nextLong(10, 100_000_000), random.nextLong(10, 100_000_000));
         }
         assertThat(outcome(records)).isEqualTo(TAKEN);
         assertThat(questions).isZero();
