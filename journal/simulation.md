@@ -22,9 +22,10 @@ threads, locks, files and sockets in protocol modules. `SimulationTest` runs see
 
 ## What a seed does
 
-It draws a cluster (2 to 5 sites of 2 to 4 nodes; delays, epoch length, lanes, slices, routing, length of history), starts
+It draws a cluster (2 to 5 sites of 2 to 4 nodes; delays, epoch length, lanes, routing, length of history; 1 to 3 parts of 1 to 3 shards; 256 KB,
+1 MB or 256 MB of memory, so that even a graph of a few thousand edges spills to its files), starts
 `Engine` on every node with producers and analysts beside it, and plays one to three *acts*. After each, every fault ends, and
-within 120 s every node must show a fresh T, be ready, and say that the cluster is redundant. The next act relies on that.
+within 120 s every node must show a fresh T, be ready, and say that the cluster is redundant and has nothing left to move. The next act relies on that.
 
 Then the checkers of `Checker` judge what the clients recorded. Every batch holds one number that occurs nowhere else, so whether
 it counts can be asked directly. `Recount` finds triangles with three nested loops over maps.
@@ -34,6 +35,9 @@ it counts can be asked directly. `Recount` finds triangles with three nested loo
 | Basic | 0 | The first table below | Shipped | 2,048 | 6 |
 | Combined | 1,000,000 | The second table | Drawn for odd seeds | 768 | 4 |
 | Tuned | 2,000,000 | The first table | Drawn | 256 | 2 |
+| Moves | 3,000,000 | The third table | Drawn for odd seeds | 256 | 2 |
+| Forgetting | 4,000,000 | Faults with retention and erasures | Drawn for two in three | 192 | 2 |
+| Plans | 5,000,000 | Faults during a change of plan | Drawn for odd seeds | 96 | 2 |
 
 ```
 bin/test -pl :tercet-simulation -am -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false    # the default set
@@ -48,7 +52,7 @@ a different run. So a bug that a seed finds also gets a test of its own.
 **Drawn tunings.** Every value of `Tuning` that has a range is drawn from that range, and all promises must still hold. Half of the
 drawn tunings are also *cramped*: buffers, files and horizons shrink to a few hundred bytes or a few seconds, because a simulated
 site takes under two batches a second and would never fill the real ones. Tiny buffers limit throughput, so cramped seeds are not held
-to the 15 s of freshness, and their listings, which look at three neighbours in each round trip, get 20 s for each page and four minutes in all, where other seeds get 20 s in all. This replaced a script that rewrote the sources, which the tests never ran and which went out of date unnoticed.
+to the 15 s of freshness, and their listings, which look at a few neighbours in each round trip, get 20 s for each page and four minutes in all, where other seeds get 20 s in all. This replaced a script that rewrote the sources, which the tests never ran and which went out of date unnoticed.
 
 ### Basic acts
 
@@ -57,10 +61,10 @@ to the 15 s of freshness, and their listings, which look at three neighbours in 
 | `NODE_FAULT` | A node is killed, paused, isolated or loses power, perhaps in mid-write. It may return with an empty, old or corrupt disk. |
 | `LINK_FAULT`, `CLOCK_FAULT` | A link is cut, cut one way or starved; one site's clocks are wrong by seconds or hours. |
 | `PARTIAL_PARTITION` | A node loses some of its peers, in one direction or both; or two nodes do, in a storm. It is added to the end of every odd seed. |
-| `CUT`, `OUTAGE` | One site, or two of five, are cut off. A site is down for a minute and fails again as it replays. |
+| `CUT`, `OUTAGE` | One site, or two of five, are cut off. A site is down for a minute and fails again as it replays. While one site is away, the others must answer every kind of question about every region. |
 | `STORM` | A random few kinds of fault overlap: all the above, full and slow disks, lost messages, late registry writes, replans. |
 | `SITE_DISKS` | Every disk of one site is emptied, rolled back or corrupted at once, and nobody retires the site. |
-| `REPLAN`, `RETIRE` | A new plan or node. A site is retired, dead or alive; it may reappear, and may be restored. |
+| `REPLAN`, `RETIRE` | A new plan, or a node more or less. A site is retired, dead or alive; it may reappear, and may be restored. Unless a storm interferes, T must be fresh within 30 s. |
 
 ### Combined acts
 
@@ -74,18 +78,20 @@ every site must acknowledge batches again. Freshness during the act is not deman
 | `IO_ERRORS` | From 1% to all of some disk calls fail for up to 90 s, perhaps on every machine, while nodes restart. Then the power may fail, or a site be destroyed. |
 | `BAD_DISKS_AT_A_COLD_START` | All power fails, perhaps during a split. One site returns with empty, old or damaged disks, its voter included. |
 | `DAMAGE_THEN_LOSS` | Files and ledgers of a running site are damaged: flipped bits, bad sectors, misdirected writes, files cut short, misplaced or gone. After 45 s for the scrubber, and once status says redundant, another site is destroyed. |
-| `DAMAGE_IN_EVERY_REPLICA` | Every node of one site is damaged, in different records, and another site is destroyed at once. |
-| `DAMAGE_AT_EVERY_SITE` | Each site loses records and ledger entries that the others keep. A cold start, a new plan or a storm follows. |
+| `DAMAGE_IN_EVERY_REPLICA` | Every node of one site is damaged, in different places, and another site is destroyed at once. |
+| `DAMAGE_AT_EVERY_SITE` | Each site loses records and ledger entries that the others keep. A cold start, a move or a storm follows. |
 | `OLD_FILES_AMONG_NEW` | An old backup is copied over one site's files, while it runs or before a cold start. |
 | `WRONG_DISK` | Two nodes swap disks, or one gets another node's or another cluster's, perhaps with a flipped bit in every file, perhaps at a cold start. |
 | `WRONG_CLOCKS_IN_A_SPLIT` | A minority of sites agree on a time that is wrong by up to a year, while the sites are split and nodes restart. The error may move to other sites. |
-| `STORM_DURING_REPAIR` | A storm with I/O errors, slow syncs and damage, during a repair or a change of plan. |
+| `STORM_DURING_REPAIR` | A storm with I/O errors, slow syncs and damage, during a repair or a move. |
 | `LOSS_AT_A_DELETION` | Syncs are slow. At the instant when any node deletes any file or ledger, all power fails and a site is destroyed. |
 
-No act knows the layout of a file, so they will outlive it. Two things needed a trick for that:
+No act knows the layout inside a file. Two things needed a trick for that:
 
-- **"Different records."** Each replica is damaged only in the bytes that its files gained during a period of its own. Bytes written
-  seconds apart cannot belong to the same record, whatever the format.
+- **"Different places."** Each replica's logs are damaged only in the bytes that they gained during a period of its own. Bytes written
+  seconds apart cannot belong to the same record, whatever the format. That does not hold for shard files and snapshots, which repeat
+  old content, so each of those is spared at one replica, by its name. At first the tallies' snapshots were treated as logs, and a seed
+  rightly lost its history. A part has only one replica at its shadow site, and that one is spared if its home is about to be destroyed.
 - **"No deletion removes the last good copy."** Checking that by looking at the disks would need a second reader for every format.
   `LOSS_AT_A_DELETION` instead makes the deletion matter at once, and lets the ordinary audit find what is missing. It samples
   deletions; it does not check each one.
@@ -94,6 +100,21 @@ No act knows the layout of a file, so they will outlive it. Two things needed a 
 the newest write. The real `ColdStart.mayStart` decides who may vote, and the run fails if a leader is elected that lacks a committed
 write or belongs to another cluster. A copy of the documents for each voter would have shown the same loss later, and only if it happened to matter.
 
+### Rewrites, moves and handovers
+
+| Act | What happens |
+|---|---|
+| `RESIZE` | Nodes join, leave or are replaced, up to three times. T must stay fresh, and a removed node must stop by itself. |
+| `DEAD_NODE` | A node never returns. With no operator the cluster must become redundant again, and then a site is destroyed. |
+| `SECOND_CHANGE` | While replicas move to slow disks, the nodes change again, or either end of the move dies, or a site is retired. |
+| `FAULTS_IN_MID_WRITE` | Whenever a node opens the draft of a shard file, it may lose power a few writes later, or its disk may fail or fill, or a peer may lose power. |
+| `HANDOVERS` | The nodes of one or two sites stop and return about as fast as that is noticed, so that each change of leaders cuts into the last. |
+
+Seeds that pass say nothing about code that they never reach, so `SimulationTest` also demands that each kind of repair and move happens in
+20 seeds or more. Of 759 seeds of the first four families, 511 rewound a graph, 264 moved a replica, 215 repaired a change log, 119 repaired
+pages, 93 copied a tally, 88 copied a shard, and 55 gave up a dead node. All 759 rewrote a shard, but that says little, since every shard
+gets an empty first file in that way.
+
 ## Can it fail?
 
 `CheckerTest` gives every checker a history that breaks its promise and no other. `PlantedBugsTest` plants bugs between an engine and its
@@ -101,15 +122,17 @@ platform, so production code has no switch for them, and checks that the same se
 
 | Planted bug | Caught by |
 |---|---|
-| Count deltas are delivered again after a reconnect | `EXACT_AT_T` |
+| A tally is asked about an earlier epoch than the answer names | `EXACT_AT_T` |
+| Credits are delivered again after a reconnect | No recovery |
 | An append is done before its second copy | `LONE_SITE_ACKNOWLEDGES_NOTHING`, `ACKNOWLEDGED_SURVIVES` |
-| A silent feed is taken to be empty | `EXACT_AT_T` |
+| A silent feed is taken to be empty | No recovery |
 | Files are never synced | No recovery after `LOSS_AT_A_DELETION` |
 
-At first the right checker caught the first two in none of 20 seeds. A run that did not recover was reported as only that,
+At first the right checker caught two of these in none of 20 seeds. A run that did not recover was reported as only that,
 and its history was thrown away. Such a history is now judged too: exactly up to the first batch in doubt, and after that against
-the lower bound that the acknowledged batches give. The two miscounts also switch off the tallies' comparison of fingerprints. With it on,
-`EXACT_AT_T` caught the double count in none of 20 seeds. In those that were traced, the cluster had raised its alarm and stopped answering.
+the lower bound that the acknowledged batches give. A miscount at one replica seldom reaches a client, because the replicas compare
+their counts and would rather freeze T. The test used to switch that comparison off by tampering with gossip. A node now compares its
+own tallies too, so the first bug was added, which no replica can notice.
 
 The combined acts were first run against the protocol as it was at `80fd9a5`, whose bugs were known:
 
@@ -131,14 +154,18 @@ the lanes before the logs are synced, and 1 the one that switches generations to
 | 110 of `OLD_FILES_AMONG_NEW` | 3 | [Two snapshots were mixed](bugs/two-snapshots-mixed.md). |
 | 300 combined | 1 | [A wrong clock that moved between sites](bugs/wrong-clocks-in-a-split.md) set the time at a cold start. |
 | 896 of all families | 1 | [A repair made a reader believe that receipts were lost](bugs/repair-under-a-reader.md). |
+| The first 1,500 or so on the storage in files | 7 bugs | [A follower without credits](bugs/follower-without-credits.md), [a torn identity](bugs/torn-identity.md), [a rewind to 1970](bugs/rewind-to-1970.md), [a tally without its oldest file](bugs/tally-lost-its-oldest-file.md), [history given up too soon](bugs/history-given-up-too-soon.md), listings that were too slow far behind the graph, and a tally that could not use files that had lost their labels. None gave a wrong answer. |
 
-A basic seed costs 3 to 4 s of CPU for about 60 virtual seconds. The profile is flat: no method has more than 5% of it. Skipping
+With three replicas of each part and two sites that compute it, a seed costs 11% more CPU than before: 283 s against 255 s for the same
+45 seeds, run at the same time on a crowded machine. The profile is flat: no method has more than 5% of it. Skipping
 the encoding of messages would gain little, and would let nodes share objects.
 
 ## What it cannot see
 
 - ZooKeeper, BookKeeper, gRPC and HTTP, which are modelled by their contracts. The simulation assumes that a damaged voter notices
   the damage, and that a bookie refuses a foreign folder. The tests of `bookkeeper` and `e2e` hold the real ones to that.
-- Load and memory. Computation takes no virtual time and no budget fills, so those are left to the tests of `ingest` and `engine`.
+- Load. Computation takes no virtual time, so a replica catches up at once, which [hid a bug](bugs/watermark-passed-a-lost-site.md). Whether
+  a node keeps to its memory budget is left to the tests of `engine`.
+- A change of voters, which the simulated registry cannot make.
 - Races between offloaded work and tasks: the work runs at one instant, except where it waits for a slow or failing disk.
 - Faults outside the model: every copy of a record lost before repair, most clocks wrong, or a monotonic clock that stops or drifts.
