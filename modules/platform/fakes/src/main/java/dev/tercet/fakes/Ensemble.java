@@ -66,7 +66,11 @@ final class Ensemble {
         documents.put(key, document);
     }
 
-    Registry.Document document(String key) {
+    Map<String, Registry.Document> documents() {
+return new TreeMap<>(documents);
+}
+
+Registry.Document document(String key) {
         return documents.getOrDefault(key, new Registry.Document(Registry.ABSENT, new byte[0]));
     }
 

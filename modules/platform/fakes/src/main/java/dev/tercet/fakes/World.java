@@ -199,7 +199,11 @@ public final class World implements AutoCloseable {
         return ensemble.document(key);
     }
 
-    /** As if it had been written, as many times as its version says. */
+    public Map<String, Registry.Document> documents() {
+return ensemble.documents();
+}
+
+/** As if it had been written, as many times as its version says. */
     public void putDocument(String key, Registry.Document document) {
         ensemble.put(key, document);
     }

@@ -64,8 +64,19 @@ final class Scanner {
                     LOG.debug("A scan for rings failed: {}", e.getMessage());
                     platform.counters().increment(Counter.ALERT_SCAN_RETRIES);
                     scheduler.sleep(tuning.stepMillis);
-                }
+expireWithoutAScan(detector);
+}
             }
+        }
+    }
+
+    /** No scan can see further back than the history, so erased numbers need not wait for one that keeps failing. */
+    private void expireWithoutAScan(Detector detector) {
+        try {
+            detector.forget(store.index().lists().erasures());
+            lifecycle.expire(state.watermarkMillis() - historyMillis());
+        } catch (TercetException e) {
+            LOG.debug("Could not expire alerts: {}", e.getMessage());
         }
     }
 

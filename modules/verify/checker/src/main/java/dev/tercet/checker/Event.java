@@ -10,6 +10,8 @@ import java.util.List;
     @JsonSubTypes.Type(Event.Run.class),
     @JsonSubTypes.Type(Event.Attempt.class),
     @JsonSubTypes.Type(Event.LookUp.class),
+@JsonSubTypes.Type(Event.Erasure.class),
+@JsonSubTypes.Type(Event.Retention.class),
     @JsonSubTypes.Type(Event.Answer.class)
 })
 sealed interface Event {
@@ -50,6 +52,23 @@ sealed interface Event {
     }
 
     record LookUp(Batch batch, Reply reply) implements Event {}
+
+    record Erasure(long number, Reply reply) implements Event {
+        long stamp() {
+            return reply.number("stamp");
+        }
+
+        long done() {
+            return Math.max(stamp(), reply.number("done"));
+        }
+
+        boolean unknown() {
+            return !reply.succeeded() && reply.status() != Reply.NOT_SENT && !reply.text("outcome").equals("refused");
+        }
+    }
+
+    /** What {@code /v1/retention} said. Only a history in which edges leave has one. */
+    record Retention(Reply reply) implements Event {}
 
     enum Kind {
         COUNT,

@@ -27,21 +27,25 @@ final class ExactnessChecks {
     private final Verdict verdict;
     private final Traffic traffic;
     private final Recount recount = new Recount();
-    private final NavigableMap<Long, List<Batch>> waiting = new TreeMap<>();
+    private final @Nullable Departures departures;
+private final NavigableMap<Long, List<Batch>> waiting = new TreeMap<>();
     private final Map<Integer, BitSet> replayed = new HashMap<>();
 
     ExactnessChecks(History history, Verdict verdict) {
         this.history = history;
         this.verdict = verdict;
         traffic = new Traffic(history.seed());
+departures = history.retentions().isEmpty() ? null : new Departures(traffic, Timetable.of(history.retentions().getLast().reply().json()), history.erasures(), recount);
         history.stamps()
                 .forEach((batch, stamp) ->
                         waiting.computeIfAbsent(stamp, _ -> new ArrayList<>()).add(batch));
     }
 
     void run() {
-        List<Answer> answers = history.answers().stream()
-                .filter(answer -> answer.reply().succeeded())
+        // Nothing says what became of an erasure that got no reply, so no answer from then on can be judged.
+long knownThrough = history.erasures().stream().filter(Event.Erasure::unknown).mapToLong(erasure -> erasure.reply().sent() - Judge.STAMP_TOLERANCE_MS).min().orElse(Long.MAX_VALUE);
+List<Answer> answers = history.answers().stream()
+                .filter(answer -> answer.reply().succeeded()).filter(answer -> answer.watermark() <= knownThrough)
                 .sorted(Comparator.comparingLong(Answer::watermark))
                 .toList();
         Answer lastCount = null;
@@ -64,25 +68,33 @@ final class ExactnessChecks {
                 lastCount = answer;
             }
         }
-        checkEnd(lastCount);
+        if (departures != null) {
+verdict.add("edges departed", departures.departed());
+}
+if (knownThrough == Long.MAX_VALUE) {
+checkEnd(lastCount);
+} else {
+verdict.add("answers not judged, after an erasure in doubt", history.answers().stream().filter(answer -> answer.watermark() > knownThrough).count());
+}
     }
 
     private void replayThrough(long watermark) {
         while (!waiting.isEmpty() && waiting.firstKey() <= watermark) {
             var next = waiting.pollFirstEntry();
             next.getValue().stream().filter(Batch::isCostly).forEach(batch -> recount.addApart(batch.size()));
-            recount.add(
-                    next.getKey(),
-                    next.getValue().stream().filter(batch -> !batch.isCostly()).flatMap(this::unreplayedRecords));
-        }
+            Stream<Traffic.Edge> records = next.getValue().stream().filter(batch -> !batch.isCostly()).flatMap(this::unreplayedRecords);
+recount.add(next.getKey(), departures == null ? records : departures.admit(next.getKey(), records)); }
+if (departures != null) {
+departures.leaveThrough(watermark);
+}
     }
 
-    /** Records that were replayed before are skipped. That changes no count, and saves minutes after many repeats. */
+    /** Unless edges leave, records that were replayed before are skipped. That saves minutes after many repeats. */
     private Stream<Traffic.Edge> unreplayedRecords(Batch batch) {
         BitSet done = replayed.computeIfAbsent(batch.stream(), _ -> new BitSet());
         int end = Math.toIntExact(batch.first() + batch.size());
         int[] indexes = IntStream.range((int) batch.first(), end)
-                .filter(index -> !done.get(index))
+                .filter(index -> departures != null || !done.get(index))
                 .toArray();
         done.set((int) batch.first(), end);
         return IntStream.of(indexes).mapToObj(index -> traffic.edge(batch.stream(), index));

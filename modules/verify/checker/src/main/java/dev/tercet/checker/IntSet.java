@@ -33,6 +33,18 @@ final class IntSet {
         }
     }
 
+    /** The values behind it are put in again, so that no search ends at the gap. */
+    void remove(int value) {
+        int slot = slotOf(value);
+        size -= slots[slot] == 0 ? 0 : 1;
+        slots[slot] = 0;
+        while (slots[slot = (slot + 1) % slots.length] != 0) {
+            int held = slots[slot];
+            slots[slot] = 0;
+            slots[slotOf(held - 1)] = held;
+        }
+    }
+
     void forEach(IntConsumer action) {
         for (int held : slots) {
             if (held != 0) {

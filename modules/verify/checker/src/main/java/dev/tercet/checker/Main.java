@@ -13,9 +13,10 @@ import java.util.Optional;
 public final class Main {
     private static final String USAGE = """
             checker record CLUSTER_JSON HISTORY [--seconds 60] [--rate 100000] [--analysts 40] [--sites A,B]
-                                                [--seed 1] [--patience-s 300]
+                                                [--seed 1] [--patience-s 300] [--erasures N]
                 Loads an empty cluster. To record from several machines, give each its own --sites, and all the
                 same seed, rate and analysts, which are totals.
+                With --erasures, even 0, edges may leave: by that many erasures of hubs, and by retention.
             checker judge HISTORY... [--faults FILE] [--clock-error-ms 0]
                 Exits with 1 if a promise is broken. FILE has a line "KIND TARGETS FROM_MS UNTIL_MS" for each
                 fault, spanning the time in which it was surely in force:
@@ -68,9 +69,18 @@ public final class Main {
         var load = new Recorder.Load(take("--rate", 100_000), false);
         Duration length = Duration.ofSeconds(take("--seconds", 60));
         Duration patience = Duration.ofSeconds(take("--patience-s", 300));
-        requireAllTaken();
+        long erasures = take("--erasures", -1);
+requireAllTaken();
         try (Recorder recorder = new Recorder(clusterFile, history, chosen, load)) {
-            Thread.sleep(length);
+            if (erasures >= 0) {
+recorder.expectDepartures();
+}
+Duration gap = length.dividedBy(Math.max(0, erasures) + 1);
+for (int erasure = 0; erasure < erasures; erasure++) {
+Thread.sleep(gap);
+recorder.erase(erasure % Traffic.HUBS, recorder.sites().getFirst());
+}
+Thread.sleep(gap);
             recorder.finish(patience);
         }
     }

@@ -63,7 +63,11 @@ public final class Recorder implements AutoCloseable {
                 () -> pace(IntStream.range(0, all.size()).map(Traffic::weightOf).sum()));
     }
 
-    public void offer(Load other) {
+    List<String> sites() {
+return sites;
+}
+
+public void offer(Load other) {
         load = other;
     }
 
@@ -72,6 +76,23 @@ public final class Recorder implements AutoCloseable {
         Flood flood = new Flood(recording, producers, task -> run(sending, task));
         run(sending, flood::keepRising);
         return flood;
+    }
+
+    /** Must be called for a cluster that has retention, or before an erasure. A flood cannot be judged then. */
+    public void expectDepartures() throws InterruptedException {
+        Reply reply;
+        while (!(reply = recording.endpoints.get(recording.endpoints.pickAnywhere(), "/v1/retention")).succeeded()) {
+            Thread.sleep(100);
+        }
+        recording.write(new Event.Retention(reply));
+    }
+
+    /** Erases one of the busiest subscribers, of whom 0 has the most contacts, and returns whether that was acknowledged. */
+    public boolean erase(int hub, String site) throws InterruptedException {
+        long number = recording.traffic.numberOf(hub);
+        Reply reply = recording.endpoints.delete(recording.endpoints.pick(site), "/v1/subscribers/" + number);
+        recording.write(new Event.Erasure(number, reply));
+        return reply.succeeded();
     }
 
     /** The codes that ingest has been refused with so far. */

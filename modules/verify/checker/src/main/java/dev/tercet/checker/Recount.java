@@ -1,5 +1,6 @@
 package dev.tercet.checker;
 
+import java.util.function.IntConsumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -46,6 +47,23 @@ final class Recount {
         }
     }
 
+    /** Each triangle goes with the first of its edges. What was closed stays closed. */
+    void remove(Traffic.Edge edge) {
+        int a = edge.a();
+        int b = edge.b();
+        vertex(a).contacts.remove(b);
+        vertex(b).contacts.remove(a);
+        edges--;
+        forEachCommon(a, b, c -> {
+            triangles--;
+            IntStream.of(a, b, c).forEach(member -> vertex(member).triangles--);
+        });
+    }
+
+    void forEachContact(int v, IntConsumer action) {
+        vertex(v).contacts.forEach(action);
+    }
+
     /** Takes edges that are known to be new, to close nothing, and to touch nobody who is asked about. */
     void addApart(int count) {
         edges += count;
@@ -58,22 +76,18 @@ final class Recount {
         while (vertices.size() <= Math.max(a, b)) {
             vertices.add(new Vertex());
         }
-        IntSet fewer = vertex(contactsOf(a) <= contactsOf(b) ? a : b).contacts;
-        IntSet more = vertex(contactsOf(a) <= contactsOf(b) ? b : a).contacts;
-        fewer.forEach(c -> {
-            if (more.contains(c)) {
-                triangles++;
-                credit(a);
-                credit(b);
-                credit(c);
-            }
-        });
+        forEachCommon(a, b, c -> { triangles++; credit(a); credit(b); credit(c); });
         vertex(a).contacts.add(b);
         vertex(b).contacts.add(a);
         edges++;
     }
 
-    private void credit(int v) {
+    private void forEachCommon(int a, int b, IntConsumer action) {
+IntSet fewer = vertex(contactsOf(a) <= contactsOf(b) ? a : b).contacts; IntSet more = vertex(contactsOf(a) <= contactsOf(b) ? b : a).contacts;
+fewer.forEach(c -> { if (more.contains(c)) { action.accept(c); } });
+}
+
+private void credit(int v) {
         vertex(v).triangles++;
         if (vertex(v).closed++ == 0) {
             credited.add(v);

@@ -1,5 +1,10 @@
 package dev.tercet.e2e;
 
+import dev.tercet.checker.Recorder;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.api.parallel.Execution;
+import dev.tercet.checker.Fault.Kind;
+import dev.tercet.model.Topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,7 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Only real processes have real bookies and voters, whose files an erased number must leave too. */
+@Execution(ExecutionMode.CONCURRENT)
 class ForgettingTest {
     private static final long ERASED = NumberSearch.SUBSCRIBER;
     private static final Duration PATIENCE = Duration.ofMinutes(8);
@@ -31,7 +36,8 @@ class ForgettingTest {
     @TempDir
     Path folder;
 
-    @Test
+    /** Only real processes have real bookies and voters, whose files an erased number must leave too. */
+@Test
     void anErasedNumberLeavesTheDataFoldersAndOldEdgesExpire() throws Exception {
         Settings quick =
                 new Settings(null, null, null, 10, null).withParts(2, 2).withForgetting(0, 300);
@@ -74,6 +80,26 @@ class ForgettingTest {
         } finally {
             tercet("cluster", "down", cluster()).exitsWith(0);
         }
+    }
+
+    @Test
+    void edgesLeaveOnTimeThroughAFailoverAnEmptyDiskAndALostSite() throws Exception {
+        Topology sites = Clique.threeSites().with(Settings.DEFAULT.withParts(2, 4).withForgetting(15, 86_400));
+        Scenario.run("departures", sites, Scenario.TWO_NODES_A_SITE, scenario -> {
+            scenario.recorder.offer(new Recorder.Load(20_000, false));
+            scenario.recorder.expectDepartures();
+            scenario.hold(15, 60);
+            scenario.await("a hub's erasure is acknowledged", () -> scenario.recorder.erase(0, "oslo"));
+            scenario.cluster.kill("madrid-1");
+            scenario.during(Kind.NODE, "killed:madrid-1", () -> {
+                scenario.hold(8, 30);
+                Disks.delete(scenario.data("madrid-1"));
+                scenario.cluster.start("madrid-1");
+                scenario.awaitWhole();
+            });
+            scenario.await("another is", () -> scenario.recorder.erase(1, "virginia"));
+            SiteFaultTest.destroy(scenario, "virginia");
+        });
     }
 
     private void ingestClique(long... members) throws Exception {

@@ -1,0 +1,134 @@
+package dev.tercet.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.model.Credits;
+import dev.tercet.model.Edges;
+import dev.tercet.model.RetentionPolicy;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Sweep;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+/** Windows of hours and months, which the simulation is too slow for. */
+class AgesTest {
+    private static final Duty EVERYTHING = new Duty(Samples.HOMES, Samples.plan(new Random(0), 1), 0);
+    private static final long NOW_MILLIS = 1_800_000_000_000L;
+
+    @Property(tries = 3_000, seed = "1")
+    void anEdgeIsDueAtOneVisitWithinTheContractsBounds(@ForAll long seed) {
+        Random random = new Random(seed);
+        Settings settings = Settings.DEFAULT.withEpochs(1 + random.nextInt(1_000), 1);
+        long seconds = 1 + random.nextLong(RetentionPolicy.MAX_SECONDS >> random.nextInt(28));
+        Grouping grouping = Grouping.ofParts(new Sharding(seed, 6), 3);
+        Calendar calendar = new Calendar(RetentionPolicy.first(seconds, 0), settings, grouping);
+        Sweep sweep = calendar.sweep();
+        long key = random.nextLong(Sharding.KEY_MASK);
+        long larger = random.nextLong(1, 1L << 49);
+        long seen = settings.epochAt(NOW_MILLIS) + random.nextInt();
+        int age = calendar.ageOf(key, larger, seen);
+
+        int step = calendar.stepOf(sweep, key);
+        assertThat(key).isBetween(calendar.firstKey(grouping.groupOfKey(key), step), calendar.firstKey(grouping.groupOfKey(key), step + 1) - 1);
+        long visit = seen + 1 + Math.floorMod(sweep.phase(step, calendar.lapOf(sweep, larger)) - seen - 1, sweep.period());
+        while (!calendar.isDue(key, larger, age, visit)) {
+            assertThat(visit - seen).isLessThanOrEqualTo(sweep.window());
+            visit += sweep.period();
+        }
+        assertThat(settings.stampOf(visit - seen)).isBetween(1_000 * seconds + 1, 1_000 * seconds + Math.max(1_000 * seconds / 30, 20_000));
+    }
+
+    @Test
+    void aHubsEdgesLeaveOverSeveralLapsAndTakeTheirAgesAlong() {
+        long seconds = 4 * 3_600;
+        Settings settings = Settings.DEFAULT.withEpochs(1_000, 1);
+        Grouping grouping = Grouping.ofParts(new Sharding(7, 2), 1);
+        Calendar calendar = new Calendar(RetentionPolicy.first(seconds, 0), settings, grouping);
+        try (Replica replica = new Replica(grouping.sharding(), EVERYTHING, Samples.ALL_CLASSES, Samples.LARGE_CACHE)) {
+            Alone alone = new Alone(replica, grouping, calendar);
+            long first = settings.epochAt(NOW_MILLIS);
+            alone.close(first, star(0, 8_000));
+            replica.rewriteAll(first);
+            assertThat(alone.departuresUntil(first + 3_600)).isEmpty();
+            alone.close(first + 3_600, star(6_000, 8_000));
+
+            assertThat(alone.departuresUntil(first + seconds)).isEmpty();
+            List<Long> departures = alone.departuresUntil(first + seconds + seconds / 30);
+            assertThat(departures).hasSize(8).allMatch(edges -> edges > 650 && edges < 850);
+            assertThat(replica.neighbours(1)).hasSize(2_000);
+            replica.rewriteAll(alone.position);
+
+            assertThat(alone.departuresUntil(Long.MAX_VALUE - 1)).hasSize(8);
+            replica.rewriteAll(alone.position);
+            assertThat(replica.digests().stream().mapToLong(Digest::entries).sum()).as("only the agenda is left").isEqualTo(1);
+        }
+    }
+
+    private static Edges star(int from, int to) {
+        return Edges.wrap(LongStream.range(from, to).flatMap(contact -> LongStream.of(1, 47_000_000_000L + contact)).toArray());
+    }
+
+    /** A duty of one group. */
+    private static final class Alone implements Forgetting.Team {
+        private final Replica replica;
+        private final ShardGroup group;
+        private final Calendar calendar;
+        private Agenda agenda = Agenda.EMPTY;
+        private long position;
+
+        Alone(Replica replica, Grouping grouping, Calendar calendar) {
+            this.replica = replica;
+            this.group = replica.group(grouping, 0);
+            this.calendar = calendar;
+        }
+
+        /** How many edges left in each step that had any. */
+        List<Long> departuresUntil(long last) {
+            List<Long> departures = new ArrayList<>();
+            for (long epoch; (epoch = agenda.nextStep(position, calendar)) <= last; ) {
+                departures.add(-close(epoch, new Edges(0)).edges());
+            }
+            return departures.stream().filter(edges -> edges > 0).toList();
+        }
+
+        Credits close(long epoch, Edges records) {
+            Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, List.of());
+            Credits departures = forgetting.depart();
+            forgetting.finish(records.size() == 0 ? List.of() : pass(HalfEpoch.arrivalsOf(epoch), forgetting.admit(_ -> records)).changes());
+            agenda = forgetting.agenda();
+            position = epoch;
+            return departures;
+        }
+
+        @Override
+        public <T> T compute(Function<ShardGroup, T> work) {
+            return work.apply(group);
+        }
+
+        @Override
+        public List<byte[]> swap(List<byte[]> messages) {
+            return messages;
+        }
+
+        @Override
+        public Pass.Outcome pass(HalfEpoch half, Function<ShardGroup, Edges> edges) {
+            Pass pass = group.begin(half);
+            List<Message> messages = pass.deduplicate(edges.apply(group));
+            while (!messages.isEmpty()) {
+                messages = pass.exchange(messages);
+            }
+            return pass.finish();
+        }
+
+        @Override
+        public void apply(List<Changes> changes) {
+            changes.forEach(some -> replica.shards.get(some.shard()).apply(Changes.decode(some.encode())));
+        }
+    }
+}
