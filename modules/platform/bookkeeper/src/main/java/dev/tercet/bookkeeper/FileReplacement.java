@@ -1,5 +1,7 @@
 package dev.tercet.bookkeeper;
 
+import java.util.concurrent.ExecutionException;
+import dev.tercet.platform.Ledgers;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import io.netty.buffer.Unpooled;
@@ -14,7 +16,7 @@ import org.apache.bookkeeper.bookie.BookieException;
 
 /**
  * One request that the bookie get rid of its present files. BookKeeper ends a journal or an entry log only when it is
- * full, so this fills both with a ledger that has been deleted already. Its garbage collector does the rest.
+ * full, so this fills both with a ledger of zeros, and deletes that. Its garbage collector does the rest.
  */
 final class FileReplacement {
     private static final int ENTRY_BYTES = 1 << 20;
@@ -27,25 +29,38 @@ final class FileReplacement {
 
     final CompletableFuture<Void> done = new CompletableFuture<>();
     private final long beganNanos = System.nanoTime();
-    private List<Path> old = List.of();
+    private final LedgerIds ids;
+private final Ledgers.Author author;
+private List<Path> old = List.of();
+private long ledger;
     private int written;
 
-    /** Writes one entry a call, so that the lanes' appends never queue behind many. */
-    void advance(Bookie bookie, BookieFolders folders, long deletedLedger) throws IOException, InterruptedException {
-        if (written == 0) {
-            old = present(folders);
-        }
-        try {
+    FileReplacement(LedgerIds ids, String node) {
+this.ids = ids;
+this.author = new Ledgers.Author("filler of " + node, System.currentTimeMillis());
+}
+
+/** Writes one entry a call, so that the lanes' appends never queue behind many. */
+    void advance(Bookie bookie, BookieFolders folders) throws InterruptedException { try {
+if (written == 0) {
+old = present(folders);
+for (long abandoned : ids.leftBefore(author).get()) {
+ids.delete(abandoned).get();
+}
+ledger = ids.create(author).get();
+}
             if (written < ENTRIES) {
-                byte[] entry = new StoredEntry(deletedLedger, written++, -1, 0, new byte[ENTRY_BYTES]).encode();
+                byte[] entry = new StoredEntry(ledger, written++, -1, 0, new byte[ENTRY_BYTES]).encode();
                 bookie.recoveryAddEntry(Unpooled.wrappedBuffer(entry), (_, _, _, _, _) -> {}, null, new byte[0]);
+if (written == ENTRIES) {
+ids.delete(ledger).get();
+}
             } else if (old.stream().noneMatch(Files::exists)) {
                 done.complete(null);
             } else if (System.nanoTime() - beganNanos > PATIENCE_NANOS) {
                 fail("some of the bookie's old files are still in use");
             }
-        } catch (BookieException | IOException e) {
-            fail("the bookie takes no entries: " + e);
+        } catch (BookieException | IOException | ExecutionException e) { fail(e.toString());
         }
     }
 

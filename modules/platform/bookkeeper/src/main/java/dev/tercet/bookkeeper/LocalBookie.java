@@ -85,7 +85,7 @@ final class LocalBookie implements AutoCloseable {
 
     /** See {@link Ledgers#replaceLocalFiles}. One at a time. */
     CompletableFuture<Void> replaceFiles() {
-        FileReplacement begun = new FileReplacement();
+        FileReplacement begun = new FileReplacement(ids, self.name());
         replacement = begun;
         return begun.done;
     }
@@ -115,9 +115,9 @@ final class LocalBookie implements AutoCloseable {
                 }
                 FileReplacement wanted = replacement;
                 if (wanted != null && !wanted.done.isDone() && room) {
-                    wanted.advance(server.getBookie(), folders, firstLedger);
-                }
-                if (poll % POLLS_PER_COLLECTION == 0) {
+                    wanted.advance(server.getBookie(), folders);
+}
+if (poll % POLLS_PER_COLLECTION == 0) {
                     // BookKeeper's own schedule begins one period later for each bookie that the process has had.
                     storage.forceGC(false, room);
                     deleteSetAside(firstLedger);

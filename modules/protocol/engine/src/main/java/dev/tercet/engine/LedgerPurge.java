@@ -1,5 +1,7 @@
 package dev.tercet.engine;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.ingest.Lanes;
 import dev.tercet.model.TercetException;
@@ -11,7 +13,9 @@ import dev.tercet.platform.Scheduler;
  * one is full, so a quiet one would keep the bytes of deleted ledgers for ever.
  */
 final class LedgerPurge {
-    private final Platform platform;
+    private static final Logger LOG = LoggerFactory.getLogger(LedgerPurge.class);
+
+private final Platform platform;
     private final Scheduler scheduler;
     private final ClusterState state;
     private final Lanes lanes;
@@ -39,8 +43,8 @@ final class LedgerPurge {
             try {
                 scheduler.await(platform.ledgers().replaceLocalFiles());
                 purgedThrough = Math.max(purgedThrough, trimmed);
-            } catch (TercetException bookieIsDown) {
-                // The next round tries again.
+            } catch (TercetException e) {
+LOG.warn("The bookie has not replaced its files, and will try again: {}", e.getMessage());
             }
         }
     }

@@ -40,7 +40,7 @@ class YearTest {
                 live(cluster, month);
                 months.add(sizes(cluster));
             }
-            months.forEach(System.out::println);
+            
             assertThat(months.getLast().remove("history files")).as("one for each day with records, in each of 9 tallies").isLessThanOrEqualTo(9 * 13);
 assertThat(months.getLast().remove("history bytes")).isLessThan(9 * 13 * 500);
 months.getLast().forEach((what, size) -> assertThat(size)
