@@ -33,6 +33,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [tally](tally.md): totals and their history; repairing them piece by piece; letting subscribers leave.
 - [reading-the-past](reading-the-past.md): listings at T from a graph that has moved on, with hubs and departures.
 - [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.
+- [retention](retention.md): an age beside each edge, and a sweep that all parts agree on without talking.
+- [erasure](erasure.md): erasing a hub in steps, and knowing that its bytes are gone.
 - [surges](surges.md): the exact top subscribers of any window.
 - [rings](rings.md): finding dense groups without searching the whole graph.
 - [alert-ranking](alert-ranking.md): ranking groups by surprise, and how many rings that finds.
@@ -58,6 +60,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 ## Bugs
 
 - [Two damaged replicas could not mend each other](bugs/files-that-could-not-mend-each-other.md)
+- [An erased number waited for a scan that never came](bugs/erased-number-waited-for-a-scan.md)
 - [Two good replicas gave themselves up to copy a damaged one](bugs/good-copies-given-up.md)
 - [Replicas gave up history that a peer still had](bugs/history-given-up-too-soon.md)
 - [A hub's listing crawled while T was frozen](bugs/listing-at-a-frozen-t.md)

@@ -35,13 +35,18 @@ class AgesTest {
         int age = calendar.ageOf(key, larger, seen);
 
         int step = calendar.stepOf(sweep, key);
-        assertThat(key).isBetween(calendar.firstKey(grouping.groupOfKey(key), step), calendar.firstKey(grouping.groupOfKey(key), step + 1) - 1);
-        long visit = seen + 1 + Math.floorMod(sweep.phase(step, calendar.lapOf(sweep, larger)) - seen - 1, sweep.period());
+        assertThat(key)
+                .isBetween(
+                        calendar.firstKey(grouping.groupOfKey(key), step),
+                        calendar.firstKey(grouping.groupOfKey(key), step + 1) - 1);
+        long visit =
+                seen + 1 + Math.floorMod(sweep.phase(step, calendar.lapOf(sweep, larger)) - seen - 1, sweep.period());
         while (!calendar.isDue(key, larger, age, visit)) {
             assertThat(visit - seen).isLessThanOrEqualTo(sweep.window());
             visit += sweep.period();
         }
-        assertThat(settings.stampOf(visit - seen)).isBetween(1_000 * seconds + 1, 1_000 * seconds + Math.max(1_000 * seconds / 30, 20_000));
+        assertThat(settings.stampOf(visit - seen))
+                .isBetween(1_000 * seconds + 1, 1_000 * seconds + Math.max(1_000 * seconds / 30, 20_000));
     }
 
     @Test
@@ -66,12 +71,16 @@ class AgesTest {
 
             assertThat(alone.departuresUntil(Long.MAX_VALUE - 1)).hasSize(8);
             replica.rewriteAll(alone.position);
-            assertThat(replica.digests().stream().mapToLong(Digest::entries).sum()).as("only the agenda is left").isEqualTo(1);
+            assertThat(replica.digests().stream().mapToLong(Digest::entries).sum())
+                    .as("only the agenda is left")
+                    .isEqualTo(1);
         }
     }
 
     private static Edges star(int from, int to) {
-        return Edges.wrap(LongStream.range(from, to).flatMap(contact -> LongStream.of(1, 47_000_000_000L + contact)).toArray());
+        return Edges.wrap(LongStream.range(from, to)
+                .flatMap(contact -> LongStream.of(1, 47_000_000_000L + contact))
+                .toArray());
     }
 
     /** A duty of one group. */
@@ -100,7 +109,11 @@ class AgesTest {
         Credits close(long epoch, Edges records) {
             Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, List.of());
             Credits departures = forgetting.depart();
-            forgetting.finish(records.size() == 0 ? List.of() : pass(HalfEpoch.arrivalsOf(epoch), forgetting.admit(_ -> records)).changes());
+            forgetting.finish(
+                    records.size() == 0
+                            ? List.of()
+                            : pass(HalfEpoch.arrivalsOf(epoch), forgetting.admit(_ -> records))
+                                    .changes());
             agenda = forgetting.agenda();
             position = epoch;
             return departures;

@@ -20,11 +20,17 @@ class ForgettingFormatsTest {
 
     @Test
     void aSettingIsKeptUntilItsEdgesHaveLeft() {
-        RetentionPolicy policy = RetentionPolicy.first(600, 0).changedTo(60, 900, SETTINGS).startingAt(1_000);
+        RetentionPolicy policy =
+                RetentionPolicy.first(600, 0).changedTo(60, 900, SETTINGS).startingAt(1_000);
         assertThat(new String(Json.write(policy), StandardCharsets.UTF_8))
-                .isEqualTo("{\"eras\":[{\"seconds\":600,\"from\":0,\"slot\":0},{\"seconds\":60,\"from\":1000,\"slot\":1}]}");
-        assertThat(policy.changedTo(30, 1_800, SETTINGS).eras()).map(RetentionPolicy.Era::slot).containsExactly(0, 1, 2);
-        assertThat(policy.changedTo(30, 1_801, SETTINGS).eras()).map(RetentionPolicy.Era::slot).containsExactly(1, 0);
+                .isEqualTo(
+                        "{\"eras\":[{\"seconds\":600,\"from\":0,\"slot\":0},{\"seconds\":60,\"from\":1000,\"slot\":1}]}");
+        assertThat(policy.changedTo(30, 1_800, SETTINGS).eras())
+                .map(RetentionPolicy.Era::slot)
+                .containsExactly(0, 1, 2);
+        assertThat(policy.changedTo(30, 1_801, SETTINGS).eras())
+                .map(RetentionPolicy.Era::slot)
+                .containsExactly(1, 0);
     }
 
     @Test
@@ -34,7 +40,8 @@ class ForgettingFormatsTest {
             policy = policy.changedTo(1_000 + change, change, SETTINGS).startingAt(change + 1);
         }
         RetentionPolicy full = policy;
-        assertThatThrownBy(() -> full.changedTo(0, 10, SETTINGS)).hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
+        assertThatThrownBy(() -> full.changedTo(0, 10, SETTINGS))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
         assertThat(full.changedTo(0, 20_000, SETTINGS).eras()).hasSize(2);
     }
 }

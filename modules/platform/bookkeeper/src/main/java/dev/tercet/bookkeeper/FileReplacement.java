@@ -1,15 +1,15 @@
 package dev.tercet.bookkeeper;
 
-import java.util.concurrent.ExecutionException;
-import dev.tercet.platform.Ledgers;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Ledgers;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
@@ -30,37 +30,39 @@ final class FileReplacement {
     final CompletableFuture<Void> done = new CompletableFuture<>();
     private final long beganNanos = System.nanoTime();
     private final LedgerIds ids;
-private final Ledgers.Author author;
-private List<Path> old = List.of();
-private long ledger;
+    private final Ledgers.Author author;
+    private List<Path> old = List.of();
+    private long ledger;
     private int written;
 
     FileReplacement(LedgerIds ids, String node) {
-this.ids = ids;
-this.author = new Ledgers.Author("filler of " + node, System.currentTimeMillis());
-}
+        this.ids = ids;
+        this.author = new Ledgers.Author("filler of " + node, System.currentTimeMillis());
+    }
 
-/** Writes one entry a call, so that the lanes' appends never queue behind many. */
-    void advance(Bookie bookie, BookieFolders folders) throws InterruptedException { try {
-if (written == 0) {
-old = present(folders);
-for (long abandoned : ids.leftBefore(author).get()) {
-ids.delete(abandoned).get();
-}
-ledger = ids.create(author).get();
-}
+    /** Writes one entry a call, so that the lanes' appends never queue behind many. */
+    void advance(Bookie bookie, BookieFolders folders) throws InterruptedException {
+        try {
+            if (written == 0) {
+                old = present(folders);
+                for (long abandoned : ids.leftBefore(author).get()) {
+                    ids.delete(abandoned).get();
+                }
+                ledger = ids.create(author).get();
+            }
             if (written < ENTRIES) {
                 byte[] entry = new StoredEntry(ledger, written++, -1, 0, new byte[ENTRY_BYTES]).encode();
                 bookie.recoveryAddEntry(Unpooled.wrappedBuffer(entry), (_, _, _, _, _) -> {}, null, new byte[0]);
-if (written == ENTRIES) {
-ids.delete(ledger).get();
-}
+                if (written == ENTRIES) {
+                    ids.delete(ledger).get();
+                }
             } else if (old.stream().noneMatch(Files::exists)) {
                 done.complete(null);
             } else if (System.nanoTime() - beganNanos > PATIENCE_NANOS) {
                 fail("some of the bookie's old files are still in use");
             }
-        } catch (BookieException | IOException | ExecutionException e) { fail(e.toString());
+        } catch (BookieException | IOException | ExecutionException e) {
+            fail(e.toString());
         }
     }
 

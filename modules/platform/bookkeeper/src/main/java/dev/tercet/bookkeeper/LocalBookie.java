@@ -116,8 +116,8 @@ final class LocalBookie implements AutoCloseable {
                 FileReplacement wanted = replacement;
                 if (wanted != null && !wanted.done.isDone() && room) {
                     wanted.advance(server.getBookie(), folders);
-}
-if (poll % POLLS_PER_COLLECTION == 0) {
+                }
+                if (poll % POLLS_PER_COLLECTION == 0) {
                     // BookKeeper's own schedule begins one period later for each bookie that the process has had.
                     storage.forceGC(false, room);
                     deleteSetAside(firstLedger);

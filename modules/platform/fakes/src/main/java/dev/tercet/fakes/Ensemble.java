@@ -67,10 +67,10 @@ final class Ensemble {
     }
 
     Map<String, Registry.Document> documents() {
-return new TreeMap<>(documents);
-}
+        return new TreeMap<>(documents);
+    }
 
-Registry.Document document(String key) {
+    Registry.Document document(String key) {
         return documents.getOrDefault(key, new Registry.Document(Registry.ABSENT, new byte[0]));
     }
 

@@ -200,10 +200,10 @@ public final class World implements AutoCloseable {
     }
 
     public Map<String, Registry.Document> documents() {
-return ensemble.documents();
-}
+        return ensemble.documents();
+    }
 
-/** As if it had been written, as many times as its version says. */
+    /** As if it had been written, as many times as its version says. */
     public void putDocument(String key, Registry.Document document) {
         ensemble.put(key, document);
     }

@@ -64,8 +64,8 @@ final class Scanner {
                     LOG.debug("A scan for rings failed: {}", e.getMessage());
                     platform.counters().increment(Counter.ALERT_SCAN_RETRIES);
                     scheduler.sleep(tuning.stepMillis);
-expireWithoutAScan(detector);
-}
+                    expireWithoutAScan(detector);
+                }
             }
         }
     }

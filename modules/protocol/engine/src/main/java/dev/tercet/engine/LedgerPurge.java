@@ -1,12 +1,12 @@
 package dev.tercet.engine;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.ingest.Lanes;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gets trimmed records off this node's bookie. A bookie packs many ledgers into each file, and starts another only when
@@ -15,7 +15,7 @@ import dev.tercet.platform.Scheduler;
 final class LedgerPurge {
     private static final Logger LOG = LoggerFactory.getLogger(LedgerPurge.class);
 
-private final Platform platform;
+    private final Platform platform;
     private final Scheduler scheduler;
     private final ClusterState state;
     private final Lanes lanes;
@@ -44,7 +44,7 @@ private final Platform platform;
                 scheduler.await(platform.ledgers().replaceLocalFiles());
                 purgedThrough = Math.max(purgedThrough, trimmed);
             } catch (TercetException e) {
-LOG.warn("The bookie has not replaced its files, and will try again: {}", e.getMessage());
+                LOG.warn("The bookie has not replaced its files, and will try again: {}", e.getMessage());
             }
         }
     }

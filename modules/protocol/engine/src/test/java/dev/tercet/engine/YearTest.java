@@ -1,12 +1,11 @@
 package dev.tercet.engine;
 
-import dev.tercet.api.Status;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Status;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
@@ -17,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -40,13 +39,22 @@ class YearTest {
                 live(cluster, month);
                 months.add(sizes(cluster));
             }
-            
-            assertThat(months.getLast().remove("history files")).as("one for each day with records, in each of 9 tallies").isLessThanOrEqualTo(9 * 13);
-assertThat(months.getLast().remove("history bytes")).isLessThan(9 * 13 * 500);
-months.getLast().forEach((what, size) -> assertThat(size)
-                    .as(what)
-                    .isLessThanOrEqualTo(months.subList(0, 6).stream().mapToLong(sizes -> sizes.get(what)).max().orElseThrow() * 5 / 4));
-            assertThatThrownBy(() -> cluster.call("a-1", engine -> engine.ingest().stampOf("a", "month-1", 0)))
+
+            assertThat(months.getLast().remove("history files"))
+                    .as("one for each day with records, in each of 9 tallies")
+                    .isLessThanOrEqualTo(9 * 13);
+            assertThat(months.getLast().remove("history bytes")).isLessThan(9 * 13 * 500);
+            months.getLast()
+                    .forEach((what, size) -> assertThat(size)
+                            .as(what)
+                            .isLessThanOrEqualTo(months.subList(0, 6).stream()
+                                            .mapToLong(sizes -> sizes.get(what))
+                                            .max()
+                                            .orElseThrow()
+                                    * 5
+                                    / 4));
+            assertThatThrownBy(
+                            () -> cluster.call("a-1", engine -> engine.ingest().stampOf("a", "month-1", 0)))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_FOUND);
         }
     }
@@ -62,20 +70,24 @@ months.getLast().forEach((what, size) -> assertThat(size)
         cluster.call("b-1", engine -> engine.privacy().erase(List.of(first)));
         cluster.call("c-1", engine -> engine.privacy().setRetention(20 + month, true));
         cluster.world.machines().forEach(Machine::kill);
-cluster.world.machines().forEach(machine -> machine.setClockOffset(month * MONTH_MILLIS));
-cluster.startAll();
-cluster.topology.nodeNames().forEach(node -> cluster.call(node, engine -> {
-engine.watchForRings((_, _) -> CompletableFuture.completedFuture(null));
-return true;
-}));
+        cluster.world.machines().forEach(machine -> machine.setClockOffset(month * MONTH_MILLIS));
+        cluster.startAll();
+        cluster.topology
+                .nodeNames()
+                .forEach(node -> cluster.call(node, engine -> {
+                    engine.watchForRings((_, _) -> CompletableFuture.completedFuture(null));
+                    return true;
+                }));
         long now = cluster.world.nowMillis() + month * MONTH_MILLIS;
         cluster.await(status -> status.watermark() > now + 45_000, 120_000);
-        assertThat(cluster.call("a-1", engine -> engine.answers().count(Moment.LATEST)).edges()).isZero();
+        assertThat(cluster.call("a-1", engine -> engine.answers().count(Moment.LATEST))
+                        .edges())
+                .isZero();
     }
 
     private static Map<String, Long> sizes(Cluster cluster) {
         Map<String, Long> sizes = new TreeMap<>();
-        
+
         for (Machine machine : cluster.world.machines()) {
             for (String path : machine.disk().files()) {
                 String kind = path.contains("/history/") ? "history" : path.split("/", -1)[0];
@@ -88,7 +100,11 @@ return true;
             sizes.merge("registry documents", 1L, Long::sum);
             sizes.merge("registry bytes", (long) document.bytes().length, Long::sum);
         });
-        sizes.put("memory bytes", cluster.status().nodes().stream().mapToLong(Status.Node::memoryBytes).sum());
+        sizes.put(
+                "memory bytes",
+                cluster.status().nodes().stream()
+                        .mapToLong(Status.Node::memoryBytes)
+                        .sum());
         return sizes;
     }
 }

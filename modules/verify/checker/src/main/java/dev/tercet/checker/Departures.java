@@ -47,7 +47,9 @@ final class Departures {
             removeThrough(next.getKey() - 1);
             next.getValue().forEach(this::begin);
             if (next.getKey() == stamp) {
-                justErased = next.getValue().stream().map(erasure -> traffic.vertexOf(erasure.number())).collect(Collectors.toSet());
+                justErased = next.getValue().stream()
+                        .map(erasure -> traffic.vertexOf(erasure.number()))
+                        .collect(Collectors.toSet());
             }
         }
         removeThrough(stamp);
@@ -56,8 +58,12 @@ final class Departures {
     /** The records of a stamp that count. Each sets its edge's end anew, which also spares it an erasure under way. */
     Stream<Edge> admit(long stamp, Stream<Edge> records) {
         leaveThrough(stamp);
-        List<Edge> admitted = records.filter(edge -> edge.a() != edge.b() && !justErased.contains(edge.a()) && !justErased.contains(edge.b())).toList();
-        admitted.forEach(edge -> schedule(ordered(edge.a(), edge.b()), timetable.expiry(traffic.numberOf(edge.a()), traffic.numberOf(edge.b()), stamp)));
+        List<Edge> admitted = records.filter(edge ->
+                        edge.a() != edge.b() && !justErased.contains(edge.a()) && !justErased.contains(edge.b()))
+                .toList();
+        admitted.forEach(edge -> schedule(
+                ordered(edge.a(), edge.b()),
+                timetable.expiry(traffic.numberOf(edge.a()), traffic.numberOf(edge.b()), stamp)));
         return admitted.stream();
     }
 

@@ -124,10 +124,10 @@ final class Endpoints implements AutoCloseable {
     }
 
     Reply delete(Node node, String path) throws InterruptedException {
-return exchange(node, request(node, path).DELETE().build());
-}
+        return exchange(node, request(node, path).DELETE().build());
+    }
 
-HttpResponse<InputStream> stream(Node node, String path, long lastEventId)
+    HttpResponse<InputStream> stream(Node node, String path, long lastEventId)
             throws IOException, InterruptedException {
         HttpRequest.Builder request = request(node, path).timeout(TIMEOUT);
         if (lastEventId > 0) {

@@ -10,8 +10,8 @@ import java.util.List;
     @JsonSubTypes.Type(Event.Run.class),
     @JsonSubTypes.Type(Event.Attempt.class),
     @JsonSubTypes.Type(Event.LookUp.class),
-@JsonSubTypes.Type(Event.Erasure.class),
-@JsonSubTypes.Type(Event.Retention.class),
+    @JsonSubTypes.Type(Event.Erasure.class),
+    @JsonSubTypes.Type(Event.Retention.class),
     @JsonSubTypes.Type(Event.Answer.class)
 })
 sealed interface Event {
@@ -63,7 +63,9 @@ sealed interface Event {
         }
 
         boolean unknown() {
-            return !reply.succeeded() && reply.status() != Reply.NOT_SENT && !reply.text("outcome").equals("refused");
+            return !reply.succeeded()
+                    && reply.status() != Reply.NOT_SENT
+                    && !reply.text("outcome").equals("refused");
         }
     }
 

@@ -28,14 +28,20 @@ final class ExactnessChecks {
     private final Traffic traffic;
     private final Recount recount = new Recount();
     private final @Nullable Departures departures;
-private final NavigableMap<Long, List<Batch>> waiting = new TreeMap<>();
+    private final NavigableMap<Long, List<Batch>> waiting = new TreeMap<>();
     private final Map<Integer, BitSet> replayed = new HashMap<>();
 
     ExactnessChecks(History history, Verdict verdict) {
         this.history = history;
         this.verdict = verdict;
         traffic = new Traffic(history.seed());
-departures = history.retentions().isEmpty() ? null : new Departures(traffic, Timetable.of(history.retentions().getLast().reply().json()), history.erasures(), recount);
+        departures = history.retentions().isEmpty()
+                ? null
+                : new Departures(
+                        traffic,
+                        Timetable.of(history.retentions().getLast().reply().json()),
+                        history.erasures(),
+                        recount);
         history.stamps()
                 .forEach((batch, stamp) ->
                         waiting.computeIfAbsent(stamp, _ -> new ArrayList<>()).add(batch));
@@ -43,9 +49,14 @@ departures = history.retentions().isEmpty() ? null : new Departures(traffic, Tim
 
     void run() {
         // Nothing says what became of an erasure that got no reply, so no answer from then on can be judged.
-long knownThrough = history.erasures().stream().filter(Event.Erasure::unknown).mapToLong(erasure -> erasure.reply().sent() - Judge.STAMP_TOLERANCE_MS).min().orElse(Long.MAX_VALUE);
-List<Answer> answers = history.answers().stream()
-                .filter(answer -> answer.reply().succeeded()).filter(answer -> answer.watermark() <= knownThrough)
+        long knownThrough = history.erasures().stream()
+                .filter(Event.Erasure::unknown)
+                .mapToLong(erasure -> erasure.reply().sent() - Judge.STAMP_TOLERANCE_MS)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        List<Answer> answers = history.answers().stream()
+                .filter(answer -> answer.reply().succeeded())
+                .filter(answer -> answer.watermark() <= knownThrough)
                 .sorted(Comparator.comparingLong(Answer::watermark))
                 .toList();
         Answer lastCount = null;
@@ -69,24 +80,30 @@ List<Answer> answers = history.answers().stream()
             }
         }
         if (departures != null) {
-verdict.add("edges departed", departures.departed());
-}
-if (knownThrough == Long.MAX_VALUE) {
-checkEnd(lastCount);
-} else {
-verdict.add("answers not judged, after an erasure in doubt", history.answers().stream().filter(answer -> answer.watermark() > knownThrough).count());
-}
+            verdict.add("edges departed", departures.departed());
+        }
+        if (knownThrough == Long.MAX_VALUE) {
+            checkEnd(lastCount);
+        } else {
+            verdict.add(
+                    "answers not judged, after an erasure in doubt",
+                    history.answers().stream()
+                            .filter(answer -> answer.watermark() > knownThrough)
+                            .count());
+        }
     }
 
     private void replayThrough(long watermark) {
         while (!waiting.isEmpty() && waiting.firstKey() <= watermark) {
             var next = waiting.pollFirstEntry();
             next.getValue().stream().filter(Batch::isCostly).forEach(batch -> recount.addApart(batch.size()));
-            Stream<Traffic.Edge> records = next.getValue().stream().filter(batch -> !batch.isCostly()).flatMap(this::unreplayedRecords);
-recount.add(next.getKey(), departures == null ? records : departures.admit(next.getKey(), records)); }
-if (departures != null) {
-departures.leaveThrough(watermark);
-}
+            Stream<Traffic.Edge> records =
+                    next.getValue().stream().filter(batch -> !batch.isCostly()).flatMap(this::unreplayedRecords);
+            recount.add(next.getKey(), departures == null ? records : departures.admit(next.getKey(), records));
+        }
+        if (departures != null) {
+            departures.leaveThrough(watermark);
+        }
     }
 
     /** Unless edges leave, records that were replayed before are skipped. That saves minutes after many repeats. */

@@ -18,11 +18,23 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Everything that the clients of one cluster saw, from one recorder or several. Answers are in order of receipt. */
-record History(List<Run> runs, List<Attempt> attempts, List<LookUp> lookUps, List<Answer> answers, List<Event.Erasure> erasures, List<Event.Retention> retentions) {
+record History(
+        List<Run> runs,
+        List<Attempt> attempts,
+        List<LookUp> lookUps,
+        List<Answer> answers,
+        List<Event.Erasure> erasures,
+        List<Event.Retention> retentions) {
     static final ObjectMapper JSON = new ObjectMapper();
 
     static History read(List<Path> files) throws IOException {
-        History history = new History(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        History history = new History(
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>(),
+                new ArrayList<>());
         for (Path file : files) {
             try (var events = JSON.readerFor(Event.class).<Event>readValues(file.toFile())) {
                 events.forEachRemaining(history::add);
@@ -45,8 +57,8 @@ record History(List<Run> runs, List<Attempt> attempts, List<LookUp> lookUps, Lis
             case Attempt attempt -> attempts.add(attempt);
             case LookUp lookUp -> lookUps.add(lookUp);
             case Answer answer -> answers.add(answer);
-case Event.Erasure erasure -> erasures.add(erasure);
-case Event.Retention retention -> retentions.add(retention);
+            case Event.Erasure erasure -> erasures.add(erasure);
+            case Event.Retention retention -> retentions.add(retention);
         }
     }
 

@@ -70,17 +70,17 @@ public final class Main {
         Duration length = Duration.ofSeconds(take("--seconds", 60));
         Duration patience = Duration.ofSeconds(take("--patience-s", 300));
         long erasures = take("--erasures", -1);
-requireAllTaken();
+        requireAllTaken();
         try (Recorder recorder = new Recorder(clusterFile, history, chosen, load)) {
             if (erasures >= 0) {
-recorder.expectDepartures();
-}
-Duration gap = length.dividedBy(Math.max(0, erasures) + 1);
-for (int erasure = 0; erasure < erasures; erasure++) {
-Thread.sleep(gap);
-recorder.erase(erasure % Traffic.HUBS, recorder.sites().getFirst());
-}
-Thread.sleep(gap);
+                recorder.expectDepartures();
+            }
+            Duration gap = length.dividedBy(Math.max(0, erasures) + 1);
+            for (int erasure = 0; erasure < erasures; erasure++) {
+                Thread.sleep(gap);
+                recorder.erase(erasure % Traffic.HUBS, recorder.sites().getFirst());
+            }
+            Thread.sleep(gap);
             recorder.finish(patience);
         }
     }

@@ -64,10 +64,10 @@ public final class Recorder implements AutoCloseable {
     }
 
     List<String> sites() {
-return sites;
-}
+        return sites;
+    }
 
-public void offer(Load other) {
+    public void offer(Load other) {
         load = other;
     }
 

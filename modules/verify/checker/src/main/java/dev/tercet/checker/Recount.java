@@ -1,12 +1,12 @@
 package dev.tercet.checker;
 
-import java.util.function.IntConsumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -76,18 +76,28 @@ final class Recount {
         while (vertices.size() <= Math.max(a, b)) {
             vertices.add(new Vertex());
         }
-        forEachCommon(a, b, c -> { triangles++; credit(a); credit(b); credit(c); });
+        forEachCommon(a, b, c -> {
+            triangles++;
+            credit(a);
+            credit(b);
+            credit(c);
+        });
         vertex(a).contacts.add(b);
         vertex(b).contacts.add(a);
         edges++;
     }
 
     private void forEachCommon(int a, int b, IntConsumer action) {
-IntSet fewer = vertex(contactsOf(a) <= contactsOf(b) ? a : b).contacts; IntSet more = vertex(contactsOf(a) <= contactsOf(b) ? b : a).contacts;
-fewer.forEach(c -> { if (more.contains(c)) { action.accept(c); } });
-}
+        IntSet fewer = vertex(contactsOf(a) <= contactsOf(b) ? a : b).contacts;
+        IntSet more = vertex(contactsOf(a) <= contactsOf(b) ? b : a).contacts;
+        fewer.forEach(c -> {
+            if (more.contains(c)) {
+                action.accept(c);
+            }
+        });
+    }
 
-private void credit(int v) {
+    private void credit(int v) {
         vertex(v).triangles++;
         if (vertex(v).closed++ == 0) {
             credited.add(v);

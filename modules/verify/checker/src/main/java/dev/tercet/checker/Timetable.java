@@ -32,7 +32,10 @@ record Timetable(long retentionS, long epochMs, long parts, long seed) {
         long laps = Math.clamp(slackMs / 60_000, 1, 32);
         long stride = Math.max(beat(), Math.ceilDiv(slackMs / epochMs, 32_768));
         long steps = slackMs / epochMs / stride / laps;
-        long cell = BigInteger.valueOf(key(Math.min(a, b))).multiply(BigInteger.valueOf(parts * steps)).shiftRight(50).longValueExact();
+        long cell = BigInteger.valueOf(key(Math.min(a, b)))
+                .multiply(BigInteger.valueOf(parts * steps))
+                .shiftRight(50)
+                .longValueExact();
         long phase = (key(Math.max(a, b)) % laps * steps + cell % steps) * stride;
         long earliest = (stamp + 1_000 * retentionS) / epochMs + 1;
         long expiry = epochMs * (earliest + Math.floorMod(phase - earliest, laps * steps * stride));

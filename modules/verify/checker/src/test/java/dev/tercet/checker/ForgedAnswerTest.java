@@ -98,7 +98,9 @@ class ForgedAnswerTest {
                 List.of(new Event.Run(Event.VERSION, TRAFFIC.seed(), List.of("a"), STAMP, STAMP)),
                 List.of(new Event.Attempt(BATCH, Event.Purpose.SAVE, reply(Map.of("stamp", STAMP)))),
                 List.of(),
-                List.of(Answer.of(question, reply(body), List.of())), List.of(), List.of());
+                List.of(Answer.of(question, reply(body), List.of())),
+                List.of(),
+                List.of());
         Verdict verdict = new Verdict();
         new ExactnessChecks(history, verdict).run();
         new WatermarkChecks(history, List.of(), 0, verdict).run();

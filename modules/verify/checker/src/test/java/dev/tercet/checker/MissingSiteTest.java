@@ -41,7 +41,9 @@ class MissingSiteTest {
                 LongStream.range(0, 120)
                         .map(second -> LOST_MS + 1_000 * second)
                         .mapToObj(answerAt)
-                        .toList(), List.of(), List.of());
+                        .toList(),
+                List.of(),
+                List.of());
         Verdict verdict = new Verdict();
         new LivenessChecks(history, List.of(new Fault(Fault.Kind.LOST, List.of("c"), LOST_MS, RETIRED_MS)), verdict)
                 .run();

@@ -1,16 +1,14 @@
 package dev.tercet.e2e;
 
-import dev.tercet.checker.Recorder;
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.api.parallel.Execution;
-import dev.tercet.checker.Fault.Kind;
-import dev.tercet.model.Topology;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tercet.checker.Fault.Kind;
+import dev.tercet.checker.Recorder;
 import dev.tercet.fakes.NumberSearch;
 import dev.tercet.model.Json;
 import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -27,6 +25,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class ForgettingTest {
@@ -37,7 +37,7 @@ class ForgettingTest {
     Path folder;
 
     /** Only real processes have real bookies and voters, whose files an erased number must leave too. */
-@Test
+    @Test
     void anErasedNumberLeavesTheDataFoldersAndOldEdgesExpire() throws Exception {
         Settings quick =
                 new Settings(null, null, null, 10, null).withParts(2, 2).withForgetting(0, 300);
@@ -84,7 +84,8 @@ class ForgettingTest {
 
     @Test
     void edgesLeaveOnTimeThroughAFailoverAnEmptyDiskAndALostSite() throws Exception {
-        Topology sites = Clique.threeSites().with(Settings.DEFAULT.withParts(2, 4).withForgetting(15, 86_400));
+        Topology sites =
+                Clique.threeSites().with(Settings.DEFAULT.withParts(2, 4).withForgetting(15, 86_400));
         Scenario.run("departures", sites, Scenario.TWO_NODES_A_SITE, scenario -> {
             scenario.recorder.offer(new Recorder.Load(20_000, false));
             scenario.recorder.expectDepartures();

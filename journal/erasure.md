@@ -1,0 +1,25 @@
+# Erasure
+
+An erasure is a record in a lane, so it is durable like a batch and has an agreed epoch. Every part of every duty gets it. The part with the row lists its edges, sends each to its smaller end's part, and they take an ordinary pass of departures.
+
+## Hubs
+
+Five million departures in one epoch would hold T for a long time. The reply must say when they will be done, so the node that takes the request asks the tally for the number's contacts, and puts the number of steps into the record.
+An old count only makes steps longer. Each contact's step comes from a public hash. Ranges of contacts would spare reading the row at each step, but their bounds could not be told in the reply.
+
+Records that come between the steps must count as usual. Their edges are noted as *spared* in a row of the agenda, at the part that gets those records and later decides the departure, so this takes no message.
+
+## Is it gone?
+
+Searching every file for a number would read the whole cluster for each question. But every kind of file is replaced in time anyway, so each node reports how old its oldest is, and one stamp answers for all erasures.
+The tests do search, at every bit of every file, and first show that the search finds the number in each kind of file.
+
+Bookies were the surprise. Deleting a ledger frees nothing until the journal and the entry log that hold it are full, and a quiet bookie never fills them. BookKeeper has no call to end them, so each bookie writes 34 MB of zeros every hour.
+The first version wrote them to a ledger that was already deleted. It stopped after 14 entries, at about the time of the next garbage collection, and never wrote again. Only the test with real processes could see that.
+
+## The list
+
+Restoring a backup needs a list of later erasures, and a list of numbers would be the one place where they never leave. So the registry has salted hashes, and applying the list again reads every subscriber.
+That is a pseudonym and no more, since numbers can be guessed.
+
+The lane, the list and the alerts are three writes. If a node dies between them, the client gets no acknowledgement and sends the erasure again. If it does not, the edges leave, but the list and the alerts miss the number.

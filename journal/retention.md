@@ -1,0 +1,52 @@
+# Retention
+
+An edge must leave a set time after its *last* record. About 19 records in 20 are repeats, which so far changed nothing and were never logged. Now they matter.
+Followers copy the change log and read no pages, and leaders rewind through it, so whatever a repeat changes has to be in that log.
+
+## Options
+
+1. **A bit in memory for each entry**, folded into an age in the file by a daily rewrite. This was the plan in [shard-files](shard-files.md). A repeat costs no log.
+   But followers would not have the bits, a rewind could not undo them, and lanes could be trimmed only behind a second kind of saved state. It was not built.
+2. **A set of edges for each period.** An edge would be stored once for every period in which it was seen, up to 30 times. It was not built.
+3. **A second store of ages in front of the graph.** It leaves the pass alone, but stores each edge once more, which is half as much disk again. It was not built.
+4. **One byte beside the entry, changed through the log.** A repeat is a change only if it falls into a new period. Following, rewinding, checksums, repairs and moves all work as they are.
+
+We took the fourth. `experiments/core/retention.sh` measures it on one thread, with files in memory, 100,000 records a second, and one record in 20 new.
+These are minutes 4 to 6 of one run each, on a busy machine:
+
+| Retention | CPU a record | Logged a record | Files, an edge | Deltas | Edges |
+|---|--:|--:|--:|--:|--:|
+| Off | 0.25 to 0.27 µs | 0.5 B | 7.5 B | 2.8 MB | 1,402,000 and growing |
+| 90 days | 0.30 to 0.37 µs | 0.8 B | 8.6 B | 4.5 MB | the same |
+| 60 s | 0.50 to 0.55 µs | 3.0 B | 9.5 B | 13.4 to 14.0 MB | 495,100 to 495,600 |
+
+A minute is the bad case: the period is 20 s, so many repeats are changes, and as many edges leave as arrive. The 90-day run is too short to renew any age.
+A carrier renews each active edge at most once in three days. So the price of logging is real, up to six times the log and five times the deltas, and we pay it for having one mechanism.
+
+## When an edge leaves
+
+A *sweep* visits every edge once in a period, in the order of keys, so it reads files in order. The age is the number of the visit that will remove the edge.
+Because each edge has its own phase, the period can be the contract's whole slack. With one grid of periods for all, the rounding of the age and the wait for the sweep would each take half, and ages would change twice as often.
+
+A sweep by the smaller end alone would remove a hub's five million edges in one step. So a long period has up to 32 laps, each for a share of the larger ends.
+Every lap reads the whole graph, which is cheap over three days and not over 20 s. A short window has one lap, and a hub's edges then leave no faster than they came in 20 s.
+
+The phase depends on the seed, so `/v1/retention` shows the seed to operators. Whoever has it can aim numbers at one shard, and an operator can do worse.
+
+## Agreeing without talking
+
+The parts of a duty must meet in the same epochs, also in those without records. Steps fall on multiples of a stride, but a new cluster starts at epoch 0, 18 billion epochs ago.
+So every part keeps the same small *agenda* in its shards: how recent the last record is, and which erasures are under way. Sweeps stop once the graph must be empty.
+
+## Changing it
+
+A change must take effect at the same epoch everywhere. The registry publishes a *horizon* some ten seconds ahead, no leader computes beyond it, and new rules start just after it.
+The horizon follows the middle one of the slowest lane, the fastest lane and the publisher's clock. Following the clock would let one wrong clock postpone every change for a year, and following the slowest lane would hold T back after a stall.
+
+Ages from before a change are on another grid. Rewriting them would mean a pass over the whole graph, and resetting them would make a shorter window remove nothing for a whole window.
+Instead the byte also names one of seven settings, and the rules keep a setting until its edges have left.
+
+## What the simulation found
+
+Its recount has its own copy of the documented rule. The first 16 seeds agreed with it on every count, and two failed on rings: `closed` counted only the triangles that were still there.
+The contract says that departures do not offset it, so the search now undoes the window's arrivals and departures among a ring's members. An alert's `closed` still counts the triangles among its edges as they stood.
