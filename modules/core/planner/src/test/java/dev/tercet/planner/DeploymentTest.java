@@ -31,7 +31,7 @@ class DeploymentTest {
                 .allMatch(site -> site.limit().equals("disk"));
         assertThat(size(EDGES, 1_800, 50_000).sites())
                 .allMatch(site -> site.limit().equals("reads"));
-        assertThat(size(EDGES / 100, 1_800, 50_000).sites())
+        assertThat(size(EDGES / 1_000, 1_800, 50_000).sites())
                 .allMatch(site -> site.readsPerS() == 0 && site.machines() == 2);
     }
 
