@@ -83,7 +83,7 @@ final class Reassigner {
                         transfer.restAfter(schedule.horizon(), record.settings().stepEpochs()));
         Stages stages = new Stages(record.layout().plan(), record.historyEpochs(), fits(record));
         Assignment next = paced(record, stages.next(rest, schedule.horizon()), transfer);
-        if (!next.equals(rest) && editor.replace(record, record.withRules(rules -> rules.with(next), schedule))) {
+        if (!next.equals(rest) && editor.compareAndSet(record, record.withRules(rules -> rules.with(next), schedule))) {
             note(present, next);
         }
     }

@@ -52,7 +52,7 @@ final class Reconciler {
 
     private void reconcile(ClusterRecord record) {
         ClusterRecord next = next(record);
-        if (next.version() != record.version() && editor.replace(record, next)) {
+        if (next.version() != record.version() && editor.compareAndSet(record, next)) {
             note(record, next);
         }
     }

@@ -25,7 +25,7 @@ final class RecordEditor {
         while (true) {
             ClusterRecord present = read();
             ClusterRecord next = edit.apply(present);
-            if (next.version() == present.version() || replace(present, next)) {
+            if (next.version() == present.version() || compareAndSet(present, next)) {
                 state.learn(next);
                 return next;
             }
@@ -33,7 +33,7 @@ final class RecordEditor {
     }
 
     /** Returns false if the registry has a newer record, which is then learned, since its writer may have stopped before telling anybody. */
-    boolean replace(ClusterRecord present, ClusterRecord next) {
+    boolean compareAndSet(ClusterRecord present, ClusterRecord next) {
         boolean written = scheduler.await(registry.write(ClusterRecord.KEY, Json.write(next), present.version()));
         state.learn(written ? next : read());
         return written;
