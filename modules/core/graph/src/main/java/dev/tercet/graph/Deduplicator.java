@@ -28,7 +28,7 @@ final class Deduplicator {
      */
     void take(Edges records) {
         asked.reserve(records.size());
-        long classes = group.duty.classes();
+        long classes = group.duty.classesIn(half);
         for (int i = 0; i < records.size(); i++) {
             long smaller = records.first(i);
             long larger = records.second(i);

@@ -8,6 +8,7 @@ import dev.tercet.model.Regions;
 public final class Duty {
     private final Homes homes;
     private final long classes;
+    private final long stale;
     private final int[] apexHomes = new int[Regions.MAX * Regions.MAX];
     /** By pair of homes, 1 if the duty counts such an edge, or such a contact of the first home's subscriber. */
     private final int[] countsEdge = new int[Regions.MAX * Regions.MAX];
@@ -15,11 +16,15 @@ public final class Duty {
     private final int[] countsContact = new int[Regions.MAX * Regions.MAX];
 
     public Duty(Homes homes, Plan plan, int site) {
-        this(homes, plan, site, plan.counted(site));
+        this(homes, plan, site, plan.counted(site), 0);
     }
 
-    /** @param classes those that it holds, which may be more than it counts */
-    public Duty(Homes homes, Plan plan, int site, long classes) {
+    /**
+     * @param classes those that it holds, which may be more than it counts
+     * @param stale those that it is dropping
+     */
+    public Duty(Homes homes, Plan plan, int site, long classes, long stale) {
+        this.stale = stale;
         this.homes = homes;
         this.classes = classes;
         for (int a = 0; a < plan.regions(); a++) {
@@ -36,6 +41,11 @@ public final class Duty {
     /** The edge classes that the site's shards must hold. */
     public long classes() {
         return classes;
+    }
+
+    /** The classes whose edges the half-epoch may change. Those that are being dropped can still be erased. */
+    long classesIn(HalfEpoch half) {
+        return half.departures() ? classes | stale : classes;
     }
 
     int edgeClass(long a, long b) {

@@ -50,29 +50,28 @@ public final class TransferStep {
 
     /** Adds a copy's edges. It takes two rounds, so that only the entry at the smaller end has to be looked up. */
     public void adopt(Forgetting.Team team, byte[] copy) {
-        Entries gained = new Entries();
-        List<byte[]> routed = team.swap(team.compute(group -> route(group, Parcel.decode(List.of(copy)), gained)));
+        Entries spared = new Entries();
+        List<byte[]> routed = team.swap(team.compute(group -> route(group, Parcel.decode(List.of(copy)), spared)));
         Parcel edges = team.compute(_ -> Parcel.decode(routed));
         byte[] ages = team.compute(_ -> edges.sort());
-        List<byte[]> reversed = team.swap(team.compute(group -> findAbsent(group, edges.entries, gained)));
-        team.apply(team.compute(group -> {
-            Entries others = Parcel.decode(reversed).entries;
-            gained.addAll(others, 0, others.size());
-            gained.sort();
-            return new ChangeList(group, half)
-                    .add(Changes.Cause.MOVE_IN, gained)
-                    .addAges(edges.entries, agesOf(group, edges.entries), ages)
-                    .toList();
-        }));
+        Entries absent = team.compute(group -> absent(group, edges.entries));
+        List<byte[]> reversed = team.swap(team.compute(group -> reverse(group, absent)));
+        team.apply(team.compute(group -> new ChangeList(group, half)
+                .add(Changes.Cause.MOVE_IN, joined(absent, reversed))
+                .add(Changes.Cause.MOVE_IN, spared)
+                .addAges(edges.entries, agesOf(group, edges.entries), ages)
+                .toList()));
     }
 
-    /** Each entry goes when its own row is swept. No pass minds that, since it credits nothing of such a class. */
-    public List<Changes> drop(ShardGroup group) {
-        Entries lost = new Stretch(group, from, to).entries((a, b) -> !has(group.duty.classes(), group, a, b));
-        return new ChangeList(group, half)
-                .add(Changes.Cause.MOVE_OUT, lost)
-                .addAges(lost, agesOf(group, lost), new byte[lost.size()])
-                .toList();
+    /** Both entries of an edge go at once, so an erasure can still take the edges that are left. */
+    public void drop(Forgetting.Team team) {
+        Entries edges = team.compute(group ->
+                new Stretch(group, from, to).entries((a, b) -> a < b && !has(group.duty.classes(), group, a, b)));
+        List<byte[]> reversed = team.swap(team.compute(group -> reverse(group, edges)));
+        team.apply(team.compute(group -> new ChangeList(group, half)
+                .add(Changes.Cause.MOVE_OUT, joined(edges, reversed))
+                .addAges(edges, agesOf(group, edges), new byte[edges.size()])
+                .toList()));
     }
 
     private Parcel pack(ShardGroup group, Entries edges, byte[] ages, long classes) {
@@ -91,7 +90,7 @@ public final class TransferStep {
     }
 
     /** The two duties need not have the same hubs, so an entry may belong to another group here. */
-    private List<byte[]> route(ShardGroup group, Parcel copy, Entries gained) {
+    private List<byte[]> route(ShardGroup group, Parcel copy, Entries newlySpared) {
         List<Parcel> parcels = Parcel.forEachOf(group.grouping);
         long[] hubs = group.row(Hubs.LIST);
         List<long[]> spared = isFirst
@@ -106,31 +105,42 @@ public final class TransferStep {
                 parcels.get(holder(group, hubs, group.sharding.number(key), neighbour))
                         .add(key, neighbour, copy.value(i));
             } else if (Arrays.binarySearch(spared.get((int) key), neighbour) < 0) {
-                gained.add(group.sharding.key(erasures.get((int) key).sparedRow()), neighbour);
+                newlySpared.add(group.sharding.key(erasures.get((int) key).sparedRow()), neighbour);
             }
         }
+        newlySpared.sort();
         return Parcel.encode(parcels);
     }
 
-    /** Notes the entries that this group lacks, and tells the groups of their other ends. */
-    private static List<byte[]> findAbsent(ShardGroup group, Entries edges, Entries gained) {
-        List<Parcel> parcels = Parcel.forEachOf(group.grouping);
-        long[] hubs = group.row(Hubs.LIST);
+    private static Entries absent(ShardGroup group, Entries edges) {
+        Entries absent = new Entries(edges.size());
         Rows rows = new Rows();
         for (int start = 0, end; start < edges.size(); start = end) {
             end = rows.take(group, edges, start);
             rows.markPresent(edges);
             for (int i = start; i < end; i++) {
-                if (rows.probe.mark(i - start) == 0) {
-                    long smaller = group.sharding.number(edges.key(i));
-                    long larger = edges.neighbour(i);
-                    gained.add(edges.key(i), larger);
-                    parcels.get(holder(group, hubs, larger, smaller))
-                            .add(group.sharding.key(larger), smaller, Ages.NONE);
-                }
+                absent.addIf(rows.probe.mark(i - start) ^ 1, edges.key(i), edges.neighbour(i));
             }
         }
+        return absent;
+    }
+
+    /** Tells the groups of the edges' larger ends. */
+    private static List<byte[]> reverse(ShardGroup group, Entries edges) {
+        List<Parcel> parcels = Parcel.forEachOf(group.grouping);
+        long[] hubs = group.row(Hubs.LIST);
+        for (int i = 0; i < edges.size(); i++) {
+            long smaller = group.sharding.number(edges.key(i));
+            long larger = edges.neighbour(i);
+            parcels.get(holder(group, hubs, larger, smaller)).add(group.sharding.key(larger), smaller, Ages.NONE);
+        }
         return Parcel.encode(parcels);
+    }
+
+    private static Entries joined(Entries own, List<byte[]> reversed) {
+        Entries others = Parcel.decode(reversed).entries;
+        others.sort();
+        return Entries.merge(own, others);
     }
 
     private byte[] agesOf(ShardGroup group, Entries entries) {

@@ -2,6 +2,7 @@ package dev.tercet.model;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Gives each number its home region: by its leading digits, or by hash if no prefix matches. */
@@ -18,30 +19,37 @@ public final class Homes {
 
     private final int[] prefixDigits;
     private final byte[] byFirstThreeDigits = new byte[1000];
+    private final int[] prefixRegions;
+    private final int regions;
     private final long seed;
 
     public Homes(Topology topology, long seed) {
+        List<Topology.Site> sites = topology.sites();
         List<String> prefixes =
-                topology.sites().stream().map(Topology.Site::prefix).toList();
+                sites.stream().flatMap(site -> site.prefixes().stream()).toList();
+        regions = topology.regions();
+        prefixRegions = IntStream.range(0, regions)
+                .flatMap(region -> sites.get(region).prefixes().stream().mapToInt(_ -> region))
+                .toArray();
         this.seed = seed;
         prefixDigits = prefixes.stream().mapToInt(String::length).toArray();
         paddedPrefixes = prefixes.stream()
                 .mapToLong(prefix -> Long.parseLong(prefix) * POWERS_OF_TEN[MAX_DIGITS - prefix.length()])
                 .toArray();
         Arrays.fill(byFirstThreeDigits, NO_PREFIX);
-        for (int region = 0; region < regions(); region++) {
-            int first = (int) (paddedPrefixes[region] / BELOW_THREE_DIGITS);
-            if (prefixDigits[region] > 3) {
+        for (int i = 0; i < prefixRegions.length; i++) {
+            int first = (int) (paddedPrefixes[i] / BELOW_THREE_DIGITS);
+            if (prefixDigits[i] > 3) {
                 byFirstThreeDigits[first] = LONG_PREFIX;
             } else {
-                Arrays.fill(byFirstThreeDigits, first, first + (int) POWERS_OF_TEN[3 - prefixDigits[region]], (byte)
-                        region);
+                Arrays.fill(byFirstThreeDigits, first, first + (int) POWERS_OF_TEN[3 - prefixDigits[i]], (byte)
+                        prefixRegions[i]);
             }
         }
     }
 
     public int regions() {
-        return prefixDigits.length;
+        return regions;
     }
 
     public int of(long number) {
@@ -68,11 +76,11 @@ public final class Homes {
     }
 
     private int search(long padded, int digits) {
-        for (int region = 0; region < regions(); region++) {
-            long rest = padded - paddedPrefixes[region];
-            if (Long.compareUnsigned(rest, POWERS_OF_TEN[MAX_DIGITS - prefixDigits[region]]) < 0
-                    && digits >= prefixDigits[region]) {
-                return region;
+        for (int i = 0; i < prefixRegions.length; i++) {
+            long rest = padded - paddedPrefixes[i];
+            if (Long.compareUnsigned(rest, POWERS_OF_TEN[MAX_DIGITS - prefixDigits[i]]) < 0
+                    && digits >= prefixDigits[i]) {
+                return prefixRegions[i];
             }
         }
         return NO_PREFIX;

@@ -1,10 +1,12 @@
 package dev.tercet.model;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
     }
 
     /**
+     * @param prefix {@link #NO_REGION} for a site that is no subscriber's home. It has lanes and may hold replicas, but
+     *     has no duty of its own and no voter.
+     * @param otherPrefixes more prefixes of its region
      * @param maxShare the largest share of the whole graph that the site can hold, from 0 to 1; null for no limit
      */
     public record Site(
@@ -26,9 +31,23 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
             long subscribers,
             long recordsPerS,
             List<Node> nodes,
-            @Nullable Double maxShare) {
+            @Nullable Double maxShare,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> otherPrefixes) {
+        public static final String NO_REGION = "none";
+
         public Site {
             nodes = nodes == null ? List.of() : nodes;
+            otherPrefixes = otherPrefixes == null ? List.of() : otherPrefixes;
+        }
+
+        public Site(
+                String name,
+                String prefix,
+                long subscribers,
+                long recordsPerS,
+                List<Node> nodes,
+                @Nullable Double maxShare) {
+            this(name, prefix, subscribers, recordsPerS, nodes, maxShare, List.of());
         }
 
         public Site(String name, String prefix, long subscribers, long recordsPerS, List<Node> nodes) {
@@ -36,7 +55,17 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
         }
 
         public Site withNodes(List<Node> others) {
-            return new Site(name, prefix, subscribers, recordsPerS, others, maxShare);
+            return new Site(name, prefix, subscribers, recordsPerS, others, maxShare, otherPrefixes);
+        }
+
+        public boolean hasRegion() {
+            return !NO_REGION.equals(prefix);
+        }
+
+        public List<String> prefixes() {
+            return hasRegion()
+                    ? Stream.concat(Stream.of(prefix), otherPrefixes.stream()).toList()
+                    : otherPrefixes;
         }
     }
 
@@ -85,6 +114,11 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
 
     public Topology with(Settings other) {
         return new Topology(sites, links, other);
+    }
+
+    /** The first so many sites each have a region, a duty and a voter. Any further sites have none. */
+    public int regions() {
+        return (int) sites.stream().filter(Site::hasRegion).count();
     }
 
     /** The parts of each duty. By default there are enough for the largest site to double, and then some. */

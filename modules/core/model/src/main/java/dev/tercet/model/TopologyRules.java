@@ -21,6 +21,9 @@ final class TopologyRules {
     private final Map<String, String> sitesByPrefix = new TreeMap<>();
     private final Map<String, String> nodesByAddress = new HashMap<>();
 
+    private int position;
+    private int regions;
+
     private TopologyRules() {}
 
     static List<String> mistakes(Topology topology) {
@@ -32,6 +35,7 @@ final class TopologyRules {
         }
         TopologyRules rules = new TopologyRules();
         rules.present(topology.sites(), "sites").forEach(rules::checkSite);
+        rules.require(rules.regions >= 2 || rules.regions == rules.position, "two sites or more must have a prefix");
         rules.checkLinks(rules.present(Objects.requireNonNullElse(topology.links(), List.of()), "links"));
         rules.checkSettings(topology.settings());
         return rules.mistakes;
@@ -39,7 +43,23 @@ final class TopologyRules {
 
     private void checkSite(Topology.Site site) {
         String name = checkName("site", site.name(), siteNames);
-        String prefix = Objects.requireNonNullElse(site.prefix(), "");
+        if (site.hasRegion()) {
+            require(regions++ == position, "site %s has a prefix, and so must come before those that have none", name);
+        } else {
+            require(site.otherPrefixes().isEmpty(), "site %s has other_prefixes, but no prefix", name);
+        }
+        position++;
+        site.prefixes().forEach(prefix -> checkPrefix(Objects.requireNonNullElse(prefix, ""), name));
+        require(site.subscribers() >= 0, "subscribers of site %s is negative", name);
+        require(site.recordsPerS() >= 0, "records_per_s of site %s is negative", name);
+        require(
+                site.maxShare() == null || site.maxShare() > 0 && site.maxShare() <= 1,
+                "max_share of site %s must be above 0 and at most 1",
+                name);
+        present(site.nodes(), "nodes of site " + name).forEach(this::checkNode);
+    }
+
+    private void checkPrefix(String prefix, String name) {
         if (require(
                 prefix.matches("[1-9][0-9]{0,14}"),
                 "site %s needs a prefix of 1 to 15 digits that does not start with 0",
@@ -53,13 +73,6 @@ final class TopologyRules {
                     owner));
             sitesByPrefix.put(prefix, name);
         }
-        require(site.subscribers() >= 0, "subscribers of site %s is negative", name);
-        require(site.recordsPerS() >= 0, "records_per_s of site %s is negative", name);
-        require(
-                site.maxShare() == null || site.maxShare() > 0 && site.maxShare() <= 1,
-                "max_share of site %s must be above 0 and at most 1",
-                name);
-        present(site.nodes(), "nodes of site " + name).forEach(this::checkNode);
     }
 
     private void checkNode(Topology.Node node) {

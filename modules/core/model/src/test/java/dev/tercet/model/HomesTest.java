@@ -49,6 +49,20 @@ class HomesTest {
         assertThat(Arrays.stream(counts).boxed()).allMatch(count -> Math.abs(count - 10_000) < 500);
     }
 
+    @Test
+    void aRegionMayHaveSeveralPrefixesAndASiteNone() {
+        Topology.Site north = new Topology.Site("north", "47", 0, 0, null, null, List.of("354", "4581"));
+        Topology.Site south = new Topology.Site("south", "34", 0, 0, null, null, List.of("4582"));
+        Topology.Site spare = new Topology.Site("spare", Topology.Site.NO_REGION, 0, 0, null);
+        Homes homes = new Homes(new Topology(List.of(north, south, spare), List.of(), null), 7);
+        assertThat(LongStream.of(47_001, 354_001, 4_581_001, 34_001, 4_582_001)
+                        .map(homes::of)
+                        .toArray())
+                .containsExactly(0, 0, 0, 1, 1);
+        assertThat(homes.hasPrefix(4_583_001)).isFalse();
+        assertThat(LongStream.range(900, 1_000).map(homes::of).boxed()).containsOnly(0L, 1L);
+    }
+
     private static int byText(long number, long seed) {
         return IntStream.range(0, PREFIXES.size())
                 .filter(region -> Long.toString(number).startsWith(PREFIXES.get(region)))

@@ -46,6 +46,9 @@ class TopologyFileTest {
             records_per_s      | record_per_s        | unknown field sites[1].record_per_s
             "34"               | "471"               | the prefix 471 of west overlaps the prefix 47 of east
             "34"               | "034"               | site west needs a prefix
+            "34"               | "34", "other_prefixes": ["4"] | the prefix 4 of west overlaps the prefix 47 of east
+            "34"               | "none"              | two sites or more must have a prefix
+            "47"               | "none"              | site west has a prefix, and so must come before
             "name": "west"     | "name": "east"      | two sites are named east
             east-2             | east-1              | two nodes are named east-1
             east-2             | east/2              | the node name 'east/2' may have only

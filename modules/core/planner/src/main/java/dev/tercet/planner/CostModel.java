@@ -28,6 +28,7 @@ final class CostModel {
     private static final double EXCESS_PENALTY = 100;
 
     final int sites;
+    final int regions;
     final int[] live;
     final Demand demand;
 
@@ -50,11 +51,12 @@ final class CostModel {
         this.topology = topology;
         isBroadcast = topology.settings().routing() == Settings.Routing.BROADCAST;
         sites = topology.sites().size();
+        regions = topology.regions();
         live = IntStream.range(0, sites).filter(site -> !retired.contains(site)).toArray();
         if (live.length == 0) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "a plan needs a site that is not retired");
         }
-        demand = new Demand(sites, live, traffic);
+        demand = new Demand(sites, regions, live, traffic);
         bytePrice = new double[sites][sites];
         mbitS = new double[sites][sites];
         for (Topology.Link link : topology.links()) {
@@ -167,7 +169,7 @@ final class CostModel {
 
     private List<Long> tallied(Placement placement) {
         long[] bySite = new long[sites];
-        for (int duty = 0; duty < sites; duty++) {
+        for (int duty = 0; duty < regions; duty++) {
             long subscribers = topology.sites().get(duty).subscribers();
             bySite[placement.homes()[duty]] += 2 * subscribers;
             bySite[placement.shadows()[duty]] += subscribers;
@@ -184,7 +186,7 @@ final class CostModel {
 
     /** By duty: a bit for each class that it counts. */
     long[] counted(Placement placement) {
-        long[] counted = new long[sites];
+        long[] counted = new long[regions];
         for (int triple = 0; triple < demand.classesOf.length; triple++) {
             counted[placement.owners()[triple]] |= demand.classesOf[triple];
         }
@@ -198,10 +200,10 @@ final class CostModel {
 
     private void measure(Placement placement) {
         long[] counted = counted(placement);
-        Arrays.fill(held, isBroadcast ? (1L << Regions.classes(sites)) - 1 : 0);
+        Arrays.fill(held, isBroadcast ? (1L << Regions.classes(regions)) - 1 : 0);
         Arrays.fill(siteLoad, 0);
         Arrays.fill(siteWork, 0);
-        for (int duty = 0; duty < sites; duty++) {
+        for (int duty = 0; duty < regions; duty++) {
             double share = sum(demand.classShare, counted[duty]);
             held[placement.homes()[duty]] |= counted[duty];
             held[placement.shadows()[duty]] |= counted[duty];
@@ -224,7 +226,7 @@ final class CostModel {
             }
         }
         for (int triple = 0; triple < demand.classesOf.length; triple++) {
-            for (int region = 0; region < sites; region++) {
+            for (int region = 0; region < regions; region++) {
                 double bytes = demand.creditRows[triple][region] * (NEW_EDGE_SHARE * CREDIT_ROW_BYTES);
                 if (bytes > 0) {
                     sendCredits(placement, placement.owners()[triple], placement.homes()[region], bytes);

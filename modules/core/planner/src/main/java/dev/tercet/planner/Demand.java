@@ -18,8 +18,8 @@ final class Demand {
     /** By triple and region: the rows of credit that its owner makes for that region's subscribers, per new edge. */
     final double[][] creditRows;
 
-    Demand(int sites, int[] live, Traffic traffic) {
-        int classes = Regions.classes(sites);
+    Demand(int sites, int regions, int[] live, Traffic traffic) {
+        int classes = Regions.classes(regions);
         classShare = IntStream.range(0, classes).mapToDouble(traffic::share).toArray();
         arriving = new double[sites][classes];
         for (int edgeClass = 0; edgeClass < classes; edgeClass++) {
@@ -34,12 +34,12 @@ final class Demand {
         siteShare = Arrays.stream(arriving)
                 .mapToDouble(row -> Arrays.stream(row).sum())
                 .toArray();
-        classesOf = new long[Regions.triples(sites)];
+        classesOf = new long[Regions.triples(regions)];
         regionsOf = new int[classesOf.length][];
-        creditRows = new double[classesOf.length][sites];
-        for (int a = 0; a < sites; a++) {
-            for (int b = 0; b < sites; b++) {
-                addEnds(a, b, sites);
+        creditRows = new double[classesOf.length][regions];
+        for (int a = 0; a < regions; a++) {
+            for (int b = 0; b < regions; b++) {
+                addEnds(a, b, regions);
             }
         }
     }
@@ -48,11 +48,12 @@ final class Demand {
      * The a-side end of an edge to b gains a contact. With the other end it closes about one triangle, whose third
      * member lives where a's other contacts do.
      */
-    private void addEnds(int a, int b, int sites) {
+    private void addEnds(int a, int b, int regions) {
         double ends = ends(a, b);
-        double allEnds = IntStream.range(0, sites).mapToDouble(c -> ends(a, c)).sum();
+        double allEnds =
+                IntStream.range(0, regions).mapToDouble(c -> ends(a, c)).sum();
         creditRows[Regions.triple(a, a, b)][a] += ends;
-        for (int c = 0; c < sites; c++) {
+        for (int c = 0; c < regions; c++) {
             int triple = Regions.triple(a, b, c);
             classesOf[triple] |= 1L << Regions.edgeClass(a, b);
             regionsOf[triple] = new int[] {a, b, c};

@@ -34,7 +34,8 @@ public final class Hosting {
     public static Layout revise(
             Topology topology, Layout present, Set<String> leaving, Set<String> givenUp, Sizes sizes) {
         Plan plan = present.plan();
-        List<Map<Part, List<String>>> bySite = IntStream.range(0, plan.regions())
+        List<Map<Part, List<String>>> bySite = IntStream.range(
+                        0, topology.sites().size())
                 .mapToObj(site -> {
                     List<String> nodes = new ArrayList<>(topology.nodeNames(site));
                     nodes.removeAll(leaving);

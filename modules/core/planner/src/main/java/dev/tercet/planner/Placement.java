@@ -12,9 +12,12 @@ import java.util.stream.IntStream;
  */
 record Placement(int[] owners, int[] homes, int[] shadows, int[] partners) {
     /** Every duty is at its own site. The rest is still to be filled in. */
-    static Placement atOwnSites(int sites) {
+    static Placement atOwnSites(int regions, int sites) {
         return new Placement(
-                new int[Regions.triples(sites)], IntStream.range(0, sites).toArray(), new int[sites], new int[sites]);
+                new int[Regions.triples(regions)],
+                IntStream.range(0, regions).toArray(),
+                new int[regions],
+                new int[sites]);
     }
 
     static Placement of(Plan plan) {
@@ -22,7 +25,7 @@ record Placement(int[] owners, int[] homes, int[] shadows, int[] partners) {
                 array(plan.owners()),
                 array(plan.homes()),
                 array(plan.shadows()),
-                IntStream.range(0, plan.regions())
+                IntStream.range(0, plan.partners().size())
                         .map(site ->
                                 plan.partners().get(site).stream().findFirst().orElse(site))
                         .toArray());

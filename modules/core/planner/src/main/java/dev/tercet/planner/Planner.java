@@ -4,6 +4,7 @@ import dev.tercet.model.Layout;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -50,6 +51,14 @@ public final class Planner {
         }
         Search search = new Search(topology, retired, traffic);
         return planOf(search.model, search.reassigned(search.mended(backHome(present, retired))));
+    }
+
+    /** The plan with one more site, which has no region, and which nothing uses yet. */
+    public static Plan withNewSite(Plan present, Topology topology, Set<Integer> retired) {
+        CostModel model = new CostModel(topology, retired, Traffic.expected(topology));
+        List<List<Integer>> partners = new ArrayList<>(present.partners());
+        partners.add(model.nearest(partners.size()));
+        return new Plan(present.owners(), present.homes(), present.shadows(), partners);
     }
 
     private static Placement backHome(Plan present, Set<Integer> retired) {

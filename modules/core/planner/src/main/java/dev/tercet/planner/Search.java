@@ -33,10 +33,14 @@ final class Search {
 
     final CostModel model;
     private final CostModel scattered;
+    /** Those whose own site is live. Only they are given triples. */
+    private final int[] duties;
+
     private final SplittableRandom random = new SplittableRandom(1);
 
     Search(Topology topology, Set<Integer> retired, Traffic traffic) {
         model = new CostModel(topology, retired, traffic);
+        duties = Arrays.stream(model.live).filter(site -> site < model.regions).toArray();
         scattered = new CostModel(topology, retired, Traffic.expected(topology, 0));
     }
 
@@ -54,7 +58,7 @@ final class Search {
         long[] held = model.counted(present);
         return anneal(present, this::neighbour, placement -> {
             long[] counted = model.counted(placement);
-            double copied = IntStream.range(0, model.sites)
+            double copied = IntStream.range(0, model.regions)
                     .mapToDouble(duty -> model.shareOf(counted[duty] & ~held[duty]))
                     .sum();
             boolean hasOtherOwners = !Arrays.equals(placement.owners(), present.owners());
@@ -66,7 +70,7 @@ final class Search {
 
     private double shadowMoves(Placement present, Placement placement) {
         return SHADOW_MOVE
-                * IntStream.range(0, model.sites)
+                * IntStream.range(0, model.regions)
                         .filter(duty -> placement.shadows()[duty] != present.shadows()[duty])
                         .count();
     }
@@ -76,7 +80,7 @@ final class Search {
         Placement placement = present.copy();
         int[] homes = placement.homes();
         int[] shadows = placement.shadows();
-        for (int duty = 0; duty < model.sites; duty++) {
+        for (int duty = 0; duty < model.regions; duty++) {
             if (!model.isLive(homes[duty])) {
                 homes[duty] = model.isLive(shadows[duty]) ? shadows[duty] : nearest(duty);
             }
@@ -84,7 +88,7 @@ final class Search {
                 shadows[duty] = homes[duty];
             }
         }
-        for (int site = 0; site < model.sites; site++) {
+        for (int site = 0; site < model.regions; site++) {
             if (shadows[site] == homes[site]) {
                 chooseBest(placement, shadows, site, homes[site]);
             }
@@ -131,24 +135,24 @@ final class Search {
 
     /** Everything is counted at the best single site, which is also the others' partner. */
     Placement central() {
-        return Arrays.stream(model.live)
+        return Arrays.stream(duties)
                 .mapToObj(this::centredOn)
                 .min(Comparator.comparingDouble(this::score))
                 .orElseThrow();
     }
 
     private Placement centredOn(int centre) {
-        Placement placement = Placement.atOwnSites(model.sites);
+        Placement placement = Placement.atOwnSites(model.regions, model.sites);
         Arrays.fill(placement.owners(), centre);
         Arrays.fill(placement.partners(), centre);
         placement.partners()[centre] = nearest(centre);
-        System.arraycopy(placement.partners(), 0, placement.shadows(), 0, model.sites);
+        System.arraycopy(placement.partners(), 0, placement.shadows(), 0, model.regions);
         return placement;
     }
 
     /** Each triple at the home of its middle region, which is the home of two members if any two share one. */
     private Placement atHome() {
-        Placement placement = Placement.atOwnSites(model.sites);
+        Placement placement = Placement.atOwnSites(model.regions, model.sites);
         Arrays.setAll(placement.partners(), this::nearest);
         Arrays.setAll(placement.shadows(), this::nearest);
         Arrays.setAll(
@@ -165,7 +169,7 @@ final class Search {
         Placement next = placement.copy();
         int[] owners = next.owners();
         int triple = random.nextInt(owners.length);
-        int site = anySite();
+        int site = duties[random.nextInt(duties.length)];
         switch (kind) {
             case 2 -> {
                 int other = random.nextInt(owners.length);
@@ -181,8 +185,8 @@ final class Search {
     /** A shadow is cheapest at the lanes' partner, so the two mostly change together. Trading keeps the sites even. */
     private Placement withOtherSite(Placement placement) {
         Placement next = placement.copy();
-        int duty = random.nextInt(model.sites);
-        int other = random.nextInt(model.sites);
+        int duty = random.nextInt(model.regions);
+        int other = random.nextInt(model.regions);
         switch (random.nextInt(4)) {
             case 0 -> setShadow(next, duty, anySite());
             case 1 -> setPartner(next, duty, anySite());
@@ -221,11 +225,11 @@ final class Search {
         int[] regions = model.demand.regionsOf[triple];
         int corner = random.nextInt(3);
         long[] counted = model.counted(placement);
-        for (int third = 0; third < model.sites; third++) {
+        for (int third = 0; third < model.regions; third++) {
             int moving = Regions.triple(regions[corner], regions[(corner + 1) % 3], third);
             if (owners[moving] == from) {
                 owners[moving] = fallback;
-                for (int site : model.live) {
+                for (int site : duties) {
                     if (site != from && (model.demand.classesOf[moving] & ~counted[site]) == 0) {
                         owners[moving] = site;
                     }

@@ -38,9 +38,10 @@ public final class Traffic {
                 .mapToDouble(site -> site.recordsPerS() + 1e-3)
                 .toArray();
         double total = Arrays.stream(size).sum();
-        double[][] amounts = new double[sites][Regions.classes(sites)];
-        for (int caller = 0; caller < sites; caller++) {
-            for (int callee = 0; callee < sites; callee++) {
+        int regions = topology.regions();
+        double[][] amounts = new double[sites][Regions.classes(regions)];
+        for (int caller = 0; caller < regions; caller++) {
+            for (int callee = 0; callee < regions; callee++) {
                 double called =
                         caller == callee ? 1 - ACROSS_HOMES : ACROSS_HOMES * size[callee] / (total - size[caller]);
                 for (int site = 0; site < sites; site++) {

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which nodes vote in ZooKeeper: the first of each site, and with two sites a third node if there is one. Thread-safe.
+ * Which nodes vote in ZooKeeper: the first of each site that has a region, and with two sites a third node if there is one. Thread-safe.
  *
  * <p>When a site's first node is removed, the next one takes over its id. To ZooKeeper, that is the same voter at
  * another address and with an empty disk, which {@link Voter} must cope with anyway.
@@ -45,7 +45,7 @@ final class Voters {
     }
 
     private List<Seat> seatsAt(int place) {
-        return IntStream.range(0, topology.sites().size())
+        return IntStream.range(0, topology.regions())
                 .filter(site -> topology.nodeNames(site).size() > place)
                 .mapToObj(site -> new Seat(site, place))
                 .toList();

@@ -62,4 +62,20 @@ public final class Topologies {
     private static String siteName(int site) {
         return Character.toString('a' + site);
     }
+
+    public static Topology withoutLastRegion(Topology topology) {
+        List<Topology.Site> sites = new ArrayList<>(topology.sites());
+        Topology.Site last = sites.removeLast();
+        sites.add(new Topology.Site(last.name(), Topology.Site.NO_REGION, 0, last.recordsPerS(), last.nodes()));
+        return new Topology(sites, topology.links(), topology.settings());
+    }
+
+    public static Topology withoutLastSite(Topology topology) {
+        List<Topology.Site> sites = new ArrayList<>(topology.sites());
+        String name = sites.removeLast().name();
+        List<Topology.Link> links = topology.links().stream()
+                .filter(link -> !link.between().contains(name))
+                .toList();
+        return new Topology(List.copyOf(sites), links, topology.settings());
+    }
 }

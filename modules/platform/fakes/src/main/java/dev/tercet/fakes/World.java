@@ -51,7 +51,9 @@ public final class World implements AutoCloseable {
             for (String name : topology.nodeNames(site)) {
                 addMachine(name, site);
             }
-            voters.add(machine(topology.nodeNames(site).getFirst()));
+            if (site < topology.regions()) {
+                voters.add(machine(topology.nodeNames(site).getFirst()));
+            }
         }
         ensemble = new Ensemble(loop, links, voters);
     }

@@ -163,7 +163,7 @@ final class Leader {
         Assignment assignment = rules.assignment();
         store.countBy(assignment);
         Calendar calendar = new Calendar(rules.retention(), state.record().settings(), store.grouping());
-        try (Merge lanes = readLanes(assignment.held());
+        try (Merge lanes = readLanes(assignment.held(), rules.sites());
                 Transfers transfers = new Transfers(node, scope, part, opened, assignment, store.position())) {
             Stint stint = new Stint(opened, calendar, transfers);
             while (opened.isOpen()) {
@@ -230,12 +230,12 @@ final class Leader {
     }
 
     /** Every reader at a site asks for the same classes, so that a lane crosses the link to that site only once. */
-    private Merge readLanes(List<Long> heldByDuty) {
+    private Merge readLanes(List<Long> heldByDuty, int sites) {
         ClusterRecord record = state.record();
         Share share = new Share(heldByDuty.get(part.duty()), part.index());
         long classes = share.classes() | classesOfSite(record, heldByDuty) | 1L << Erasure.TAG;
         Merge merge = feeds.merge(scope, store.position());
-        for (int site = 0; site < record.sites(); site++) {
+        for (int site = 0; site < sites; site++) {
             for (int lane = 0; lane < record.settings().lanesPerSite(); lane++) {
                 merge.addShare(FeedId.lane(site, lane), classes, share);
             }

@@ -62,7 +62,7 @@ final class Transfers implements AutoCloseable {
         if (copies != null) {
             step.adopt(team, awaitCopy(copies, epoch));
         } else if (transfer.drops()) {
-            team.apply(team.compute(step::drop));
+            step.drop(team);
         } else {
             return send(team, step, transfer);
         }

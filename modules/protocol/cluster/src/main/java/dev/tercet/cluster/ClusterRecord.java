@@ -94,13 +94,15 @@ public record ClusterRecord(
                 List.of(new Rules(
                         0,
                         RetentionPolicy.first(fixed.retentionS(), firstEpoch == 0 ? 0 : firstEpoch + 1),
-                        Assignment.of(layout.plan()))));
+                        Assignment.of(layout.plan()),
+                        topology.sites().size())));
     }
 
     /** The next version, like the other changes below. So one write takes one of these calls. */
     public ClusterRecord with(Topology newTopology, List<Integer> nowRetired, Layout newLayout, Pending nowPending) {
-        List<Integer> newLives = IntStream.range(0, sites())
-                .mapToObj(site -> lives.get(site) + (nowRetired.contains(site) && !isRetired(site) ? 1 : 0))
+        List<Integer> newLives = IntStream.range(0, newTopology.sites().size())
+                .mapToObj(site ->
+                        site >= sites() ? 0 : lives.get(site) + (nowRetired.contains(site) && !isRetired(site) ? 1 : 0))
                 .toList();
         return new ClusterRecord(
                 format,
@@ -204,8 +206,10 @@ public record ClusterRecord(
 
     /** Why the site may not be retired now, if that is so. */
     public Optional<String> obstacleToRetiring(int site) {
-        int left = sites() - retired.size() - 1;
-        if (left < 2 || 2 * left <= sites()) {
+        long voters = IntStream.range(0, topology.regions())
+                .filter(other -> other != site && !isRetired(other))
+                .count();
+        if (voters < 2 || 2 * voters <= topology.regions()) {
             return Optional.of("too few sites would be left for two copies and a quorum");
         }
         List<String> lost = topology.nodeNames(site);

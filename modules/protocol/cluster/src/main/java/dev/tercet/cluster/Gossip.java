@@ -2,6 +2,7 @@ package dev.tercet.cluster;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import dev.tercet.model.Json;
+import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Network;
@@ -62,7 +63,7 @@ final class Gossip {
         this.links = links;
         this.reporter = reporter;
         this.clocks = clocks;
-        this.contacts = IntStream.range(0, state.record().sites())
+        this.contacts = IntStream.range(0, Regions.MAX)
                 .mapToObj(_ -> new SiteContact(scheduler, tuning))
                 .toList();
     }
@@ -107,7 +108,7 @@ final class Gossip {
         boolean leads = leader.equals(state.self()) && (isLeading || isFirst || peers.isSettled());
         if (leads && !isLeading) {
             // Start from what the last leader measured, so that the failover does not look like dead links.
-            for (int site = 0; site < contacts.size(); site++) {
+            for (int site = 0; site < state.record().sites(); site++) {
                 contacts.get(site).replied(links.roundTripMillis(state.site(), site));
             }
             if (!isFirst) {
@@ -118,7 +119,7 @@ final class Gossip {
     }
 
     private void tellOtherSites(boolean forward) {
-        for (int site = 0; site < contacts.size(); site++) {
+        for (int site = 0; site < state.record().sites(); site++) {
             int to = site;
             if (to != state.site() && !state.record().isRetired(to)) {
                 List<PackedReport> reports = peers.recentReports(of -> of == state.site() || forward && of != to);
@@ -183,7 +184,10 @@ final class Gossip {
                 nodesAt(state.site()).stream()
                         .filter(node -> !peers.isAlive(node))
                         .toList(),
-                contacts.stream().map(SiteContact::roundTripMillis).toList());
+                contacts.stream()
+                        .limit(state.record().sites())
+                        .map(SiteContact::roundTripMillis)
+                        .toList());
     }
 
     private List<String> nodesAt(int site) {

@@ -1,10 +1,12 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Backoff;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.LinkTuning;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -43,7 +45,10 @@ public final class LinkHealth {
     private final Peers peers;
     private final Paths paths;
     private final LinkProbe probe;
-    private final SiteLink[] links;
+    private final Platform platform;
+    /** By site. It grows when a site is added. */
+    private final List<SiteLink> links = new ArrayList<>();
+
     /** By destination, and then by the third site. */
     private final Backoff[][] detours;
 
@@ -59,15 +64,8 @@ public final class LinkHealth {
         this.peers = peers;
         this.paths = mesh.paths();
         this.probe = new LinkProbe(platform, state, peers, mesh);
-        int sites = state.record().sites();
-        links = new SiteLink[sites];
-        Arrays.setAll(
-                links,
-                site -> new SiteLink(
-                        platform,
-                        topology().siteName(site),
-                        () -> isUpAtBothEnds(state.site(), site),
-                        () -> probe.passes(site)));
+        this.platform = platform;
+        int sites = Regions.MAX;
         detours = new Backoff[sites][sites];
         Stream.of(detours).forEach(row -> Arrays.setAll(row, _ -> SiteLink.newBackoff(platform)));
         reportedSlowUntilMillis = new long[sites][sites];
@@ -84,7 +82,7 @@ public final class LinkHealth {
      */
     public List<Route> routes(int to) {
         int here = state.site();
-        List<Integer> thirdSites = IntStream.range(0, links.length)
+        List<Integer> thirdSites = IntStream.range(0, state.record().sites())
                 .filter(via -> via != here && via != to && isUpAtBothEnds(here, via) && isUpAtBothEnds(via, to))
                 .boxed()
                 .sorted(Comparator.comparingDouble(
@@ -101,7 +99,7 @@ public final class LinkHealth {
     /** Reports that a feed by this route fell silent or lost ground. */
     public void routeFailed(int to, int nextSite) {
         if (nextSite == to) {
-            links[to].foundSlow();
+            link(to).foundSlow();
         } else if (!detours[to][nextSite].isWaiting()) {
             // Either of a detour's two links may be at fault, and each has direct feeds that will say so.
             detours[to][nextSite].fail();
@@ -110,7 +108,7 @@ public final class LinkHealth {
 
     /** Reports that a write to a node at another site failed or was slow. */
     public void writeFailed(int site, String node) {
-        links[site].writeFailed(node);
+        link(site).writeFailed(node);
     }
 
     /** As measured from the first site; negative if the direct link is down. */
@@ -121,6 +119,7 @@ public final class LinkHealth {
         return state.record().isRetired(to)
                 ? -1
                 : peers.summary(from)
+                        .filter(summary -> to < summary.roundTripsMillis().size())
                         .map(summary -> summary.roundTripsMillis().get(to))
                         .orElse(-1);
     }
@@ -140,7 +139,7 @@ public final class LinkHealth {
      * the more recently it failed. The death of the node whose write failed clears the link of suspicion.
      */
     public long suspectSinceMillis(int site) {
-        SiteLink link = links[site];
+        SiteLink link = link(site);
         if (link.state() == SiteLink.State.SLOW
                 || (link.state() == SiteLink.State.SUSPECT && peers.isAlive(link.failedNode()))) {
             return link.failedAtMillis();
@@ -150,7 +149,8 @@ public final class LinkHealth {
 
     /** Whether the last failed write to the site went to this node, and no probe has got through since. */
     public boolean isSuspect(int site, String node) {
-        return links[site].state() != SiteLink.State.HEALTHY && node.equals(links[site].failedNode());
+        return link(site).state() != SiteLink.State.HEALTHY
+                && node.equals(link(site).failedNode());
     }
 
     /** Whether this node can reach the other only through a relay, which BookKeeper's protocol cannot use. */
@@ -183,6 +183,18 @@ public final class LinkHealth {
                 || roundTripMillis > topology().roundTripMs(state.site(), to) + tuning.congestedMillis;
     }
 
+    private SiteLink link(int site) {
+        while (links.size() <= site) {
+            int next = links.size();
+            links.add(new SiteLink(
+                    platform,
+                    topology().siteName(next),
+                    () -> isUpAtBothEnds(state.site(), next),
+                    () -> probe.passes(next)));
+        }
+        return links.get(site);
+    }
+
     /** For this node's own report. */
     int brokenSites() {
         return paths.brokenSites();
@@ -190,8 +202,8 @@ public final class LinkHealth {
 
     /** For this node's own report. */
     List<Integer> slowSites() {
-        return IntStream.range(0, links.length)
-                .filter(site -> links[site].state() == SiteLink.State.SLOW)
+        return IntStream.range(0, state.record().sites())
+                .filter(site -> link(site).state() == SiteLink.State.SLOW)
                 .boxed()
                 .toList();
     }
@@ -213,7 +225,7 @@ public final class LinkHealth {
 
     private long failedAtMillis(int to, int nextSite) {
         if (nextSite == to) {
-            return links[to].state() == SiteLink.State.SLOW ? links[to].failedAtMillis() : NEVER;
+            return link(to).state() == SiteLink.State.SLOW ? link(to).failedAtMillis() : NEVER;
         }
         Backoff detour = detours[to][nextSite];
         return detour.isWaiting() ? detour.failedAtMillis() : NEVER;

@@ -1,5 +1,6 @@
 package dev.tercet.cluster;
 
+import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Backoff;
 import dev.tercet.platform.Counter;
@@ -55,7 +56,7 @@ final class Paths {
         this.state = state;
         this.peers = peers;
         this.pinger = pinger;
-        this.sampledNodes = new int[state.record().sites()];
+        this.sampledNodes = new int[Regions.MAX];
     }
 
     /** The relay to use, or null for the direct way. The path is watched for a while from now on. */
@@ -99,7 +100,7 @@ final class Paths {
 
     void keepWatch() {
         while (true) {
-            for (int site = 0; site < sampledNodes.length; site++) {
+            for (int site = 0; site < state.record().sites(); site++) {
                 if (site != state.site() && !state.record().isRetired(site)) {
                     watchSite(site);
                 }
@@ -225,7 +226,7 @@ final class Paths {
                     ? IntStream.of(state.site(), site)
                     : IntStream.concat(
                             IntStream.of(site),
-                            IntStream.range(0, sampledNodes.length).filter(other -> other != site));
+                            IntStream.range(0, state.record().sites()).filter(other -> other != site));
             return sites.boxed().flatMap(this::someAt).toList();
         }
 

@@ -10,14 +10,19 @@ import dev.tercet.model.RetentionPolicy;
  * @param number counts the changes since the cluster was founded
  * @param retention how long edges stay
  * @param assignment which duty holds and counts what
+ * @param sites the lanes of the first so many sites are read
  */
-public record Rules(int number, RetentionPolicy retention, Assignment assignment) {
+public record Rules(int number, RetentionPolicy retention, Assignment assignment, int sites) {
     public Rules withRetention(RetentionPolicy other) {
-        return new Rules(number, other, assignment);
+        return new Rules(number, other, assignment, sites);
     }
 
     public Rules with(Assignment other) {
-        return new Rules(number, retention, other);
+        return new Rules(number, retention, other, sites);
+    }
+
+    public Rules withSites(int more) {
+        return new Rules(number, retention, assignment, more);
     }
 
     boolean lacksStart() {
@@ -25,11 +30,11 @@ public record Rules(int number, RetentionPolicy retention, Assignment assignment
     }
 
     Rules numbered(int other) {
-        return new Rules(other, retention, assignment);
+        return new Rules(other, retention, assignment, sites);
     }
 
     /** With the epoch from which they hold filled in. */
     Rules startingAt(long epoch) {
-        return new Rules(number, retention.startingAt(epoch), assignment.startingAt(epoch));
+        return new Rules(number, retention.startingAt(epoch), assignment.startingAt(epoch), sites);
     }
 }

@@ -30,6 +30,7 @@ final class ControlPlane implements Operations {
     private final Disputes disputes;
     private final Peers peers;
     private final long lateMillis;
+    private final long newRulesMillis;
     private final TokenRegistry tokens;
     private final Revocations revocations;
 
@@ -40,6 +41,7 @@ final class ControlPlane implements Operations {
         this.lanes = lanes;
         this.peers = membership.peers();
         this.lateMillis = platform.tuning().deadlines().lateMillis;
+        this.newRulesMillis = 2 * platform.tuning().engine().horizonMillis;
         RecordEditor editor = new RecordEditor(platform, state);
         Disks disks = new Disks(peers, platform.tuning().engine().spareDiskBytes);
         Goals goals = new Goals(platform.scheduler(), disks);
@@ -50,7 +52,7 @@ final class ControlPlane implements Operations {
         redundancy = new Redundancy(
                 state, peers, membership.links(), platform.tuning().deadlines());
         page = new StatusPage(lateMillis, configured, membership, redundancy, moves, lanes::shortages);
-        changes = new PlanChanges(platform.scheduler(), editor, goals, sizes);
+        changes = new PlanChanges(platform.scheduler(), state, editor, goals, sizes);
         tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);
         revocations = new Revocations(state, clock, editor);
         platform.scope().spawn("reconciler", new Reconciler(platform, state, peers, editor, goals)::run);
@@ -85,6 +87,8 @@ final class ControlPlane implements Operations {
 
     @Override
     public void restore(String site) {
+        // A site that has just been added must wait for its rules, which start beyond the horizon.
+        state.changed().await(this::readsAllLanes, newRulesMillis);
         awaitSpread(changes.restore(site));
     }
 
@@ -133,6 +137,14 @@ final class ControlPlane implements Operations {
     @Override
     public long reserveRecords(Token token, long wanted) {
         return tokens.reserveRecords(token, wanted);
+    }
+
+    private boolean readsAllLanes() {
+        return state.record().sites() == state.record().topology().regions()
+                || state.rulesAt(state.progress().watermark())
+                        .filter(inForce ->
+                                inForce.rules().sites() == state.record().sites())
+                        .isPresent();
     }
 
     private int countMoves(ClusterRecord changed) {

@@ -41,15 +41,16 @@ record Departures(String self, Peers peers) {
     private boolean canSpareVote(ClusterRecord record, String node) {
         int ownSite = record.topology().siteOf(node);
         List<String> neighbours = record.topology().nodeNames(ownSite);
-        if (!neighbours.getFirst().equals(node)) {
+        int voters = record.topology().regions();
+        if (!neighbours.getFirst().equals(node) || ownSite >= voters) {
             return true;
         }
-        long otherVoters = IntStream.range(0, record.sites())
+        long otherVoters = IntStream.range(0, voters)
                 .filter(site -> site != ownSite
                         && isVoting(record, record.topology().nodeNames(site).getFirst()))
                 .count();
         String successor = neighbours.get(1);
-        return 2 * otherVoters > record.sites()
+        return 2 * otherVoters > voters
                 && !record.isLeaving(successor)
                 && (peers.isAlive(successor) || record.isRetired(ownSite));
     }

@@ -2,6 +2,7 @@ package dev.tercet.engine;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterRecord.Pending;
+import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Copies;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Layout;
@@ -29,10 +30,12 @@ final class PlanChanges {
 
     private final Scheduler scheduler;
     private final RecordEditor editor;
+    private final ClusterState state;
     private final Goals goals;
     private final ClassSizes sizes;
 
-    PlanChanges(Scheduler scheduler, RecordEditor editor, Goals goals, ClassSizes sizes) {
+    PlanChanges(Scheduler scheduler, ClusterState state, RecordEditor editor, Goals goals, ClassSizes sizes) {
+        this.state = state;
         this.sizes = sizes;
         this.scheduler = scheduler;
         this.editor = editor;
@@ -72,6 +75,7 @@ final class PlanChanges {
             int site = record.topology().site(siteName);
             List<Integer> retired =
                     record.retired().stream().filter(other -> other != site).toList();
+            requireLanesInUse(site);
             return record.isRetired(site)
                     ? withBetterSites(record, retired, Traffic.expected(record.topology()))
                     : record;
@@ -105,7 +109,8 @@ final class PlanChanges {
         return editor.change(record -> {
             Topology topology = record.topology();
             List<Integer> owners = new ArrayList<>(record.layout().plan().owners());
-            new TreeMap<>(named).forEach((triple, duty) -> owners.set(tripleOf(topology, triple), topology.site(duty)));
+            new TreeMap<>(named)
+                    .forEach((triple, duty) -> owners.set(tripleOf(topology, triple), regionOf(topology, duty)));
             return reachable(withOwners(record, owners));
         });
     }
@@ -120,12 +125,36 @@ final class PlanChanges {
         return editor.change(record -> {
             TopologyChange change = TopologyChange.of(record.topology(), wanted);
             Pending pending = record.pending().withLeaving(change.leaving());
+            if (change.topology().sites().size() > record.sites()) {
+                return withNewSite(record, change.topology(), pending);
+            }
             boolean hasSameNodes = pending.equals(record.pending())
                     && change.topology().nodeNames().equals(record.topology().nodeNames());
             return hasSameNodes
                     ? record.with(change.topology())
                     : fitting(goals.revised(record, change.topology(), record.retired(), record.layout(), pending));
         });
+    }
+
+    /**
+     * The site begins as a retired one, so another site leads its lanes and seals their epochs empty. The graphs begin
+     * to read those lanes at an agreed epoch, and only after that can the site be restored and take batches.
+     */
+    private ClusterRecord withNewSite(ClusterRecord record, Topology topology, ClusterRecord.Pending pending) {
+        List<Integer> retired = Stream.concat(record.retired().stream(), Stream.of(record.sites()))
+                .toList();
+        Plan plan = Planner.withNewSite(record.layout().plan(), topology, Set.copyOf(retired));
+        return fitting(goals.revised(record, topology, retired, record.layout().with(plan), pending));
+    }
+
+    private void requireLanesInUse(int site) {
+        if (site >= state.record().topology().regions()
+                && state.rulesAt(state.progress().watermark())
+                        .filter(inForce -> site < inForce.rules().sites())
+                        .isEmpty()) {
+            throw new TercetException(
+                    ErrorCode.NOT_READY, "the new site's lanes are not being read yet; try again in some seconds");
+        }
     }
 
     private ClusterRecord withBetterSites(ClusterRecord record, List<Integer> retired, Traffic traffic) {
@@ -159,13 +188,21 @@ final class PlanChanges {
     }
 
     private static int tripleOf(Topology topology, String names) {
-        int[] regions =
-                Arrays.stream(names.split(",", -1)).mapToInt(topology::site).toArray();
+        int[] regions = Arrays.stream(names.split(",", -1))
+                .mapToInt(name -> regionOf(topology, name))
+                .toArray();
         if (regions.length != 3) {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST, "a triple is three sites with commas between, not " + names);
         }
         return Regions.triple(regions[0], regions[1], regions[2]);
+    }
+
+    private static int regionOf(Topology topology, String site) {
+        if (topology.site(site) >= topology.regions()) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "site " + site + " has no region, and so no duty");
+        }
+        return topology.site(site);
     }
 
     private static Traffic traffic(ClusterRecord record, long[][] measured) {

@@ -9,6 +9,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +59,12 @@ final class Reconciler {
     }
 
     private ClusterRecord next(ClusterRecord record) {
+        if (record.newestRules().sites() < record.sites()
+                && haveLeaders(record, record.newestRules().sites())) {
+            return record.withRules(
+                    rules -> rules.withSites(rules.sites() + 1),
+                    state.progress().schedule());
+        }
         List<String> givenUp = absences.givenUp(record);
         if (!givenUp.equals(record.pending().givenUp())) {
             return goals.revised(
@@ -72,6 +79,12 @@ final class Reconciler {
                 .orElseGet(() -> record.pending().moves().isEmpty()
                         ? record
                         : new Mover(platform.tuning(), new Copies(state, peers), goals.disks(), record).step());
+    }
+
+    /** A new site's lanes are read only once they are being sealed, so that they do not hold T back. */
+    private boolean haveLeaders(ClusterRecord record, int site) {
+        return IntStream.range(0, record.settings().lanesPerSite())
+                .allMatch(lane -> peers.laneLeader(site, lane).isPresent());
     }
 
     private void note(ClusterRecord before, ClusterRecord after) {

@@ -116,7 +116,11 @@ final class StatusPage {
                 peers.isReachable(site),
                 record.isRetired(site),
                 record.settings().stampOf(sealed),
-                record.settings().stampOf(new Frontier(state, peers).closed(site)));
+                record.settings()
+                        .stampOf(
+                                site < record.layout().duties()
+                                        ? new Frontier(state, peers).closed(site)
+                                        : state.progress().watermark()));
     }
 
     private Status.Node node(String name, String site, long now) {
@@ -181,6 +185,7 @@ final class StatusPage {
                         topology.siteName(from),
                         topology.siteName(to),
                         senders.stream()
+                                .filter(report -> to < report.bytesSentBySite().size())
                                 .mapToLong(report -> report.bytesSentBySite().get(to))
                                 .sum(),
                         links.isLinkUp(from, to),

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -21,16 +22,26 @@ record TopologyChange(Topology topology, List<String> leaving) {
     /** Fails with CONFLICT if the configuration changes what cannot change. */
     static TopologyChange of(Topology present, Topology wanted) {
         TopologyFile.validate(wanted);
-        refuseIf(present.sites().size() != wanted.sites().size(), "the sites are fixed for the cluster's life");
+        int added = wanted.sites().size() - present.sites().size();
+        refuseIf(added < 0, "a site cannot be taken out of the configuration; to do without it, retire it");
+        refuseIf(added > 1, "sites are added one at a time");
         refuseIf(
-                present.sites().size() == 2
+                wanted.regions() != present.regions(),
+                "the regions are fixed for the cluster's life; give a new site the prefix \"none\"");
+        refuseIf(
+                present.regions() == 2
                         && present.sites().stream()
+                                .limit(2)
                                 .flatMap(site -> site.nodes().stream().limit(2))
                                 .anyMatch(node -> wanted.node(node.name()).isEmpty()),
                 "with only two sites, the first two nodes of each cannot be removed; start another machine under the same name instead");
         List<Topology.Site> sites = new ArrayList<>();
         for (int site = 0; site < present.sites().size(); site++) {
             sites.add(merged(present.sites().get(site), wanted.sites().get(site)));
+        }
+        if (added == 1) {
+            refuseIf(wanted.sites().getLast().nodes().isEmpty(), "a new site needs a node");
+            sites.add(wanted.sites().getLast());
         }
         Topology topology = new Topology(sites, wanted.links(), merged(present.settings(), wanted.settings()));
         refuseIf(
@@ -56,7 +67,8 @@ record TopologyChange(Topology topology, List<String> leaving) {
     /** The order matters, because a site's first node is its voter, and a node goes by its own file until it has joined. */
     private static Topology.Site merged(Topology.Site present, Topology.Site wanted) {
         refuseIf(
-                !present.name().equals(wanted.name()) || !present.prefix().equals(wanted.prefix()),
+                !present.name().equals(wanted.name())
+                        || !Set.copyOf(present.prefixes()).equals(Set.copyOf(wanted.prefixes())),
                 "the sites' names, prefixes and order are fixed for the cluster's life");
         refuseIf(wanted.nodes().isEmpty(), "site " + wanted.name() + " needs a node; to do without it, retire it");
         Map<String, Topology.Node> byName = new LinkedHashMap<>();

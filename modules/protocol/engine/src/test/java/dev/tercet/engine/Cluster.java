@@ -59,6 +59,7 @@ final class Cluster implements AutoCloseable {
 
     private final List<Edges> saved = new ArrayList<>();
     private Tuning tuning = Tuning.SHIPPED;
+    private String entrance = "a-1";
     private long triangles;
     private long edges;
     private long lastStamp;
@@ -122,7 +123,11 @@ final class Cluster implements AutoCloseable {
         return refusal.getMessage();
     }
 
-    /** Saves batches at site a, one after another. */
+    void sendBatchesTo(String node) {
+        entrance = node;
+    }
+
+    /** Saves batches one after another, by default at site a. */
     void grow(int batches) {
         for (int batch = 0; batch < batches; batch++) {
             lastStamp = world.await(saveBatch());
@@ -151,8 +156,8 @@ final class Cluster implements AutoCloseable {
         int[] ends = random.ints(2 * BATCH_RECORDS, 0, SUBSCRIBERS).toArray();
         Edges records =
                 Edges.wrap(Arrays.stream(ends).mapToLong(Cluster::number).toArray());
-        Ingest ingest = engines.get("a-1").ingest();
-        return world.machine("a-1").start(() -> {
+        Ingest ingest = engines.get(entrance).ingest();
+        return world.machine(entrance).start(() -> {
             long stamp = ingest.save(new Ingest.Batch(null, 0, records)).stamp();
             saved.add(records);
             for (int i = 0; i < ends.length; i += 2) {

@@ -2,6 +2,7 @@ package dev.tercet.feed;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
@@ -62,7 +63,7 @@ final class Subscription {
         this.cursor = after;
         this.sink = sink;
         this.routes = routes;
-        this.silence = new SilenceCheck(platform, state.site(), state.record().sites());
+        this.silence = new SilenceCheck(platform, state.site(), Regions.MAX);
         this.throughput =
                 new ThroughputCheck(platform, state.record().settings().epochMs());
     }

@@ -137,9 +137,9 @@ final class Assignment {
      * only when the links return, and then do harm.
      */
     private boolean isAway(int site) {
+        int voters = state.record().topology().regions();
         return !isNewCluster()
-                && 2 * sites().filter(peers::isReachable).count()
-                        > state.record().sites()
+                && 2 * IntStream.range(0, voters).filter(peers::isReachable).count() > voters
                 && scheduler.monotonicMillis() - heardMillisBySite.getOrDefault(site, startedMillis)
                         > tuning.siteAwayMillis;
     }

@@ -80,7 +80,8 @@ final class Lane {
         feed = new LaneFeed(platform, record.epochs(tuning.feedCacheMillis), peers::liveNodes, log);
         long configuredPerS = record.topology().sites().get(id.site()).recordsPerS() / settings.lanesPerSite();
         gate = new LaneGate(platform, health.controller, health.throughput, id, configuredPerS, stamper);
-        traffic = new TrafficMix(scheduler, tuning.trafficHalfLifeMillis, record.sites());
+        traffic = new TrafficMix(
+                scheduler, tuning.trafficHalfLifeMillis, record.topology().regions());
         loaded = new Signal(scheduler);
     }
 

@@ -142,7 +142,8 @@ public final class Lanes implements Ingest {
         for (LaneId id : LaneId.all(record)) {
             id.leader(peers).ifPresent(node -> replies.put(id, crossSite.call(node, TRAFFIC, id, timeoutMillis)));
         }
-        long[][] traffic = new long[record.sites()][Regions.classes(record.sites())];
+        long[][] traffic =
+                new long[record.sites()][Regions.classes(record.topology().regions())];
         replies.forEach((id, reply) -> {
             long[] site = traffic[id.site()];
             long[] lane = platform.scheduler().await(reply.exceptionally(_ -> new long[site.length]));

@@ -180,7 +180,8 @@ final class Leadership {
      */
     private void checkEnd(LaneId id, ReplicatedLog.End end, long readThrough) {
         ClusterRecord record = state.record();
-        boolean isShort = Math.max(end.mark(), record.firstEpoch()) < readThrough;
+        boolean isNew = id.site() >= record.topology().regions() && end.nodes().isEmpty();
+        boolean isShort = !isNew && Math.max(end.mark(), record.firstEpoch()) < readThrough;
         boolean mayComeBack = !end.nodes().isEmpty() && end.nodes().stream().noneMatch(record::isGone);
         if (isShort && lostEnds.put(id, new LaneWait(id.site(), id.index(), end.nodes(), true)) == null) {
             LOG.error(

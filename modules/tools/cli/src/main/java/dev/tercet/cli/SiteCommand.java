@@ -24,7 +24,9 @@ final class SiteCommand {
                         + " is retired. T resumes, and its replicas are made again at the other sites: see tercet status.");
     }
 
-    @Command(name = "restore", description = "Let empty nodes take a retired site's place.")
+    @Command(
+            name = "restore",
+            description = "Let empty nodes take a retired site's place, or let a site join that has just been added.")
     void restore(@Mixin Site site, @Mixin Output output) {
         site.elsewhere().restore(site.name());
         output.print(

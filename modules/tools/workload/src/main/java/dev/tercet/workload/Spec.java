@@ -88,6 +88,7 @@ public record Spec(
 
     public static List<Site> sitesOf(Topology topology) {
         return topology.sites().stream()
+                .filter(Topology.Site::hasRegion)
                 .map(site -> new Site(site.name(), site.prefix(), Math.max(1, site.recordsPerS())))
                 .toList();
     }

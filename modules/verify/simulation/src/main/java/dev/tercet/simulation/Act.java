@@ -62,7 +62,10 @@ enum Act {
     /** A storm begins at some stage of such a change. */
     NEW_TRIPLES_IN_A_STORM(Family.PLANS, 4),
     /** At some stage of it, the triples or the nodes change again, or leaders hand over, or a site is retired. */
-    NEW_TRIPLES_AND_MORE(Family.PLANS, 4);
+    NEW_TRIPLES_AND_MORE(Family.PLANS, 4),
+
+    /** The last site, which has no region, is added, perhaps in a storm. */
+    NEW_SITE(Family.SITES, 1);
 
     final Family family;
     private final int weight;

@@ -83,6 +83,7 @@ final class Cluster {
         this.topology = world.topology();
         this.accepted = topology;
         this.plantedBug = plantedBug;
+        IntStream.range(topology.regions(), sites()).forEach(this::giveUp);
         if (scenario.hasFallibleVoters()) {
             world.makeVotersFallible(new ProductVoterRule(this));
         }
@@ -119,7 +120,8 @@ final class Cluster {
 
     /** Whether one more site can go and leave both a quorum and two sites for copies. */
     boolean canSpareASite() {
-        return 2 * (liveSites().size() - 1) > sites();
+        int voters = topology.regions();
+        return 2 * (liveSites().stream().filter(site -> site < voters).count() - 1) > voters;
     }
 
     void giveUp(int site) {
@@ -196,8 +198,7 @@ final class Cluster {
         machine.setMemoryBytes(scenario.memoryBytes());
         Platform platform = machine.boot(scenario.tuning());
         counters.add(platform.counters());
-        Engine engine = new Engine(
-                plantedBug.apply(platform), lastTopologies.getOrDefault(machine.name(), topology), machine.name());
+        Engine engine = new Engine(plantedBug.apply(platform), configurationOf(machine), machine.name());
         engines.put(machine.name(), engine);
         platform.scope().spawn("main", () -> {
             try {
@@ -213,6 +214,12 @@ final class Cluster {
             }
             machine.kill();
         });
+    }
+
+    /** Only a site without a region has itself in its file, so the cluster is founded without it. */
+    private Topology configurationOf(Machine machine) {
+        Topology own = lastTopologies.getOrDefault(machine.name(), topology);
+        return machine.site() < own.regions() && own.regions() < sites() ? Topologies.withoutLastSite(own) : own;
     }
 
     /** Ends every fault, and starts whatever is down at the live sites. */

@@ -89,6 +89,7 @@ final class Director {
             case SECOND_CHANGE -> moves.secondChange(() -> retire(false));
             case FAULTS_IN_MID_WRITE -> moves.faultsInMidWrite();
             case HANDOVERS -> moves.handovers();
+            case NEW_SITE -> plans.addSite(() -> new Storm(cluster, faults, false).run());
             case NEW_TRIPLES -> reassign();
             case NEW_TRIPLES_IN_A_STORM -> plans.interrupt(new Storm(cluster, faults, true)::run);
             case NEW_TRIPLES_AND_MORE ->

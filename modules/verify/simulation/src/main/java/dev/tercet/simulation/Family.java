@@ -16,7 +16,10 @@ enum Family {
     /** Retention and erasures, under the faults of the other families. Two seeds in three draw their tuning. */
     FORGETTING(4_000_000, 192, 2),
     /** Triples change their owners, among other faults and changes. Every other seed draws its tuning. */
-    PLANS(5_000_000, 96, 2);
+    PLANS(5_000_000, 96, 2),
+
+    /** A site is added, and then meets the basic faults. Every other seed draws its tuning. */
+    SITES(6_000_000, 64, 1);
 
     private final long firstSeed;
     private final int defaultSeeds;

@@ -25,13 +25,13 @@ final class PlanActs {
         Topology topology = cluster.topology();
         int rarity = 1 + cluster.random.nextInt(3);
         Map<String, String> owners = new TreeMap<>();
-        for (int a = 0; a < cluster.sites(); a++) {
+        for (int a = 0; a < topology.regions(); a++) {
             for (int b = 0; b <= a; b++) {
                 for (int c = 0; c <= b; c++) {
                     if (cluster.oneIn(rarity)) {
                         owners.put(
                                 String.join(",", topology.siteName(a), topology.siteName(b), topology.siteName(c)),
-                                topology.siteName(cluster.random.nextInt(cluster.sites())));
+                                topology.siteName(cluster.random.nextInt(topology.regions())));
                     }
                 }
             }
@@ -46,6 +46,24 @@ final class PlanActs {
         reassign();
         cluster.sleep(cluster.random.nextLong(STAGES_MILLIS));
         other.run();
+    }
+
+    /** @param storm may strike between the order and the moment when the site's nodes join, and after it */
+    void addSite(Runnable storm) {
+        Topology topology = cluster.topology();
+        int site = topology.regions();
+        announce("site " + topology.siteName(site) + " is added");
+        cluster.order("adds a site", operations -> operations.replan(topology));
+        if (cluster.oneIn(2)) {
+            storm.run();
+            new Recovery(cluster).healAndAwait();
+        }
+        cluster.order("lets a new site join", operations -> operations.restore(topology.siteName(site)));
+        cluster.takeBack(site);
+        cluster.heal();
+        if (cluster.oneIn(2)) {
+            storm.run();
+        }
     }
 
     void changeAgain() {

@@ -1,5 +1,6 @@
 package dev.tercet.simulation;
 
+import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.tuning.Draw;
@@ -33,6 +34,8 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
             case BASIC -> basic(seed, random);
             case PLANS ->
                 seed % 2 == 0 ? plans(seed, random) : plans(seed, random).tuned(random);
+            case SITES ->
+                seed % 2 == 0 ? sites(seed, random) : sites(seed, random).tuned(random);
             case TUNED -> basic(seed, random).tuned(random);
             case FORGETTING ->
                 seed % 3 == 0
@@ -87,6 +90,13 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
                 topology.with(
                         settings.withForgetting(Shapes.pick(random, RetentionOperator.WINDOWS_S), settings.erasureS())),
                 drawn.acts);
+    }
+
+    private static Scenario sites(long seed, RandomGenerator random) {
+        return new Scenario(
+                seed,
+                Topologies.withoutLastRegion(Shapes.draw(random, List.of(4))),
+                List.of(Act.NEW_SITE, Act.draw(random, Family.BASIC)));
     }
 
     private Scenario tuned(RandomGenerator random) {
