@@ -37,10 +37,17 @@ A shard is due when a quarter of its entries have changed, or 4 million if that 
 **Files of different epochs.** The first version could combine only files with the same bytes. The test of a full disk showed the hole: that replica could not rewrite, so the two differed, and each was damaged in another page.
 Now, as a last resort, the entries of the lost pages are taken from the other file and flipped by the log between the two epochs. That reads all of the other file, needs neither file's fences or trailer, and stops at 16 million lost entries.
 
+## Restarting
+
+A restart opens each file's trailer and fences, and replays the log since the oldest file, so its time follows the deltas and not the graph. The first version switched tasks twice for each epoch, and now does so once for a batch.
+On a machine with a load of 120 to 180, replicas with up to 23 MB of log were loaded in 8 to 17 s before, and in 7 to 13 s after: one run each, on JVMs that had just started.
+
 ## Comparing
 
 Every rewrite checks the file against the shard's running checksum, and every ten seconds the replicas compare those. Comparing files at a rewrite would find a difference up to six hours later, and not at all between files of different epochs.
 A follower copies its leader, so two against one proves nothing. Both sides stop answering and giving copies, and the cluster is in dispute until an operator ends that.
+
+**Not done.** A rewind holds what it undoes in the deltas, and a file never goes back in time, so a long rewind can exceed the memory budget.
 
 ## Planted bugs
 

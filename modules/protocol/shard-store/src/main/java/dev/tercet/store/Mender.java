@@ -197,7 +197,7 @@ final class Mender {
                         .filter(file::matches)
                         .max(Comparator.comparing(Inventory.File::isIntact)
                                 .thenComparing(same -> same.checksum() != null)
-                                .thenComparing(Inventory.File::pages))
+                                .thenComparingInt(Inventory.File::pages))
                         .orElseThrow())
                 .filter(file -> file.pages() > 0)
                 .distinct()

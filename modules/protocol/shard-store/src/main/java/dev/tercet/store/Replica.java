@@ -1,6 +1,5 @@
 package dev.tercet.store;
 
-import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.feed.FeedId;
 import dev.tercet.feed.Gap;
@@ -191,7 +190,6 @@ final class Replica {
 
     /** The log keeps what any file, any rewind and any question about the recent past may need. */
     private void trim() {
-        ClusterRecord record = state.record();
         long needed = Math.min(files.oldestEpoch(), Math.max(log.start(), unaskedThrough()));
         for (LoadedShard loaded : shards.all()) {
             needed = Math.min(needed, loaded.epoch);
