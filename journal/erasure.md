@@ -9,13 +9,16 @@ An old count only makes steps longer. Each contact's step comes from a public ha
 
 Records that come between the steps must count as usual. Their edges are noted as *spared* in a row of the agenda, at the part that gets those records and later decides the departure, so this takes no message.
 
+One run erased a hub of 5,000,000 contacts and 500,000 triangles, on three local sites of one node each and a very busy machine. It took its 99.5 s, and the counts were exact. Meanwhile T was 0.5 s old at the median, and 2.0 s at worst.
+
 ## Is it gone?
 
 Searching every file for a number would read the whole cluster for each question. But every kind of file is replaced in time anyway, so each node reports how old its oldest is, and one stamp answers for all erasures.
 The tests do search, at every bit of every file, and first show that the search finds the number in each kind of file.
 
 Bookies were the surprise. Deleting a ledger frees nothing until the journal and the entry log that hold it are full, and a quiet bookie never fills them. BookKeeper has no call to end them, so each bookie writes 34 MB of zeros every hour.
-The first version wrote them to a ledger that was already deleted. It stopped after 14 entries, at about the time of the next garbage collection, and never wrote again. Only the test with real processes could see that.
+The first version wrote them to a ledger that was already deleted. It stopped after 14 entries, at about the time of the next garbage collection, and never wrote again.
+The second waited for all older files to go, but a file that compaction has filled with live receipts stays for hours. Now only files with a deleted ledger must go, and compaction takes them however small that is. Only the test with real processes could see either.
 
 ## The list
 

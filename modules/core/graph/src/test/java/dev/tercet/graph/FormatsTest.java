@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,6 +56,27 @@ class FormatsTest {
                         + "73ecffff"
                         + "03000000" + "02000000" + "1102c8060207" + "116414" + "00".repeat(8));
         assertThat(Changes.decode(CHANGES.encode()).encode()).isEqualTo(CHANGES.encode());
+    }
+
+    @Test
+    void ages() {
+        Parcel parcel = new Parcel();
+        parcel.add(5, 9, 38);
+        assertThat(HexFormat.of().formatHex(Parcel.encode(List.of(parcel)).getFirst()))
+                .isEqualTo("02" + "01" + "01000000" + "010a" + "0112" + "26" + "00".repeat(8));
+
+        Changes changes = new Changes(0, HalfEpoch.arrivalsOf(300), Changes.Cause.AGES, 3, 6, parcel.entries, new byte[] {1, 38});
+        assertThat(HexFormat.of().formatHex(changes.encode()))
+                .isEqualTo("02" + "0000" + "5902000000000000" + "03" + "0300000000000000" + "0600000000000000" + "01000000" + "010a" + "0112" + "0126" + "00".repeat(8));
+        fuzz(changes.encode(), bytes -> Changes.decode(bytes).encode());
+
+        List<byte[]> pages = new ArrayList<>();
+        ShardWriter writer = new ShardWriter(Samples.IDENTITY, pages::add);
+        writer.add(5, 9);
+        writer.add(5, 10, 38);
+        writer.finish();
+        // The run, and then where the row's ages end, and the age of its last entry alone.
+        assertThat(HexFormat.of().formatHex(pages.getFirst()).replaceFirst("(00)++$", "")).endsWith("09000000000000" + "0101" + "02" + "0100" + "26");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +51,17 @@ final class FailStopStorage extends DbLedgerStorage {
             return Files.notExists(entryLogs.resolve(Long.toHexString(getLocation(ledger, stored) >> 32) + ".log"));
         }
         return BookieErrors.isDamagedEntry(failure) || BookieErrors.isDamagedIndex(failure);
+    }
+
+    /** Whether the entry log with this name can be read, and has entries of none but these ledgers. */
+    boolean hasOnly(String entryLog, Set<Long> ledgers) {
+        try {
+            long id = Long.parseLong(entryLog.substring(0, entryLog.indexOf('.')), 16);
+            return entryLog.endsWith(".log")
+                    && ledgers.containsAll(Objects.requireNonNull(entries).getEntryLogMetadata(id).getLedgersMap().keys());
+        } catch (IOException | RuntimeException unreadable) {
+            return false;
+        }
     }
 
     /** Whether a flush has failed. The bookie must then start again and replay its journal. */

@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import java.util.Set;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Ledgers;
@@ -15,7 +16,7 @@ import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.bookie.BookieException;
 
 /**
- * One request that the bookie get rid of its present files. BookKeeper ends a journal or an entry log only when it is
+ * One request that the bookie get rid of the bytes of deleted ledgers. BookKeeper ends a journal or an entry log only when it is
  * full, so this fills both with a ledger of zeros, and deletes that. Its garbage collector does the rest.
  */
 final class FileReplacement {
@@ -24,7 +25,7 @@ final class FileReplacement {
     /** It takes a little more than a file holds to be sure of a new one. */
     private static final int ENTRIES = BookieSettings.FILE_MIB + 2;
 
-    /** Compaction comes every five minutes. */
+    /** Compaction takes seconds, unless the disk is nearly full. */
     private static final long PATIENCE_NANOS = 1_800_000_000_000L;
 
     final CompletableFuture<Void> done = new CompletableFuture<>();
@@ -41,10 +42,10 @@ final class FileReplacement {
     }
 
     /** Writes one entry a call, so that the lanes' appends never queue behind many. */
-    void advance(Bookie bookie, BookieFolders folders) throws InterruptedException {
+    void advance(Bookie bookie, FailStopStorage storage, BookieFolders folders) throws InterruptedException {
         try {
             if (written == 0) {
-                old = present(folders);
+                old = stale(folders, storage, ids.live().get());
                 for (long abandoned : ids.leftBefore(author).get()) {
                     ids.delete(abandoned).get();
                 }
@@ -70,7 +71,8 @@ final class FileReplacement {
         done.completeExceptionally(new TercetException(ErrorCode.NOT_READY, why));
     }
 
-    private static List<Path> present(BookieFolders folders) throws IOException {
+    /** The files that may have bytes of deleted ledgers. */
+private static List<Path> stale(BookieFolders folders, FailStopStorage storage, Set<Long> live) throws IOException {
         Path journals = folders.current().resolve(LocalBookie.JOURNAL);
         Path logs = folders.entryLogs();
         return Stream.of(
@@ -78,7 +80,7 @@ final class FileReplacement {
                                 .filter(name -> name.endsWith(".txn"))
                                 .map(journals::resolve),
                         Folders.names(logs).stream()
-                                .filter(name -> name.contains(".log"))
+                                .filter(name -> name.contains(".log") && !storage.hasOnly(name, live))
                                 .map(logs::resolve),
                         folders.setAside().stream())
                 .flatMap(paths -> paths)

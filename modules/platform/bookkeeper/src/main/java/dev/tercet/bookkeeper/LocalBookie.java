@@ -114,12 +114,12 @@ final class LocalBookie implements AutoCloseable {
                     return;
                 }
                 FileReplacement wanted = replacement;
-                if (wanted != null && !wanted.done.isDone() && room) {
-                    wanted.advance(server.getBookie(), folders);
+                boolean isReplacing = wanted != null && !wanted.done.isDone() && room;
+if (wanted != null && isReplacing) { wanted.advance(server.getBookie(), storage, folders);
                 }
                 if (poll % POLLS_PER_COLLECTION == 0) {
                     // BookKeeper's own schedule begins one period later for each bookie that the process has had.
-                    storage.forceGC(false, room);
+                    storage.forceGC(isReplacing, room);
                     deleteSetAside(firstLedger);
                 }
             }

@@ -72,8 +72,8 @@ public interface Ledgers {
     CompletableFuture<Void> delete(long ledger);
 
     /**
-     * Has this node's bookie begin new files. It is done once the older ones are gone, and with them the last bytes of
-     * the ledgers that the bookie knew to be deleted. A bookie that keeps each ledger apart has nothing to do.
+     * Has this node's bookie begin new files. It is done once no file has any bytes of the ledgers that were
+     * deleted before the call. A bookie that keeps each ledger apart has nothing to do.
      */
     default CompletableFuture<Void> replaceLocalFiles() {
         return CompletableFuture.completedFuture(null);

@@ -72,24 +72,18 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
         return new Scenario(seed, Shapes.withShortHistory(drawn.topology), drawn.acts);
     }
 
+    /** Every fourth seed changes the owners of triples while edges leave. */
     private static Scenario forgetting(long seed, RandomGenerator random) {
-        List<Act> acts = Stream.generate(() ->
-                        Act.draw(random, Shapes.pick(random, List.of(Family.BASIC, Family.MOVES))))
+        List<Act> usual = Stream.generate(() -> Act.draw(random, Shapes.pick(random, List.of(Family.BASIC, Family.MOVES))))
                 .limit(2)
                 .toList();
-        Scenario drawn = seed % 4 == 3
-                ? new Scenario(
-                        seed,
-                        Shapes.withShortHistory(Shapes.draw(random, USUAL_SITES)),
-                        List.of(Act.draw(random, Family.PLANS)))
-                : new Scenario(seed, Shapes.draw(random, USUAL_SITES), acts);
-        Topology topology = drawn.topology;
+        boolean replans = seed % 4 == 3;
+        Topology drawn = Shapes.draw(random, USUAL_SITES);
+        Topology topology = replans ? Shapes.withShortHistory(drawn) : drawn;
+        List<Act> acts = replans ? List.of(Act.draw(random, Family.PLANS)) : usual;
         Settings settings = topology.settings();
-        return new Scenario(
-                seed,
-                topology.with(
-                        settings.withForgetting(Shapes.pick(random, RetentionOperator.WINDOWS_S), settings.erasureS())),
-                drawn.acts);
+        long retentionS = Shapes.pick(random, RetentionOperator.WINDOWS_S);
+        return new Scenario(seed, topology.with(settings.withForgetting(retentionS, settings.erasureS())), acts);
     }
 
     private static Scenario sites(long seed, RandomGenerator random) {
