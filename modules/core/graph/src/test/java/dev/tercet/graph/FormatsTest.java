@@ -72,8 +72,7 @@ class FormatsTest {
 
         List<byte[]> pages = new ArrayList<>();
         ShardWriter writer = new ShardWriter(Samples.IDENTITY, pages::add);
-        writer.add(5, 9);
-        writer.add(5, 10, 38);
+        writer.add(5, new long[] {9, 10}, new byte[] {0, 38}, 0, 2);
         writer.finish();
         // The run, and then where the row's ages end, and the age of its last entry alone.
         assertThat(HexFormat.of().formatHex(pages.getFirst()).replaceFirst("(00)++$", "")).endsWith("09000000000000" + "0101" + "02" + "0100" + "26");
