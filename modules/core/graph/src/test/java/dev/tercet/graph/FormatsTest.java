@@ -1,12 +1,12 @@
 package dev.tercet.graph;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -65,9 +65,11 @@ class FormatsTest {
         assertThat(HexFormat.of().formatHex(Parcel.encode(List.of(parcel)).getFirst()))
                 .isEqualTo("02" + "01" + "01000000" + "010a" + "0112" + "26" + "00".repeat(8));
 
-        Changes changes = new Changes(0, HalfEpoch.arrivalsOf(300), Changes.Cause.AGES, 3, 6, parcel.entries, new byte[] {1, 38});
+        Changes changes =
+                new Changes(0, HalfEpoch.arrivalsOf(300), Changes.Cause.AGES, 3, 6, parcel.entries, new byte[] {1, 38});
         assertThat(HexFormat.of().formatHex(changes.encode()))
-                .isEqualTo("02" + "0000" + "5902000000000000" + "03" + "0300000000000000" + "0600000000000000" + "01000000" + "010a" + "0112" + "0126" + "00".repeat(8));
+                .isEqualTo("02" + "0000" + "5902000000000000" + "03" + "0300000000000000" + "0600000000000000"
+                        + "01000000" + "010a" + "0112" + "0126" + "00".repeat(8));
         fuzz(changes.encode(), bytes -> Changes.decode(bytes).encode());
 
         List<byte[]> pages = new ArrayList<>();
@@ -75,7 +77,8 @@ class FormatsTest {
         writer.add(5, new long[] {9, 10}, new byte[] {0, 38}, 0, 2);
         writer.finish();
         // The run, and then where the row's ages end, and the age of its last entry alone.
-        assertThat(HexFormat.of().formatHex(pages.getFirst()).replaceFirst("(00)++$", "")).endsWith("09000000000000" + "0101" + "02" + "0100" + "26");
+        assertThat(HexFormat.of().formatHex(pages.getFirst()).replaceFirst("(00)++$", ""))
+                .endsWith("09000000000000" + "0101" + "02" + "0100" + "26");
     }
 
     @Test

@@ -59,8 +59,8 @@ final class BookieSettings {
         server.setUseTransactionalCompaction(true);
         server.setMinorCompactionInterval(60);
         server.setMajorCompactionInterval(300);
-// However small their share of a file, the bytes of a deleted ledger may be those of an erased subscriber.
-server.setMajorCompactionThreshold(1);
+        // However small their share of a file, the bytes of a deleted ledger may be those of an erased subscriber.
+        server.setMajorCompactionThreshold(1);
 
         // Refuse appends shortly before the disk is full, and take them again when there is room.
         long diskBytes = Files.getFileStore(folder).getTotalSpace();

@@ -1,11 +1,11 @@
 package dev.tercet.bookkeeper;
 
-import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
@@ -58,7 +58,10 @@ final class FailStopStorage extends DbLedgerStorage {
         try {
             long id = Long.parseLong(entryLog.substring(0, entryLog.indexOf('.')), 16);
             return entryLog.endsWith(".log")
-                    && ledgers.containsAll(Objects.requireNonNull(entries).getEntryLogMetadata(id).getLedgersMap().keys());
+                    && ledgers.containsAll(Objects.requireNonNull(entries)
+                            .getEntryLogMetadata(id)
+                            .getLedgersMap()
+                            .keys());
         } catch (IOException | RuntimeException unreadable) {
             return false;
         }

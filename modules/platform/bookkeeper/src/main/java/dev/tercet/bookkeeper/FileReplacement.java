@@ -1,6 +1,5 @@
 package dev.tercet.bookkeeper;
 
-import java.util.Set;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Ledgers;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
@@ -72,7 +72,7 @@ final class FileReplacement {
     }
 
     /** The files that may have bytes of deleted ledgers. */
-private static List<Path> stale(BookieFolders folders, FailStopStorage storage, Set<Long> live) throws IOException {
+    private static List<Path> stale(BookieFolders folders, FailStopStorage storage, Set<Long> live) throws IOException {
         Path journals = folders.current().resolve(LocalBookie.JOURNAL);
         Path logs = folders.entryLogs();
         return Stream.of(

@@ -115,7 +115,8 @@ final class LocalBookie implements AutoCloseable {
                 }
                 FileReplacement wanted = replacement;
                 boolean isReplacing = wanted != null && !wanted.done.isDone() && room;
-if (wanted != null && isReplacing) { wanted.advance(server.getBookie(), storage, folders);
+                if (wanted != null && isReplacing) {
+                    wanted.advance(server.getBookie(), storage, folders);
                 }
                 if (poll % POLLS_PER_COLLECTION == 0) {
                     // BookKeeper's own schedule begins one period later for each bookie that the process has had.

@@ -74,7 +74,8 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
 
     /** Every fourth seed changes the owners of triples while edges leave. */
     private static Scenario forgetting(long seed, RandomGenerator random) {
-        List<Act> usual = Stream.generate(() -> Act.draw(random, Shapes.pick(random, List.of(Family.BASIC, Family.MOVES))))
+        List<Act> usual = Stream.generate(() ->
+                        Act.draw(random, Shapes.pick(random, List.of(Family.BASIC, Family.MOVES))))
                 .limit(2)
                 .toList();
         boolean replans = seed % 4 == 3;
