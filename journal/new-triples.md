@@ -29,13 +29,15 @@ Two things were not obvious:
 **A wrong guess.** The drop first removed each entry when its own row was swept, which needs no messages. But that leaves half edges, so erasures had to ignore the class, and an erased number could have stayed in a file
 that was reported clean. Both entries now go in one step, and erasures still apply to a class that is being dropped.
 
+`TransferStepTest` fails if the spared contacts or the ages are left out of a copy, or if erasures ignore a class that is being dropped; each was tried.
+
 ## Order and pace
 
 `Stages` is a function of the present assignment and the goal, so a second change needs no code of its own. No class is copied twice to a duty, which `StagesTest` checks on random plans.
 If the disks are short, it copies the triples that fit, switches them, drops, and goes on. The sizes of the classes come from a sample of each duty's first keys.
 
 Nobody reports progress. Whatever the rules demand through the horizon will be done before any later rules hold, so the next stage is ordered as soon as the horizon has passed the last step.
-The pace can only change at the horizon too, 10 s ahead. Doubling it until T suffers would overshoot for that long, so it is a constant that a leader can bear, with a pause when T is late and a slow start after it.
+The pace can only change at the horizon too, 10 s ahead. Doubling it until T suffers would overshoot for that long, so it is a low constant, with a pause when T is late and a slow start after it.
 
 ## On a real cluster
 

@@ -2,15 +2,12 @@ package dev.tercet.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Sweep;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Function;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -81,67 +78,5 @@ class AgesTest {
         return Edges.wrap(LongStream.range(from, to)
                 .flatMap(contact -> LongStream.of(1, 47_000_000_000L + contact))
                 .toArray());
-    }
-
-    /** A duty of one group. */
-    private static final class Alone implements Forgetting.Team {
-        private final Replica replica;
-        private final ShardGroup group;
-        private final Calendar calendar;
-        private Agenda agenda = Agenda.EMPTY;
-        private long position;
-
-        Alone(Replica replica, Grouping grouping, Calendar calendar) {
-            this.replica = replica;
-            this.group = replica.group(grouping, 0);
-            this.calendar = calendar;
-        }
-
-        /** How many edges left in each step that had any. */
-        List<Long> departuresUntil(long last) {
-            List<Long> departures = new ArrayList<>();
-            for (long epoch; (epoch = agenda.nextStep(position, calendar)) <= last; ) {
-                departures.add(-close(epoch, new Edges(0)).edges());
-            }
-            return departures.stream().filter(edges -> edges > 0).toList();
-        }
-
-        Credits close(long epoch, Edges records) {
-            Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, List.of());
-            Credits departures = forgetting.depart();
-            forgetting.finish(
-                    records.size() == 0
-                            ? List.of()
-                            : pass(HalfEpoch.arrivalsOf(epoch), forgetting.admit(_ -> records))
-                                    .changes());
-            agenda = forgetting.agenda();
-            position = epoch;
-            return departures;
-        }
-
-        @Override
-        public <T> T compute(Function<ShardGroup, T> work) {
-            return work.apply(group);
-        }
-
-        @Override
-        public List<byte[]> swap(List<byte[]> messages) {
-            return messages;
-        }
-
-        @Override
-        public Pass.Outcome pass(HalfEpoch half, Function<ShardGroup, Edges> edges) {
-            Pass pass = group.begin(half);
-            List<Message> messages = pass.deduplicate(edges.apply(group));
-            while (!messages.isEmpty()) {
-                messages = pass.exchange(messages);
-            }
-            return pass.finish();
-        }
-
-        @Override
-        public void apply(List<Changes> changes) {
-            changes.forEach(some -> replica.shards.get(some.shard()).apply(Changes.decode(some.encode())));
-        }
     }
 }

@@ -8,6 +8,7 @@ import dev.tercet.model.Json;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
+import dev.tercet.model.Transfer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +53,12 @@ class DocumentFormatTest {
                  "revocations":[{"id_or_name":"id"},{"id_or_name":"nils","issued_up_to":5}],
                 "rules":[{"number":0,"retention":{"eras":[]},
                 "assignment":{"owners":[0,0,1,1],"held":[3,6],"stale":[0,0],"settled_at":0},"sites":2}]}""");
+    }
+
+    @Test
+    void transfer() {
+        assertFormat(Transfer.of(1, List.of(4L, 0L)).withStride(9).startingAt(70), """
+                {"source":1,"gains":[4,0],"since":70,"first":0,"stride":9}""");
     }
 
     private static void assertFormat(Object document, String json) {

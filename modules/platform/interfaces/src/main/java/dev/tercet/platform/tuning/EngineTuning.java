@@ -30,8 +30,8 @@ public final class EngineTuning extends DerivedSection {
     public final long spareDiskBytes = 1L << 30;
 
     /**
-     * How much of its files each part reads in a second for a change of plan. That is about 150,000 edges, which a
-     * leader can add beside a full load.
+     * How much of its files each part reads in a second for a change of plan. That is about 150,000 edges, which is
+     * meant to leave a leader most of its time for the records.
      */
     public final long transferBytesPerS = 1 << 20;
 

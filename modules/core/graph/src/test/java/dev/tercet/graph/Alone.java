@@ -1,0 +1,79 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.Credits;
+import dev.tercet.model.Edges;
+import dev.tercet.model.Erasure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/** A duty of one group. */
+final class Alone implements Forgetting.Team {
+    private final Replica replica;
+    private final ShardGroup group;
+    private final Calendar calendar;
+    Agenda agenda = Agenda.EMPTY;
+    long position;
+
+    Alone(Replica replica, Grouping grouping, Calendar calendar) {
+        this(replica, replica.group(grouping, 0), calendar);
+    }
+
+    Alone(Replica replica, ShardGroup group, Calendar calendar) {
+        this.replica = replica;
+        this.group = group;
+        this.calendar = calendar;
+    }
+
+    /** How many edges left in each step that had any. */
+    List<Long> departuresUntil(long last) {
+        List<Long> departures = new ArrayList<>();
+        for (long epoch; (epoch = agenda.nextStep(position, calendar)) <= last; ) {
+            departures.add(-close(epoch, new Edges(0)).edges());
+        }
+        return departures.stream().filter(edges -> edges > 0).toList();
+    }
+
+    Credits close(long epoch, Edges records) {
+        return close(epoch, records, List.of(), false);
+    }
+
+    /** @param hasTransfer whether a step of a transfer follows, which counts as records do */
+    Credits close(long epoch, Edges records, List<Erasure> erasures, boolean hasTransfer) {
+        Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, erasures);
+        Credits departures = forgetting.depart();
+        forgetting.finish(
+                records.size() == 0 && erasures.isEmpty() && !hasTransfer
+                        ? List.of()
+                        : pass(HalfEpoch.arrivalsOf(epoch), forgetting.admit(_ -> records))
+                                .changes());
+        agenda = forgetting.agenda();
+        position = epoch;
+        return departures;
+    }
+
+    @Override
+    public <T> T compute(Function<ShardGroup, T> work) {
+        return work.apply(group);
+    }
+
+    @Override
+    public List<byte[]> swap(List<byte[]> messages) {
+        return messages;
+    }
+
+    @Override
+    public Pass.Outcome pass(HalfEpoch half, Function<ShardGroup, Edges> edges) {
+        Pass pass = group.begin(half);
+        List<Message> messages = pass.deduplicate(edges.apply(group));
+        while (!messages.isEmpty()) {
+            messages = pass.exchange(messages);
+        }
+        return pass.finish();
+    }
+
+    @Override
+    public void apply(List<Changes> changes) {
+        changes.forEach(some -> replica.shards.get(some.shard()).apply(Changes.decode(some.encode())));
+    }
+}
