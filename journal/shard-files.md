@@ -99,6 +99,8 @@ With 2% of the pages cached, in epochs of 1,000 records, on 4 parts:
 | µs of CPU a record, through io_uring | 8.2 | 12.2 | 62 |
 | With blocking reads | 51 | 70 | 129 |
 
+The gain needs a cache of a few hundred pages, to hold a batch. With about 80, io_uring was no faster.
+
 A batch of scattered pages goes to the device in one call, past the operating system's cache. Whatever that call does not deliver, for any reason, is read again in the ordinary way, so errors have one path, and a system
 without io_uring needs no other. A shard file's label is padded to 4 KiB, or every page would straddle two blocks. Rewrites and scrubs read in sequence, through the operating system's cache.
 

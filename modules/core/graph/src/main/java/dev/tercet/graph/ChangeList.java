@@ -4,14 +4,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Turns sorted entries into records of the change log, each of which continues the last one of its shard. */
 final class ChangeList {
     private final ShardGroup group;
     private final HalfEpoch half;
     private final List<Changes> log = new ArrayList<>();
-    private final Map<Shard, Changes> latest = new IdentityHashMap<>();
+    private final IdentityHashMap<Shard, Changes> latest = new IdentityHashMap<>();
 
     ChangeList(ShardGroup group, HalfEpoch half) {
         this.group = group;

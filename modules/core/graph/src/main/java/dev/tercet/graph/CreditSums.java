@@ -54,7 +54,7 @@ final class CreditSums {
 
     void reserve(int subscribers) {
         boolean isLarge = subscribers > SPARSE_SUBSCRIBERS;
-        if (subscribers < table.length / 2 * (isLarge ? 0.8 : 0.5)) {
+        if (subscribers < table.length / 2.0 * (isLarge ? 0.8 : 0.5)) {
             return;
         }
         long[] old = table;
