@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class AnswererTest {
@@ -189,6 +190,7 @@ class AnswererTest {
     }
 
     @Test
+    @Tag("slow")
     void replicasThatHaveMovedAnswerWithTheirHistory() {
         rig.world.runFor(4_000L * Rig.HISTORY_S);
         rig.move("b-2", "b-3", "c-2", "c-3", "b-1", "a-1");
@@ -201,6 +203,7 @@ class AnswererTest {
 
     /** Meanwhile subscribers leave the tallies, others take their ids, and the nodes lose power. */
     @Test
+    @Tag("slow")
     void aFrozenWatermarkIsAnsweredHoweverFarTheTalliesRunAhead() {
         rig.world.runFor(4_000L * Rig.HISTORY_S);
         rig.freezeWatermark(true);

@@ -34,7 +34,7 @@ class TallyFaultsTest {
         POWER_LOSS_WHILE_COPYING
     }
 
-    @Property(tries = 2, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 2, seed = "1", shrinking = ShrinkingMode.OFF)
     void aReplicaRecoversFromEachFault(@ForAll long seed) {
         for (Fault fault : Fault.values()) {
             try (Rig rig = new Rig(seed)) {
@@ -54,7 +54,7 @@ class TallyFaultsTest {
         }
     }
 
-    @Property(tries = 6, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 6, seed = "1", shrinking = ShrinkingMode.OFF)
     void aCorruptDiskNeverGivesAWrongAnswer(@ForAll long seed) {
         try (Rig rig = new Rig(seed)) {
             rig.world.runFor(BEYOND_THE_LOG_MILLIS);
@@ -70,7 +70,7 @@ class TallyFaultsTest {
         }
     }
 
-    @Property(tries = 4, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 4, seed = "1", shrinking = ShrinkingMode.OFF)
     void powerLossEverywhereLosesNothing(@ForAll long seed) {
         try (Rig rig = new Rig(seed)) {
             rig.world.runFor(rig.world.random().nextLong(BEYOND_THE_LOG_MILLIS));

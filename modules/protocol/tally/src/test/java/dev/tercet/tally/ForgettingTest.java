@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Subscribers whose counts have fallen to zero leave the table, the snapshot and the log. */
@@ -63,6 +64,7 @@ class ForgettingTest {
 
     /** Every hour, forty new subscribers arrive and those of the hour before depart. */
     @Test
+    @Tag("slow")
     void aYearOfChurnTakesNoMoreRoomThanAMonth() {
         machine.run(store::recover);
         churn(0, 30 * 24);

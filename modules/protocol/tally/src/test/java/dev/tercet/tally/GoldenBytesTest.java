@@ -51,6 +51,8 @@ class GoldenBytesTest {
                                 new TallyCalls.Subscribers(List.of(List.of(counts))),
                                 new TallyCalls.AskSurges(part, epochs, 600, 20, true),
                                 new TallyCalls.Surges(List.of(List.of(new Rank(47, 4)))),
+                                new TallyCalls.AskScan(part, 7, 1, 2, 20),
+                                new TallyCalls.Scanned(new long[] {47, 5, 3}, new long[] {1, 3}),
                                 new ReplicaCopy.AskEntries(part, 7),
                                 new ReplicaCopy.Tail(List.of(bytes), 8),
                                 new ReplicaCopy.AskSection(part, section, true),

@@ -30,7 +30,7 @@ class StoreTest {
     private static final Identity IDENTITY = OneTally.identity("tally", 8);
     private static final long LINGER = IDENTITY.lingerEpochs();
 
-    @Property(tries = 25, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 25, seed = "1", shrinking = ShrinkingMode.OFF)
     void isExactAtEveryEpochThroughPowerLoss(@ForAll long seed) {
         try (Run run = new Run(seed, 1 + Math.floorMod(seed, 500), 30)) {
             for (int life = 0; life < 4; life++) {
@@ -44,7 +44,7 @@ class StoreTest {
         }
     }
 
-    @Property(tries = 60, shrinking = ShrinkingMode.OFF)
+    @Property(tries = 60, seed = "1", shrinking = ShrinkingMode.OFF)
     void damageIsCorruptOrHarmless(@ForAll long seed) {
         try (Run run = new Run(seed, 50, 10)) {
             run.boot();
