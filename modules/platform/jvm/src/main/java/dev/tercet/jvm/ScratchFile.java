@@ -22,6 +22,7 @@ record ScratchFile(Arena arena, MemorySegment bytes) implements Disk.Scratch {
     private static final Logger LOG = LoggerFactory.getLogger(ScratchFile.class);
     private static final int CHUNK_BYTES = 64 << 10;
 
+    @SuppressWarnings("MustBeClosedChecker") // The arena is closed with the scratch file.
     static Optional<Disk.Scratch> create(Path folder, long bytes) {
         Path path = folder.resolve("scratch-" + UUID.randomUUID());
         try (FileChannel file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE)) {

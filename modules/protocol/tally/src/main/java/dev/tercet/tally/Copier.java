@@ -5,12 +5,16 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.TallyTuning;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /** Fills a replica's empty folder by a {@link CopyPlan}. Each piece comes from the first replica that can supply it. */
 final class Copier {
     private final Scheduler scheduler;
+    private final TallyTuning tuning;
     private final Disk disk;
     private final Identity identity;
     private final OtherTallies others;
@@ -20,6 +24,7 @@ final class Copier {
 
     Copier(Platform platform, Identity identity, OtherTallies others, CopyPlan plan) {
         this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().tally();
         this.disk = platform.disk();
         this.identity = identity;
         this.others = others;
@@ -37,7 +42,7 @@ final class Copier {
             copyLog(plan.log().through());
             long ended = 0;
             for (List<CopyPlan.Offer> offers : plan.byShard()) {
-                ended = Math.max(ended, copySection(offers, snapshot));
+                ended = Math.max(ended, persist("a shard of the table", () -> copySection(offers, snapshot)));
             }
             copyLog(ended);
             log.sync();
@@ -49,9 +54,11 @@ final class Copier {
     private void copyLog(long through) {
         for (long last; (last = log.span().lastEpoch()) < through; ) {
             long after = last;
-            if (others.replicas().stream().noneMatch(node -> copyEntries(node, after))) {
-                throw new TercetException(ErrorCode.NOT_READY, "no replica has the entry after epoch " + after);
-            }
+            persist(
+                    "the entry after epoch " + after,
+                    () -> others.replicas().stream()
+                            .filter(node -> copyEntries(node, after))
+                            .findFirst());
         }
     }
 
@@ -65,17 +72,31 @@ final class Copier {
         return log.span().lastEpoch() > after;
     }
 
-    /** Returns the epoch at which the section ended. */
-    private long copySection(List<CopyPlan.Offer> offers, Disk.File snapshot) {
+    /** Returns the epoch at which the section ended, or nothing if no offer could be had. */
+    private Optional<Long> copySection(List<CopyPlan.Offer> offers, Disk.File snapshot) {
         long start = scheduler.offload(snapshot::size);
         for (CopyPlan.Offer offer : offers) {
             OptionalLong ended = others.section(offer, bytes -> append(snapshot, bytes));
             if (ended.isPresent()) {
-                return ended.getAsLong();
+                return Optional.of(ended.getAsLong());
             }
             scheduler.offload(() -> snapshot.truncate(start));
         }
-        throw new TercetException(ErrorCode.NOT_READY, "no replica has a shard of the table any more");
+        return Optional.empty();
+    }
+
+    /** Giving up means copying everything again, so a link that fails for a moment is waited for. */
+    private <T> T persist(String piece, Supplier<Optional<T>> attempt) {
+        for (int attempts = 1; ; attempts++) {
+            Optional<T> copied = attempt.get();
+            if (copied.isPresent()) {
+                return copied.get();
+            }
+            if (attempts == tuning.copyAttempts) {
+                throw new TercetException(ErrorCode.NOT_READY, "no replica in reach has " + piece);
+            }
+            scheduler.sleep(tuning.maintenanceMillis);
+        }
     }
 
     private void append(Disk.File snapshot, byte[] bytes) {

@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Zeroed memory off the heap, which spills once the node's {@link MemoryShare} is used up. Nothing checks that a segment
@@ -31,7 +32,7 @@ final class Pool implements AutoCloseable {
     private final Map<Long, Disk.Scratch> spilled = new HashMap<>();
     private MemorySegment slab = MemorySegment.NULL;
     private long keptBytes;
-    private volatile long residentBytes;
+    private final AtomicLong residentBytes = new AtomicLong();
 
     Pool(MemoryShare share) {
         this.share = share;
@@ -39,7 +40,7 @@ final class Pool implements AutoCloseable {
 
     /** What has not spilled. Any thread may ask. */
     long residentBytes() {
-        return residentBytes;
+        return residentBytes.get();
     }
 
     /** A segment that may be freed by itself. */
@@ -84,12 +85,12 @@ final class Pool implements AutoCloseable {
     public void close() {
         spilled.values().forEach(Disk.Scratch::close);
         spilled.clear();
-        use(-residentBytes);
+        use(-residentBytes.get());
         memory.close();
     }
 
     private void use(long bytes) {
         share.use(bytes);
-        residentBytes = residentBytes + bytes;
+        residentBytes.addAndGet(bytes);
     }
 }

@@ -50,6 +50,9 @@ public final class TallyTuning extends DerivedSection {
     /** The most that one replica sends to another in one message, so that even a slow link is never silent for long. */
     public final int copyBytes = shrink(256 << 10, 500);
 
+    /** A copy asks this often for one piece before it is given up. With the pauses, that outlasts a reroute. */
+    public final int copyAttempts = 4;
+
     /** A replica that gets no credits for this long, and needs some that may have been dropped, turns to the others. */
     public final long creditsLateMillis = deadlines.lateMillis / 3;
 
