@@ -77,9 +77,8 @@ class RestartTest {
     /** With a cramped tuning, shards are rewritten and logs begin new files all the time. */
     @Test
     void anOldBackupCopiedOverTheFolderDoesNotMixTwoStatesOfAGraph() {
-        Tuning cramped = Tuning.from(Draw.random(new SplittableRandom(1), true));
+        cluster.with(Tuning.from(Draw.random(new SplittableRandom(1), true))).startAll();
         Machine machine = world.machine("b-1");
-        cluster.start("b-1", machine.boot(cramped), cluster.topology);
         cluster.grow(1);
         world.runFor(15_000);
         Map<String, byte[]> backup = new TreeMap<>();
@@ -91,11 +90,11 @@ class RestartTest {
             machine.kill();
             Machine.Backup present = machine.backUp();
             backup.forEach(machine.disk()::write);
-            cluster.start("b-1", machine.boot(cramped), cluster.topology);
+            cluster.start(machine);
             cluster.awaitWhole();
             cluster.assertGraphsHoldEveryEdge();
             machine.rollBack(present);
-            cluster.start("b-1", machine.boot(cramped), cluster.topology);
+            cluster.start(machine);
         }
     }
 

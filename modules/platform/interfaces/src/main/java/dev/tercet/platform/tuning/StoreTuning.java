@@ -92,7 +92,10 @@ public final class StoreTuning extends DerivedSection {
     /** A longer row is not shipped unasked. Up to about a page, shipping costs less than reading it again later. */
     public final int longRow = shrink(1_024, 6);
 
-    /** A longer row is sliced over all parts. Shipping a shorter one takes well under a millisecond. */
+    /**
+     * A longer row is sliced over all parts. Shipping a shorter one takes well under a millisecond. This value and its two
+     * neighbours shape the changes and messages that replicas compare, so a release that alters them needs a new format.
+     */
     public final int hubRow = shrink(1 << 16, 24);
 
     /** How much one part ships in a round, which bounds its heap: the rows of about 10,000 new edges at degree 200. */
