@@ -72,6 +72,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A follower stopped copying credits, and never caught up](bugs/follower-without-credits.md)
 - [A shard that was loaded again during its rewrite was never rewritten again](bugs/reloaded-during-a-rewrite.md)
 - [A site could be retired while it had the last copy of a part](bugs/retiring-the-last-copy.md)
+- [A rewind took a node past its memory budget](bugs/rewind-past-the-budget.md)
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
 - [An empty replica passed for a verified copy](bugs/empty-replica-verified.md)
 - [A node with a full disk told analysts that they were asking too much](bugs/audit-log-on-a-full-disk.md)

@@ -77,6 +77,14 @@ final class LoadedShards implements AutoCloseable {
         return bytes;
     }
 
+    /** The deltas of shards that stand before their files. No rewrite can free those, so the caches must make room. */
+    long rewoundBytes() {
+        return shards.values().stream()
+                .filter(loaded -> loaded.epoch < loaded.file.epoch)
+                .mapToLong(loaded -> loaded.deltaBytes)
+                .sum();
+    }
+
     long indexBytes() {
         return shards.values().stream().mapToLong(loaded -> loaded.indexBytes).sum();
     }

@@ -59,7 +59,7 @@ final class MemoryShares {
         long heldBytes = 0;
         for (Replica other : replicas.get()) {
             allFileBytes += other.files.bytes();
-            heldBytes += other.shards.indexBytes() + other.log.memoryBytes();
+            heldBytes += other.shards.indexBytes() + other.shards.rewoundBytes() + other.log.memoryBytes();
         }
         long fileBytes = replica.files.bytes();
         double allCacheBytes = (1 - tuning.deltaShare) * graphBytes() - heldBytes;

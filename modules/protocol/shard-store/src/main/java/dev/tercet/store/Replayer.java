@@ -9,6 +9,7 @@ import java.util.List;
 
 /** Moves a replica's shards through its log, in either direction. Nothing may be staged. */
 final class Replayer {
+    private final Replica replica;
     private final Scheduler scheduler;
     private final MemoryShares memory;
     private final ChangeLog log;
@@ -17,6 +18,7 @@ final class Replayer {
 
     Replayer(Replica replica, Stores node) {
         this.scheduler = node.platform.scheduler();
+        this.replica = replica;
         this.memory = node.memory;
         this.log = replica.log;
         this.shards = replica.shards;
@@ -59,6 +61,7 @@ final class Replayer {
                         .toList()));
                 shards.all().forEach(loaded -> loaded.epoch = after);
             });
+            memory.resizeCache(replica);
         }
     }
 

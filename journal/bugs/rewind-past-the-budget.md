@@ -1,0 +1,10 @@
+# A rewind took a node past its memory budget
+
+**Found by** `MemoryTest.aGraphThatOutgrowsMemorySpills`, which cuts all power and saw a node at 1.25 times its budget afterwards.
+
+**Cause.** Credits that were only in memory are computed again, so the shards rewind to the last archived epoch. Where a shard's
+file is newer than that, the undone entries pile up in its delta, and no rewrite can free them. The page caches meanwhile kept
+their full half of the budget.
+
+**Fix.** The caches give way to such deltas. That is enough while the rewind fits in the budget at all. One that spans a long
+outage of a site may not, and that is still open.
