@@ -138,6 +138,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Status was redundant while a replica synced nothing](bugs/unsynced-shadow-passed.md)
 - [T would have stopped for good after some years](bugs/version-wraps.md)
 - [One flipped bit on one voter lost an acknowledged edge](bugs/voter-fell-back-to-an-old-snapshot.md)
+- [A new site's lane seemed to have lost the end of its log](bugs/new-site-seems-to-have-lost-its-log.md)
 - [Status did not say what it was waiting for](bugs/waits-without-a-name.md)
 - [T went on for seconds after a site was lost](bugs/watermark-passed-a-lost-site.md)
 - [A minority of wrong clocks stopped ingest for a year](bugs/wrong-clocks-in-a-split.md)

@@ -130,6 +130,8 @@ final class StatusPage {
         }
         List<String> roles = Stream.concat(
                         report.lanes().stream()
+                                // The other node may know of a site that this one has yet to hear of.
+                                .filter(lane -> lane.site() < state.record().sites())
                                 .map(lane -> "lane " + state.record().topology().nameOf(lane.site(), lane.index())),
                         report.graphs().stream()
                                 .map(graph -> "part " + state.record().nameOf(graph.part())))

@@ -81,7 +81,8 @@ final class ClusterHealth {
         for (Report report : peers.liveReports()) {
             shortageAt(report).map(TercetException::getMessage).ifPresent(found::add);
             report.lanes().stream()
-                    .filter(lane -> lane.backlogBytes() >= limitBytes)
+                    .filter(lane -> lane.backlogBytes() >= limitBytes
+                            && lane.site() < state.record().sites())
                     .map(lane -> new LaneId(lane.site(), lane.index())
                             .name(state.record().topology()))
                     .forEach(lane -> found.add("the buffer of lane " + lane + " is full"));

@@ -180,8 +180,7 @@ final class Leadership {
      */
     private void checkEnd(LaneId id, ReplicatedLog.End end, long readThrough) {
         ClusterRecord record = state.record();
-        boolean isNew = id.site() >= record.topology().regions() && end.nodes().isEmpty();
-        boolean isShort = !isNew && Math.max(end.mark(), record.firstEpoch()) < readThrough;
+        boolean isShort = wasRead(id, readThrough) && Math.max(end.mark(), record.firstEpoch()) < readThrough;
         boolean mayComeBack = !end.nodes().isEmpty() && end.nodes().stream().noneMatch(record::isGone);
         if (isShort && lostEnds.put(id, new LaneWait(id.site(), id.index(), end.nodes(), true)) == null) {
             LOG.error(
@@ -195,6 +194,13 @@ final class Leadership {
             throw new TercetException(ErrorCode.NOT_READY, "both copies of the end of its log are lost");
         }
         lostEnds.remove(id);
+    }
+
+    /** The lanes of a site that was added are read only from some epoch on. In doubt, they count as read. */
+    private boolean wasRead(LaneId id, long epoch) {
+        return state.rulesAt(epoch)
+                .map(inForce -> id.site() < inForce.rules().sites())
+                .orElse(true);
     }
 
     /** Retries by itself, since a passing failure here would otherwise cost the lane a second failover. */
