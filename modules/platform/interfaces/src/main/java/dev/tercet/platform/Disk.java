@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A node's own files, named by relative paths such as {@code parts/3-0/first-seen/17}. Calls block, so they belong
+ * A node's own files, named by relative paths such as {@code graphs/3-0/log/17}. Calls block, so they belong
  * inside {@link Scheduler#offload}. They are thread-safe, but only one thread at a time may append to a file.
  *
  * <p>A write may fail with DISK_FULL, and an append may then have written some of its bytes. CORRUPT means only that

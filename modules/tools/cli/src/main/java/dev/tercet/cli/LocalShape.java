@@ -23,7 +23,8 @@ final class LocalShape {
     @Option(
             names = "--parts",
             paramLabel = "N",
-            description = "How many parts each site's work is split into. Default: twice its nodes, and at least 4.")
+            description =
+                    "How many parts each site's work is split into. Default: as many as its nodes, and at least 2.")
     private int parts;
 
     @Option(

@@ -35,12 +35,15 @@ record Layout(Topology topology, boolean isolatable) {
             }
             sites.add(site.withNodes(nodes));
         }
-        return new Layout(
-                new Topology(
-                        sites,
-                        given.links(),
-                        options.parts() > 0 ? settings.withParts(options.parts(), settings.shardsPerPart()) : settings),
-                options.isolatable());
+        Settings split = settings.withParts(parts(options, settings, sites), settings.shardsPerPart());
+        return new Layout(new Topology(sites, given.links(), split), options.isolatable());
+    }
+
+    /** Half as many as in production by default, since every part costs messages, and all nodes share one machine's cores. */
+    private static int parts(ClusterOptions options, Settings settings, List<Topology.Site> sites) {
+        int largest = sites.stream().mapToInt(site -> site.nodes().size()).max().orElse(0);
+        int chosen = options.parts() > 0 ? options.parts() : settings.parts();
+        return chosen > 0 ? chosen : Math.clamp(largest, 2, Settings.MAX_PARTS);
     }
 
     Layout movedTo(Block block) {
