@@ -54,6 +54,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [kernel-speed](kernel-speed.md): what made the kernel faster, and what did not.
 - [bottlenecks](bottlenecks.md): where the limit was, as it moved.
 - [cold-start](cold-start.md): full load on JVMs that have only just started.
+- [first-performance](first-performance.md): rates, sizes and recoveries of the version that kept its graph in memory.
 - [baseline](baseline.md): the first whole version against a later one.
 - [local-links](local-links.md): distant sites on one machine.
 - [simulation](simulation.md): whole clusters under seeded faults, and what that cannot see.

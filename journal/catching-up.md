@@ -5,7 +5,7 @@ return. Our first design let everything wait, and then replay. That took [exactl
 
 ## The runs
 
-Twenty machines of 3 cores, `carrier`, 40 analysts, one driver a site ([commands](../docs/performance.md#to-reproduce)).
+Twenty machines of 3 cores, `carrier`, 40 analysts, one driver a site ([commands](first-performance.md#to-reproduce)).
 The site loses power, is started, loses power 30 to 35 s later, and is started again after 5 s. Times count from the
 **first** start, and its JVMs are cold both times. Its driver keeps what it could not send, and offers that as fast as it is let.
 Each row is one run.

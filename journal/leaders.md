@@ -28,7 +28,7 @@ A replica that is more than 3 s behind another copies from it, and a site comput
 
 ## Measured
 
-Twenty machines of four cores, eight parts, `carrier` at 2M records/s, on lossy links, at about `44c541f` to `359e65f`:
+Twenty machines of four cores, eight parts, `carrier` at 2M records/s, on lossy links, at about `44c541f` to `1499ec6`:
 
 - An epoch took a leader 35 to 45 ms, half of it waiting for the slowest team mate, in three rounds of messages. In the busiest duty it took 55 to 95 ms.
 - So a backlog was worked off at 2.5 times real time, and in that duty at 1.1 to 1.7 times. The processors were the limit.

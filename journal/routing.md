@@ -46,6 +46,6 @@ The three routings, by `bin/benchmark --seconds 30 --routing ...`, one run each,
 
 These five runs had 8 cores of a badly overloaded machine. They refused many batches, T fell 27 to 48 s behind, and so they
 carried extra control traffic. Trust their order, which is the predicted one, rather than their size. All six were later run
-on separate, quiet machines ([the table](../docs/performance.md#the-wan)): 8.2, 25.2 and 10.7 bytes for `carrier`, and 22.5, 32.9
+on separate, quiet machines ([the table](first-performance.md#the-wan)): 8.2, 25.2 and 10.7 bytes for `carrier`, and 22.5, 32.9
 and 16.7 for `kronecker`. We had not expected one central site to win without locality. The plan stays, since a carrier's
 traffic is local, and no site has to hold the whole graph.

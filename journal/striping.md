@@ -56,7 +56,7 @@ All of these were at 1% loss, in runs of 90 s at 2M records/s.
 
 ## Results, and what is left
 
-[performance.md](../docs/performance.md#on-an-ordinary-wan) has the cluster's figures. The first version of the tunnel, in two runs of 90 s, had a p99 of 1.96 s with stock settings
+[performance.md](first-performance.md#on-an-ordinary-wan) has the cluster's figures. The first version of the tunnel, in two runs of 90 s, had a p99 of 1.96 s with stock settings
 at 0.1% loss, and 3.04 s with the shipped ones at 1%. Without the first 10 s, those were 1.32 and 2.48 s. So the later changes did nothing for a steady load; they are for what happens after a slow moment.
 
 - A tunnel needs 1.5 to 2 s to reach full speed from cold, so the first seconds of a sudden load, and a change of route, cost more than on a clean link.
