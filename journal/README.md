@@ -62,20 +62,6 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 ## Bugs
 
-- [Two damaged replicas could not mend each other](bugs/files-that-could-not-mend-each-other.md)
-- [An erased number waited for a scan that never came](bugs/erased-number-waited-for-a-scan.md)
-- [Two good replicas gave themselves up to copy a damaged one](bugs/good-copies-given-up.md)
-- [Replicas gave up history that a peer still had](bugs/history-given-up-too-soon.md)
-- [A hub's listing crawled while T was frozen](bugs/listing-at-a-frozen-t.md)
-- [A node removed itself and told nobody](bugs/leaver-told-nobody.md)
-- [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
-- [An empty replica hid what T was waiting for](bugs/empty-replica-hid-a-wait.md)
-- [A follower stopped copying credits, and never caught up](bugs/follower-without-credits.md)
-- [A shard that was loaded again during its rewrite was never rewritten again](bugs/reloaded-during-a-rewrite.md)
-- [A site could be retired while it had the last copy of a part](bugs/retiring-the-last-copy.md)
-- [A rewind took a node past its memory budget](bugs/rewind-past-the-budget.md)
-- [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
-- [An empty replica passed for a verified copy](bugs/empty-replica-verified.md)
 - [A node with a full disk told analysts that they were asking too much](bugs/audit-log-on-a-full-disk.md)
 - [An analyst could erase the audit log in seconds](bugs/audit-log-pushed-out.md)
 - [Batches hung at a stuck lane and at a paused node](bugs/batches-that-hung.md)
@@ -86,16 +72,26 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A node that started under load could hang for good](bugs/deadlock-while-starting.md)
 - [Ten seconds without file descriptors stopped a TLS cluster for good](bugs/descriptors-stopped-a-tls-cluster.md)
 - [ZooKeeper's election did not settle behind a proxy](bugs/election-behind-a-proxy.md)
+- [An empty replica hid what T was waiting for](bugs/empty-replica-hid-a-wait.md)
+- [An empty replica passed for a verified copy](bugs/empty-replica-verified.md)
 - [An empty voter was taken as a witness at a cold start](bugs/empty-voter-as-a-witness.md)
+- [An erased number waited for a scan that never came](bugs/erased-number-waited-for-a-scan.md)
+- [Two damaged replicas could not mend each other](bugs/files-that-could-not-mend-each-other.md)
 - [The overload test failed on a machine that was too fast to be overloaded](bugs/flood-that-was-absorbed.md)
+- [A follower stopped copying credits, and never caught up](bugs/follower-without-credits.md)
 - [One wrong data folder destroyed the registry](bugs/foreign-voter-won-the-election.md)
 - [A full disk made a bookie drop acknowledged entries](bugs/full-disk-flush.md)
 - [While catching up, gateways fetched the same feeds again and again](bugs/gateway-fetched-again.md)
+- [Two good replicas gave themselves up to copy a damaged one](bugs/good-copies-given-up.md)
+- [Replicas gave up history that a peer still had](bugs/history-given-up-too-soon.md)
+- [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [Ingest stopped while T was catching up](bugs/ingest-stopped-while-catching-up.md)
 - [Four seconds without a file descriptor deleted the graph](bugs/io-error-taken-for-damage.md)
 - [One large epoch looked like a dead link](bugs/large-epoch-looks-like-silence.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](bugs/leaps-of-t.md)
+- [A node removed itself and told nobody](bugs/leaver-told-nobody.md)
 - [A listing could show a triangle that closed after its watermark](bugs/listing-across-twins.md)
+- [A hub's listing crawled while T was frozen](bugs/listing-at-a-frozen-t.md)
 - [A look-up waited at a lane that had just moved](bugs/look-up-at-a-fenced-lane.md)
 - [A lane that had lost both copies of its end went on as if nothing had happened](bugs/lost-end-of-a-lane.md)
 - [Three ways in which a first-seen log was misjudged](bugs/lost-end-of-a-log.md)
@@ -103,6 +99,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [No test noticed when the fsync was removed](bugs/missing-fsync-unnoticed.md)
 - [A lane that moved during an overload was taken for idle](bugs/moved-lane-taken-for-idle.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
+- [A new site's lane seemed to have lost the end of its log](bugs/new-site-seems-to-have-lost-its-log.md)
 - [A node deleted every folder that the registry did not name](bugs/old-generation-deleted-on-sight.md)
 - [One bad record cost a whole log, and nobody looked for it](bugs/one-bad-record-cost-a-whole-log.md)
 - [`cluster up` sometimes took its own new process for a stranger](bugs/one-byte-command-line.md)
@@ -117,8 +114,12 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Receipts could block all of a lane's producers](bugs/receipts-that-blocked-a-lane.md)
 - [A recount or a backlog ran past the memory budget](bugs/recount-past-the-budget.md)
 - [A recount starved the generation that answers](bugs/recount-starves-the-answers.md)
+- [A shard that was loaded again during its rewrite was never rewritten again](bugs/reloaded-during-a-rewrite.md)
 - [A repair made a reader believe that receipts were lost](bugs/repair-under-a-reader.md)
 - [A replan froze T on idle machines](bugs/replan-waits-for-a-dead-generation.md)
+- [A site could be retired while it had the last copy of a part](bugs/retiring-the-last-copy.md)
+- [A rewind took a node past its memory budget](bugs/rewind-past-the-budget.md)
+- [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
 - [The scrubber vouched for shard files that a restart would not find](bugs/scrub-through-an-open-handle.md)
 - [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md)
@@ -139,7 +140,6 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Status was redundant while a replica synced nothing](bugs/unsynced-shadow-passed.md)
 - [T would have stopped for good after some years](bugs/version-wraps.md)
 - [One flipped bit on one voter lost an acknowledged edge](bugs/voter-fell-back-to-an-old-snapshot.md)
-- [A new site's lane seemed to have lost the end of its log](bugs/new-site-seems-to-have-lost-its-log.md)
 - [Status did not say what it was waiting for](bugs/waits-without-a-name.md)
 - [T went on for seconds after a site was lost](bugs/watermark-passed-a-lost-site.md)
 - [A minority of wrong clocks stopped ingest for a year](bugs/wrong-clocks-in-a-split.md)
