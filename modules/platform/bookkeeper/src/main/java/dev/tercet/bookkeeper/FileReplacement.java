@@ -25,8 +25,8 @@ final class FileReplacement {
     /** It takes a little more than a file holds to be sure of a new one. */
     private static final int ENTRIES = BookieSettings.FILE_MIB + 2;
 
-    /** Compaction takes seconds, unless the disk is nearly full. */
-    private static final long PATIENCE_NANOS = 1_800_000_000_000L;
+    /** It all takes about 15 s. An attempt that a restart of the bookie has broken is given up, and made again. */
+    private static final long PATIENCE_NANOS = 180_000_000_000L;
 
     final CompletableFuture<Void> done = new CompletableFuture<>();
     private final long beganNanos = System.nanoTime();
@@ -35,6 +35,7 @@ final class FileReplacement {
     private List<Path> old = List.of();
     private long ledger;
     private int written;
+private boolean isDeleted;
 
     FileReplacement(LedgerIds ids, String node) {
         this.ids = ids;
@@ -54,12 +55,16 @@ final class FileReplacement {
             if (written < ENTRIES) {
                 byte[] entry = new StoredEntry(ledger, written++, -1, 0, new byte[ENTRY_BYTES]).encode();
                 bookie.recoveryAddEntry(Unpooled.wrappedBuffer(entry), (_, _, _, _, _) -> {}, null, new byte[0]);
-                if (written == ENTRIES) {
-                    ids.delete(ledger).get();
-                }
-            } else if (old.stream().noneMatch(Files::exists)) {
+                } else if (!isDeleted) {
+// Entries that are still in the write cache when their ledger is deleted never reach an entry log.
+if (storage.getLocation(ledger, ENTRIES - 1) != 0) {
+ids.delete(ledger).get();
+isDeleted = true;
+}
+} else if (old.stream().noneMatch(Files::exists)) {
                 done.complete(null);
-            } else if (System.nanoTime() - beganNanos > PATIENCE_NANOS) {
+            }
+if (System.nanoTime() - beganNanos > PATIENCE_NANOS) {
                 fail("some of the bookie's old files are still in use");
             }
         } catch (BookieException | IOException | ExecutionException e) {
