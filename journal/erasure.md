@@ -16,10 +16,11 @@ One run erased a hub of 5,000,000 contacts and 500,000 triangles, on three local
 Searching every file for a number would read the whole cluster for each question. But every kind of file is replaced in time anyway, so each node reports how old its oldest is, and one stamp answers for all erasures.
 The tests do search, at every bit of every file, and first show that the search finds the number in each kind of file.
 
-Bookies were the surprise. Deleting a ledger frees nothing until the journal and the entry log that hold it are full, and a quiet bookie never fills them. BookKeeper has no call to end them, so each bookie writes 34 MB of zeros every hour.
+Bookies were the surprise. Deleting a ledger frees nothing until the journal and the entry log that hold it are full, and a quiet bookie never fills them. BookKeeper has no call to end them, so each bookie writes 66 MB of zeros every hour.
 The first version wrote them to a ledger that was already deleted. It stopped after 14 entries, at about the time of the next garbage collection, and never wrote again.
 The second waited for all older files to go, but a file that compaction has filled with live receipts stays for hours. Now only files with a deleted ledger must go, and compaction takes them however small that is. 
-The third deleted the zeros while some were still in the write cache, which then dropped them, so the entry log stayed just short of full. Only the test with real processes could see any of these.
+The third deleted the zeros while some were still in the write cache, which then dropped them, so the entry log stayed just short of full. The fourth filled only one file, and BookKeeper's collector overlooks the output of a compaction until a later entry log has ended.
+Only tests with real bookies could see any of these.
 
 ## The list
 

@@ -22,10 +22,10 @@ import org.apache.bookkeeper.bookie.BookieException;
 final class FileReplacement {
     private static final int ENTRY_BYTES = 1 << 20;
 
-    /** It takes a little more than a file holds to be sure of a new one. */
-    private static final int ENTRIES = BookieSettings.FILE_MIB + 2;
+    /** Two files' worth, because the collector overlooks a file that it has compacted into until a later one has ended. */
+    private static final int ENTRIES = 2 * (BookieSettings.FILE_MIB + 1);
 
-    /** It all takes about 15 s. An attempt that a restart of the bookie has broken is given up, and made again. */
+    /** It all takes about 25 s. An attempt that a restart of the bookie has broken is given up, and made again. */
     private static final long PATIENCE_NANOS = 180_000_000_000L;
 
     final CompletableFuture<Void> done = new CompletableFuture<>();
@@ -35,7 +35,7 @@ final class FileReplacement {
     private List<Path> old = List.of();
     private long ledger;
     private int written;
-private boolean isDeleted;
+    private boolean isDeleted;
 
     FileReplacement(LedgerIds ids, String node) {
         this.ids = ids;
@@ -55,16 +55,16 @@ private boolean isDeleted;
             if (written < ENTRIES) {
                 byte[] entry = new StoredEntry(ledger, written++, -1, 0, new byte[ENTRY_BYTES]).encode();
                 bookie.recoveryAddEntry(Unpooled.wrappedBuffer(entry), (_, _, _, _, _) -> {}, null, new byte[0]);
-                } else if (!isDeleted) {
-// Entries that are still in the write cache when their ledger is deleted never reach an entry log.
-if (storage.getLocation(ledger, ENTRIES - 1) != 0) {
-ids.delete(ledger).get();
-isDeleted = true;
-}
-} else if (old.stream().noneMatch(Files::exists)) {
+            } else if (!isDeleted) {
+                // Entries that are still in the write cache when their ledger is deleted never reach an entry log.
+                if (storage.getLocation(ledger, ENTRIES - 1) != 0) {
+                    ids.delete(ledger).get();
+                    isDeleted = true;
+                }
+            } else if (old.stream().noneMatch(Files::exists)) {
                 done.complete(null);
             }
-if (System.nanoTime() - beganNanos > PATIENCE_NANOS) {
+            if (System.nanoTime() - beganNanos > PATIENCE_NANOS) {
                 fail("some of the bookie's old files are still in use");
             }
         } catch (BookieException | IOException | ExecutionException e) {

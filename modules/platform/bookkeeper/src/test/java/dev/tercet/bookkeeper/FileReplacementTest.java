@@ -29,6 +29,8 @@ class FileReplacementTest {
             long secret = write(ledgers, SECRET.getBytes(ISO_8859_1));
 
             ledgers.replaceLocalFiles().get(5, TimeUnit.MINUTES);
+            Path first = cluster.data(0).resolve("bookie/1/ledgers/current/0.log");
+            Outcomes.await("the first entry log is compacted", () -> Files.notExists(first));
             assertThat(hasSecret(cluster.data(0).toFile())).isTrue();
             answer(() -> ledgers.delete(secret).thenApply(_ -> true));
             ledgers.replaceLocalFiles().get(5, TimeUnit.MINUTES);

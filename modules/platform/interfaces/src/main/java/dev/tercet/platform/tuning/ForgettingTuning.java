@@ -14,7 +14,7 @@ public final class ForgettingTuning extends DerivedSection {
     /** Shards are rewritten this often within {@code erasure_s}. Erased entries need two, and the rest is for outages. */
     public final int rewritesPerBound = 4;
 
-    /** A bookie replaces its files this often within {@code erasure_s}. Trimmed records need three, and each writes 70 MB. */
+    /** A bookie replaces its files this often within {@code erasure_s}. Trimmed records need three, and each writes 140 MB. */
     public final int ledgerPurgesPerBound = 24;
 
     ForgettingTuning(Draw draw, Deadlines deadlines) {
