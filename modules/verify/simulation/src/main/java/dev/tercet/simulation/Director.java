@@ -4,7 +4,6 @@ import static dev.tercet.simulation.Faults.announce;
 
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
-import dev.tercet.fakes.World;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -21,7 +20,6 @@ final class Director {
     private static final long OUTAGE_MILLIS = 60_000;
 
     private final Cluster cluster;
-    private final World world;
     private final History history;
     private final Faults faults;
     private final Recovery recovery;
@@ -32,7 +30,6 @@ final class Director {
 
     Director(Cluster cluster, History history, Analysts analysts) {
         this.cluster = cluster;
-        this.world = cluster.world;
         this.history = history;
         this.faults = new Faults(cluster);
         this.recovery = new Recovery(cluster);

@@ -25,7 +25,9 @@ class ArchitectureTest {
     private static final List<String> LAYERS = List.of("core", "platform", "protocol", "server", "tools", "verify");
     private static final JavaClasses PROTOCOL = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
-            .importPackages(Stream.of("cluster", "log", "feed", "ingest", "slice", "tally", "query", "alerts", "engine")
+            .importPackages(Stream.of(
+                            "cluster", "log", "feed", "ingest", "store", "closing", "reads", "tally", "query", "alerts",
+                            "engine")
                     .map(module -> "dev.tercet." + module)
                     .toList());
 
