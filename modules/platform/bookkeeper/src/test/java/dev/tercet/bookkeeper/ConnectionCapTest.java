@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Closer;
 import dev.tercet.model.Topology;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
@@ -43,12 +45,24 @@ class ConnectionCapTest {
             List<SocketChannel> sockets = new ArrayList<>();
             Outcomes.await("a connection to " + port + " is closed", () -> {
                 do {
-                    SocketChannel socket = closer.register(SocketChannel.open(port));
-                    socket.configureBlocking(false);
+                    SocketChannel socket = closer.register(SocketChannel.open());
+                    connect(socket, port);
                     sockets.add(socket);
                 } while (sockets.size() <= cap);
                 return sockets.stream().anyMatch(ConnectionCapTest::isClosedByPeer);
             });
+        }
+    }
+
+    /** The server may accept a connection and reset it before the call has returned. Then it is simply closed. */
+    private static void connect(SocketChannel socket, InetSocketAddress port) throws IOException {
+        try {
+            socket.connect(port);
+            socket.configureBlocking(false);
+        } catch (ConnectException nobodyListens) {
+            throw nobodyListens;
+        } catch (SocketException reset) {
+            socket.close();
         }
     }
 

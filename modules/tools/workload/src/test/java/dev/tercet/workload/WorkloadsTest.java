@@ -42,7 +42,7 @@ class WorkloadsTest {
                 seed,
                 uneven,
                 20_000,
-                0,
+                kind == Kind.AGED ? 100_000 : 0,
                 100,
                 random.nextDouble(0.01, 1),
                 random.nextBoolean(),
