@@ -76,6 +76,31 @@ The run used 38,800 CPU-seconds, which is 20 minutes of all 32 cores, so overlap
 by itself, and the simulation has 1,024 more seeds. What remains is to run fewer seeds or shorter faults, which would weaken the tests, or to make a lightly loaded node cheaper.
 `bin/test --full` was not run on this code.
 
+## The fault tests before and after the new storage
+
+The fault tests at `c446e74` were compared with those at `14edc47`, the last commit with the old storage, and so were the edits in between. This covered the simulation, the checker,
+the real clusters and the protocol's modules. The limits on freshness and recovery are unchanged or tighter. The tests of recounts, generations and memory refusals went with those features,
+and tests of moves, spilling and restarts from disk hold their promises.
+
+**In four places the system promises less, and the tests with it.**
+
+| Before | Now |
+|---|---|
+| An edge had four copies or more, so a site could be lost while every replica at another was damaged | It has three. If its home site is lost, one bad page at the other site loses it. The simulation spares that replica |
+| Answers went on after damage that no replica could repair, since the graph was in memory | They may be refused. The test demands only that none is wrong |
+| A node halted if the registry had forgotten a change of plan | It only keeps its files. Noticing the rollback is left to the bookies |
+| A dispute could be ended as soon as the wrong replica was wiped | Graphs remember a difference for three comparisons, so the test waits 35 s |
+
+**The tests had lost strictness in these places**, as of that commit.
+
+- Six tests in `RepairTest` ended without reading the repaired files back. All 15 of their cases pass when they end with a power cut.
+- Three cramped sizes of queries were raised, together with a real fix, after two seeds had failed. Both seeds pass with the old sizes.
+- The simulation's flipped bits can land in the padding behind a shard file's label, where they harm nothing.
+- No real cluster is flooded with batches of a million records any more.
+- After an erasure with an unknown outcome, the checker judges no later answer, and the test still passes.
+
+`ArchitectureTest` had left out the three new modules, and now covers them.
+
 ## Earlier versions
 
 These runs have not been repeated on the present code. None lost an acknowledged edge, gave a wrong answer or moved T backward.
