@@ -84,6 +84,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [While catching up, gateways fetched the same feeds again and again](bugs/gateway-fetched-again.md)
 - [Two good replicas gave themselves up to copy a damaged one](bugs/good-copies-given-up.md)
 - [Replicas gave up history that a peer still had](bugs/history-given-up-too-soon.md)
+- [T waited for a home that its shadow had long passed](bugs/home-behind-narrow-links.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [Ingest stopped while T was catching up](bugs/ingest-stopped-while-catching-up.md)
 - [Four seconds without a file descriptor deleted the graph](bugs/io-error-taken-for-damage.md)

@@ -11,16 +11,19 @@ import java.util.stream.IntStream;
 public record Frontier(ClusterState state, Peers peers) {
     /**
      * Every part has a tally that can answer at this epoch. Its home site is waited for, so that a slow link there shows
-     * in T and slows ingest down. But a home that has no replica within {@code lateMillis} of T is not.
+     * in T and slows ingest down. But a home is waited for only until it trails its shadow by twice
+     * {@code lateMillis}, and not at all if it has no replica within {@code lateMillis} of T.
      */
     public long finished(long lateMillis) {
         Layout layout = state.record().layout();
-        long recent = state.progress().watermark() - state.record().epochs(lateMillis);
+        long lateEpochs = state.record().epochs(lateMillis);
+        long recent = state.progress().watermark() - lateEpochs;
         long finished = Long.MAX_VALUE;
         for (Part part : layout.allParts()) {
             long[] bySite = bySite(peers.tallies(part), TallyReport::applied);
             long atHome = bySite[layout.plan().home(part.duty())];
-            finished = Math.min(finished, atHome > 0 && atHome >= recent ? atHome : ranked(bySite, 1));
+            long best = ranked(bySite, 1);
+            finished = Math.min(finished, atHome > 0 && atHome >= recent ? Math.max(atHome, best - 2 * lateEpochs) : best);
         }
         return finished;
     }
