@@ -23,7 +23,8 @@ public record Frontier(ClusterState state, Peers peers) {
             long[] bySite = bySite(peers.tallies(part), TallyReport::applied);
             long atHome = bySite[layout.plan().home(part.duty())];
             long best = ranked(bySite, 1);
-            finished = Math.min(finished, atHome > 0 && atHome >= recent ? Math.max(atHome, best - 2 * lateEpochs) : best);
+            finished =
+                    Math.min(finished, atHome > 0 && atHome >= recent ? Math.max(atHome, best - 2 * lateEpochs) : best);
         }
         return finished;
     }
