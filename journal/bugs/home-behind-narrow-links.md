@@ -10,3 +10,6 @@ the tallies at their home. Our first guess was to stop the changes of route, whi
 
 **Fix.** A home holds T back by at most 6 s against its shadow. That is still long enough to slow ingest down. The changes of
 route remain, and cost that site time to catch up.
+
+The test then gave 10.6 s, in one run. That run had two parts instead of four and a less crowded machine, so not all of the gain
+need come from the fix.
