@@ -397,7 +397,7 @@ class RepairTest {
         world.runFor(10_000);
         cluster.operate(operations -> operations.retire(cluster.topology.siteName(SHADOW)));
         cluster.awaitWhole();
-        cluster.assertGraphsHoldEveryEdge();
+        cluster.assertDisksHoldEveryEdge();
     }
 
     private long bytesOf(Kind kind) {

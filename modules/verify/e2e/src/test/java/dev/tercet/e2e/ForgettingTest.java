@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.checker.Fault.Kind;
 import dev.tercet.checker.Recorder;
+import dev.tercet.checker.Verdict;
 import dev.tercet.fakes.NumberSearch;
 import dev.tercet.model.Json;
 import dev.tercet.model.Settings;
@@ -86,7 +87,7 @@ class ForgettingTest {
     void edgesLeaveOnTimeThroughAFailoverAnEmptyDiskAndALostSite() throws Exception {
         Topology sites =
                 Clique.threeSites().with(Settings.DEFAULT.withParts(2, 4).withForgetting(15, 86_400));
-        Scenario.run("departures", sites, Scenario.TWO_NODES_A_SITE, scenario -> {
+        Verdict verdict = Scenario.run("departures", sites, Scenario.TWO_NODES_A_SITE, scenario -> {
             scenario.recorder.offer(new Recorder.Load(20_000, false));
             scenario.recorder.expectDepartures();
             scenario.hold(15, 60);
@@ -101,6 +102,7 @@ class ForgettingTest {
             scenario.await("another is", () -> scenario.recorder.erase(1, "virginia"));
             SiteFaultTest.destroy(scenario, "virginia");
         });
+        assertThat(verdict.figure("edges departed")).isPositive();
     }
 
     private void ingestClique(long... members) throws Exception {

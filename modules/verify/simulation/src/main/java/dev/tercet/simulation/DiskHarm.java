@@ -2,6 +2,7 @@ package dev.tercet.simulation;
 
 import dev.tercet.fakes.DiskOperation;
 import dev.tercet.fakes.Machine;
+import dev.tercet.platform.Disk;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -137,6 +138,7 @@ final class DiskHarm {
                         path,
                         cluster.random
                                 .ints(bitsPerFile, from, to)
+                                .map(offset -> pastPadding(path, offset, to))
                                 .sorted()
                                 .boxed()
                                 .toList());
@@ -145,6 +147,12 @@ final class DiskHarm {
         flipped.forEach(
                 (path, offsets) -> offsets.forEach(offset -> machine.disk().flipBit(path, offset)));
         return "bits flip on " + machine.name() + " at " + flipped;
+    }
+
+    /** Zeros fill the block behind some files' labels, and a flip among them would harm nothing. */
+    private static int pastPadding(String path, int offset, int end) {
+        boolean isPadding = Disk.holdsBlocks(path) && offset >= SECTOR_BYTES && offset < Disk.BLOCK_BYTES;
+        return isPadding && offset + Disk.BLOCK_BYTES < end ? offset + Disk.BLOCK_BYTES : offset;
     }
 
     static List<String> names(List<Machine> machines) {

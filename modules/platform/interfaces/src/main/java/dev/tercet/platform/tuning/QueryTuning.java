@@ -36,16 +36,16 @@ public final class QueryTuning extends DerivedSection {
     public final long searchMillis = deadlines.lateMillis / 6;
 
     /** So many of a subscriber's neighbours are read at once. Nearly everybody has fewer. */
-    public final int rowWindow = shrink(4_096, 40);
+    public final int rowWindow = shrink(4_096, 24);
 
     /** One step of a search for triangles intersects at most this many rows, and fetches none that is longer. */
-    public final int neighboursPerStep = shrink(1_024, 32);
+    public final int neighboursPerStep = shrink(1_024, 16);
 
     /** A reader takes this many rows in one turn at a part's lock: one batch of reads from the disk. */
     public final int rowsPerTurn = shrink(64, 5);
 
     /** The same for the entries of long rows, which take a millisecond or two to unpack or look up. */
-    public final int entriesPerTurn = shrink(32_768, 100);
+    public final int entriesPerTurn = shrink(32_768, 48);
 
     /** A change log is indexed in blocks of this many epochs, for readers who go back further than two of them. */
     public final long indexBlockEpochs = shrink(128L, 8L);
