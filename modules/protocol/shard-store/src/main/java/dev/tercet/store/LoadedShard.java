@@ -47,6 +47,10 @@ final class LoadedShard {
         return !isDropped && epoch < laterEpoch;
     }
 
+    boolean isRewound() {
+        return epoch < file.epoch;
+    }
+
     boolean canFreeze() {
         return !isFrozen() && epoch > file.epoch;
     }

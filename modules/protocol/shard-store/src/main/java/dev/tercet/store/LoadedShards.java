@@ -77,12 +77,13 @@ final class LoadedShards implements AutoCloseable {
         return bytes;
     }
 
-    /** The deltas of shards that stand before their files. No rewrite can free those, so the caches must make room. */
+    /** The deltas of shards that stand before their files. No rewrite can free those. */
     long rewoundBytes() {
-        return shards.values().stream()
-                .filter(loaded -> loaded.epoch < loaded.file.epoch)
-                .mapToLong(loaded -> loaded.deltaBytes)
-                .sum();
+        long bytes = 0;
+        for (LoadedShard loaded : shards.values()) {
+            bytes += loaded.isRewound() ? loaded.deltaBytes : 0;
+        }
+        return bytes;
     }
 
     long indexBytes() {

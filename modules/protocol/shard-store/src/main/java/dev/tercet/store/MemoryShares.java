@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Divides a node's memory among its replicas. The tallies take what they need. Deltas are kept within their share by
+ * Divides a node's memory among its replicas. The tallies and any rewound shards take what they need. Other deltas are kept within their share by
  * rewriting the largest, and the page caches get the rest, so a graph that outgrows the memory only gets slower.
  */
 final class MemoryShares {
@@ -59,7 +59,7 @@ final class MemoryShares {
         long heldBytes = 0;
         for (Replica other : replicas.get()) {
             allFileBytes += other.files.bytes();
-            heldBytes += other.shards.indexBytes() + other.shards.rewoundBytes() + other.log.memoryBytes();
+            heldBytes += other.shards.indexBytes() + other.log.memoryBytes();
         }
         long fileBytes = replica.files.bytes();
         double allCacheBytes = (1 - tuning.deltaShare) * graphBytes() - heldBytes;
@@ -80,7 +80,7 @@ final class MemoryShares {
             LoadedShard largest = null;
             for (Replica replica : replicas.get()) {
                 for (LoadedShard loaded : replica.shards.all()) {
-                    if (loaded.isWanted || loaded.isFrozen()) {
+                    if (loaded.isWanted || loaded.isFrozen() || loaded.isRewound()) {
                         continue;
                     }
                     unclaimedBytes += loaded.deltaBytes;
@@ -97,15 +97,21 @@ final class MemoryShares {
         }
     }
 
+    /** Those that a rewrite can free. */
     private long deltaBytes() {
         long bytes = 0;
         for (Replica replica : replicas.get()) {
-            bytes += replica.shards.deltaBytes();
+            bytes += replica.shards.deltaBytes() - replica.shards.rewoundBytes();
         }
         return bytes;
     }
 
+    /** It has a floor, because without deltas and caches a rewound shard would crawl, and never give its memory back. */
     private double graphBytes() {
-        return Math.max(tuning.leastGraphShare * budgetBytes, (double) (budgetBytes - tallyBytes.getAsLong()));
+        long takenBytes = tallyBytes.getAsLong();
+        for (Replica replica : replicas.get()) {
+            takenBytes += replica.shards.rewoundBytes();
+        }
+        return Math.max(tuning.leastGraphShare * budgetBytes, (double) (budgetBytes - takenBytes));
     }
 }
