@@ -27,4 +27,19 @@ Only tests with real bookies could see any of these.
 Restoring a backup needs a list of later erasures, and a list of numbers would be the one place where they never leave. So the registry has salted hashes, and applying the list again reads every subscriber.
 That is a pseudonym and no more, since numbers can be guessed.
 
-The lane, the list and the alerts are three writes. If a node dies between them, the client gets no acknowledgement and sends the erasure again. If it does not, the edges leave, but the list and the alerts miss the number.
+## Three writes
+
+The lane, the alerts and the list are three writes, and the node may die between them. At first we relied on the client to send the erasure again.
+If it did not, the edges left and the alerts kept the number. Worse, the list came before the alerts, so `tercet erasures` could then call the number gone.
+
+| Option | Against |
+|---|---|
+| List the erasure first | One that the lane then refuses would be reported as done |
+| Keep the lane until the alerts have it | A lost page of alerts would fill the lane, and stop ingest |
+| **Keep the lane until the list has it, and let the alerts follow the list** | The list has only fingerprints, so the store must be searched by hashing |
+
+The node that takes the request now writes the list last. Five seconds after the lane has saved an erasure, the lane's leader looks for it there. If it is missing, the leader adds it and marks it as interrupted.
+Until then the receipts' mark stays behind it, so that a successor finds it too, at the price of reading a few more seconds of the lane. Trimming needs the registry anyway, so ingest depends on nothing new.
+Once the scans for rings have passed a marked erasure, a site leader hashes every number that the alerts name, and every run of digits in their notes. No node reports its alerts as purged before that.
+
+`PurgeTest` cuts the node's power between the writes, hides the pages of alerts, destroys labels, rolls a disk back, retires a site and moves parts. It searches every file the moment that the cluster says "gone".

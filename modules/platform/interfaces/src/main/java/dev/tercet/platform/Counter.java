@@ -79,6 +79,7 @@ public enum Counter {
     ALERT_SCAN_GAPS("Stretches of time that were not scanned for rings, because their history was about to go"),
     ALERT_PAGES_FETCHED("Pages of alerts that this node lacked or found damaged, and fetched from another"),
     ALERTS_DROPPED("Alerts that were deleted early, or not raised, because the store was full"),
+    INTERRUPTED_ERASURES("Erasures that a lane had saved, but that the node which took them did not finish in time"),
     WEBHOOK_RETRIES("Attempts to deliver an alert to the webhook that failed, and will be repeated"),
     ;
 

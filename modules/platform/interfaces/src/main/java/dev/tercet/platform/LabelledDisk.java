@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>Another owner's file halts the node. The {@link FolderCheck} then refuses to start it again.
  *   <li>A file whose label is unreadable, or names another path, is moved to {@value #SET_ASIDE}. The caller finds an
- *       empty file, and repairs it like any other loss. Only an operator deletes what has been set aside.
+ *       empty file, and repairs it like any other loss. The file stays there until redundancy is whole.
  * </ul>
  *
  * Because the label names the path, a rename may change only the suffix, as from {@code log/7.new} to {@code log/7}.

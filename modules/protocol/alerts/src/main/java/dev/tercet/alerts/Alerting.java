@@ -3,9 +3,11 @@ package dev.tercet.alerts;
 import dev.tercet.api.Alerts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.query.Answerer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,6 +20,7 @@ public final class Alerting {
     private final Membership membership;
     private final AlertStore store;
     private final Deliveries deliveries;
+    private final Lifecycle lifecycle;
     private final Scanner scanner;
     private final Inbox inbox;
 
@@ -26,7 +29,7 @@ public final class Alerting {
         this.membership = membership;
         store = new AlertStore(platform, new PageFiles(platform, membership));
         deliveries = new Deliveries(platform, store);
-        Lifecycle lifecycle = new Lifecycle(platform, store);
+        lifecycle = new Lifecycle(platform, store);
         Backfills backfills = new Backfills(platform);
         Graph graph = new CountedGraph(membership.state(), answerer);
         scanner = new Scanner(platform, membership, graph, store, lifecycle, backfills);
@@ -45,6 +48,19 @@ public final class Alerting {
                 .orElse(Long.MAX_VALUE);
         store.deleteReplaced();
         return membership.state().record().settings().epochAt(pending) - 1;
+    }
+
+    /**
+     * Like {@link Alerts#forget}, for numbers that are no longer known. It finds only those that the store names, so it
+     * fails with NOT_READY while a scan may still add one.
+     *
+     * @param erasedAt gives for any number the stamp of its erasure, which is at most {@code through}, or else 0
+     */
+    public void forget(long through, LongUnaryOperator erasedAt) {
+        if (!scanner.hasPassed(through)) {
+            throw new TercetException(ErrorCode.NOT_READY, "the scans for rings have not reached " + through);
+        }
+        lifecycle.forget(through, erasedAt);
     }
 
     public void start(Poster poster) {

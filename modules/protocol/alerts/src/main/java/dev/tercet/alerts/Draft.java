@@ -91,7 +91,9 @@ final class Draft {
     }
 
     boolean hasChanges() {
-        return !changed.isEmpty() || !lists.equals(base.lists());
+        return !changed.isEmpty()
+                || !lists.equals(base.lists())
+                || erasedThrough != base.manifest().value().erasedThrough();
     }
 
     Next next() {

@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /** How alerts are raised, grow, are erased from and expire. Doing any of it twice changes nothing more. */
@@ -55,6 +56,22 @@ final class Lifecycle {
             erasures.forEach(erasure -> forget(draft, erasure));
             return true;
         });
+    }
+
+    /** See {@link Alerting#forget}. The scans must have passed the stamp. */
+    void forget(long through, LongUnaryOperator erasedAt) {
+        // This stops a scan that a deposed node still has under way.
+        store.change(draft -> {
+            draft.setErasedThrough(through);
+            return true;
+        });
+        Index index = store.index();
+        forget(platform.scheduler()
+                .offload(() -> index.mentions()
+                        .filter(number -> erasedAt.applyAsLong(number) != 0)
+                        .distinct()
+                        .mapToObj(number -> new Erasure(number, erasedAt.applyAsLong(number)))
+                        .toList()));
     }
 
     private void forget(Draft draft, Erasure erasure) {

@@ -70,6 +70,11 @@ final class Scanner {
         }
     }
 
+    /** Whether every scan from now on is of a later moment. */
+    boolean hasPassed(long stamp) {
+        return stamp <= Math.max(position.read().value().scannedThrough, state.watermarkMillis() - historyMillis());
+    }
+
     /** No scan can see further back than the history, so erased numbers need not wait for one that keeps failing. */
     private void expireWithoutAScan(Detector detector) {
         try {

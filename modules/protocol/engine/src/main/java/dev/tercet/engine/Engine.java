@@ -62,6 +62,9 @@ public final class Engine {
         scrubber = membership.scrubber();
         Feeds feeds = new Feeds(platform, membership);
         lanes = new Lanes(platform, membership, feeds);
+        ClusterState state = membership.state();
+        ErasureList erasures = new ErasureList(platform, state.record().settings());
+        lanes.listErasuresWith(erasures::addIfMissing);
         lanes.start();
         Stores stores = new Stores(platform, membership, feeds);
         new Graphs(platform, membership, feeds, stores).start();
@@ -71,11 +74,14 @@ public final class Engine {
         answerer = new Answerer(platform, membership);
         lanes.weighWith(answerer::contactCounts);
         alerting = new Alerting(platform, membership, answerer);
-        ClusterState state = membership.state();
         LedgerPurge ledgerPurge = new LedgerPurge(platform, state, lanes);
         platform.scope().spawn("ledger purge", ledgerPurge::run);
+        InterruptedErasures interrupted = new InterruptedErasures(platform, membership, erasures, alerting);
+        platform.scope().spawn("interrupted erasures", interrupted::run);
+        SetAsideFiles setAside = new SetAsideFiles(platform, membership);
+        platform.scope().spawn("set-aside files", setAside::run);
         privacy = new PrivacyDesk(
-                new Eraser(platform, state, lanes, answerer, alerting.alerts(), new ErasureList(platform)),
+                new Eraser(platform, lanes, answerer, alerting.alerts(), erasures),
                 new Purges(
                         platform,
                         membership,
@@ -83,7 +89,8 @@ public final class Engine {
                                 new Purges.Keeper("graphs", stores::purgedThrough),
                                 new Purges.Keeper("tallies", tallies::purgedThrough),
                                 new Purges.Keeper("lanes", ledgerPurge::purgedThrough),
-                                new Purges.Keeper("alerts", alerting::purgedThrough))),
+                                new Purges.Keeper("alerts", interrupted::purgedThrough),
+                                new Purges.Keeper("files in set-aside/", setAside::purgedThrough))),
                 new RetentionChanges(
                         state,
                         new RecordEditor(platform, state),

@@ -4,17 +4,18 @@ import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Privacy;
-import dev.tercet.cluster.ClusterState;
 import dev.tercet.ingest.Lanes;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import java.util.List;
 
-/** Carries out an operator's erasure: in a lane, which reaches the graphs and tallies, in the list, and in the alerts. */
-record Eraser(Platform platform, ClusterState state, Lanes lanes, Answers answers, Alerts alerts, ErasureList list) {
+/**
+ * Carries out an operator's erasure: in a lane, which reaches the graphs and tallies, in the alerts, and in the list.
+ * Once the lane has it, the rest follows even if this node dies: see {@link InterruptedErasures}.
+ */
+record Eraser(Platform platform, Lanes lanes, Answers answers, Alerts alerts, ErasureList list) {
     Privacy.Receipt erase(List<Long> given) {
         List<Long> numbers = given.stream().distinct().toList();
         if (numbers.isEmpty() || numbers.size() > Privacy.MAX_NUMBERS) {
@@ -32,30 +33,19 @@ record Eraser(Platform platform, ClusterState state, Lanes lanes, Answers answer
         // Under a name, it can be tried again through a failover without being saved twice.
         String producer =
                 "erasure-" + Long.toHexString(platform.scheduler().random().nextLong());
-        long stamp = lanes.erase(
-                        producer,
-                        0,
-                        numbers.stream()
-                                .map(number -> new Erasure(number, steps))
-                                .toList())
-                .stamp();
-        Settings settings = state.record().settings();
-        long done = stamp + settings.stampOf((steps - 1) * settings.stepEpochs());
+        List<Erasure> erasures =
+                numbers.stream().map(number -> new Erasure(number, steps)).toList();
+        Privacy.Order order =
+                list.orderOf(salt, erasures, lanes.erase(producer, 0, erasures).stamp());
         try {
-            list.add(new Privacy.Order(
-                    stamp,
-                    done,
-                    numbers.stream()
-                            .map(number -> Privacy.fingerprint(salt, number))
-                            .toList()));
-            alerts.forget(numbers, done);
+            alerts.forget(numbers, order.done());
+            list.addFinished(order);
         } catch (TercetException e) {
             throw new TercetException(
                     ErrorCode.IN_DOUBT,
-                    "the edges will leave, but the erasure may be missing from its list or the alerts, so send it again: "
-                            + e.getMessage());
+                    "the erasure is saved, but may not have reached its list or the alerts yet: " + e.getMessage());
         }
-        return new Privacy.Receipt(stamp, steps == 1 ? null : done);
+        return new Privacy.Receipt(order.stamp(), steps == 1 ? null : order.done());
     }
 
     /** The counts may be a little old. That can make a step longer, and never an answer wrong. */

@@ -1,14 +1,22 @@
 package dev.tercet.engine;
 
 import dev.tercet.api.Privacy;
+import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ForgettingTuning;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +28,36 @@ import org.jspecify.annotations.Nullable;
 final class ErasureList {
     private static final String KEY = "erasures";
 
-    /** @param number how many pages came before it */
-    record Page(String salt, long number, List<Privacy.Order> orders) {}
+    /**
+     * @param number how many pages came before it
+     * @param interrupted only the newest page says
+     */
+    record Page(
+            String salt,
+            long number,
+            List<Privacy.Order> orders,
+            @Nullable Interrupted interrupted) {
+        Page with(@Nullable Interrupted other) {
+            return new Page(salt, number, orders, other);
+        }
+    }
+
+    /**
+     * The alerts may have missed some of the orders that were done in this stretch of stamps.
+     *
+     * @param version of the document to which the last such order was added, so that no two stretches are equal
+     */
+    record Interrupted(long from, long through, int version) {}
 
     private final Scheduler scheduler;
     private final Registry registry;
     private final ForgettingTuning tuning;
+    private final Counters counters;
+    private final Settings settings;
 
-    ErasureList(Platform platform) {
+    ErasureList(Platform platform, Settings settings) {
+        this.counters = platform.counters();
+        this.settings = settings;
         this.scheduler = platform.scheduler();
         this.registry = platform.registry();
         this.tuning = platform.tuning().forgetting();
@@ -40,36 +70,62 @@ final class ErasureList {
             if (newest.version() != Registry.ABSENT) {
                 return pageOf(newest).salt;
             }
-            write(KEY, newest, new Page(Long.toHexString(scheduler.random().nextLong()), 0, List.of()));
+            write(KEY, newest, new Page(Long.toHexString(scheduler.random().nextLong()), 0, List.of(), null));
         }
     }
 
-    /** The {@link #salt} must have been drawn. Adding an order twice changes nothing, unless a page ends in between. */
-    void add(Privacy.Order order) {
-        while (true) {
-            Registry.Document document = scheduler.await(registry.read(KEY));
-            Page newest = pageOf(document);
-            if (newest.orders.contains(order)) {
-                return;
-            }
-            Page next = isFull(newest)
-                    ? new Page(newest.salt, newest.number + 1, List.of(order))
-                    : new Page(
-                            newest.salt,
-                            newest.number,
-                            Stream.concat(newest.orders.stream(), Stream.of(order))
-                                    .toList());
-            if ((!isFull(newest) || keep(newest)) && write(KEY, document, next)) {
-                return;
-            }
+    Privacy.Order orderOf(String salt, List<Erasure> erasures, long stamp) {
+        return new Privacy.Order(
+                stamp,
+                stamp + settings.stampOf((erasures.getFirst().steps() - 1) * settings.stepEpochs()),
+                erasures.stream()
+                        .map(erasure -> Privacy.fingerprint(salt, erasure.number()))
+                        .toList());
+    }
+
+    /** For an order whose numbers have left the alerts. */
+    void addFinished(Privacy.Order order) {
+        add(order, false);
+    }
+
+    /** For erasures that a lane has saved. Unless they are listed already, the alerts may have missed them too. */
+    void addIfMissing(List<Erasure> erasures, long epoch) {
+        add(orderOf(salt(), erasures, settings.stampOf(epoch)), true);
+    }
+
+    Optional<Interrupted> interrupted() {
+        Registry.Document document = scheduler.await(registry.read(KEY));
+        return document.version() == Registry.ABSENT
+                ? Optional.empty()
+                : Optional.ofNullable(pageOf(document).interrupted);
+    }
+
+    /** Gives for any number the end of its last erasure in the stretch, or 0 if it has none. */
+    LongUnaryOperator endsOf(Interrupted stretch) {
+        Map<String, Long> ends = new HashMap<>();
+        Privacy.OrderPage page = null;
+        do {
+            page = page(stretch.from - 1, page == null ? null : page.next());
+            page.erasures().stream()
+                    .filter(order -> order.done() <= stretch.through)
+                    .forEach(order -> order.fingerprints().forEach(one -> ends.merge(one, order.done(), Math::max)));
+        } while (page.next() != null);
+        String salt = page.salt();
+        return number -> ends.getOrDefault(Privacy.fingerprint(salt, number), 0L);
+    }
+
+    /** Does nothing if another order has been interrupted since, and may lose a race. Either way it is done again. */
+    void markFinished(Interrupted stretch) {
+        Registry.Document document = scheduler.await(registry.read(KEY));
+        if (stretch.equals(pageOf(document).interrupted)) {
+            write(KEY, document, pageOf(document).with(null));
         }
     }
 
     Privacy.OrderPage page(long since, @Nullable String cursor) {
         String salt = salt();
         Page newest = pageOf(scheduler.await(registry.read(KEY)));
-        // The slot after the newest full page's may be in the middle of being reused.
-        long oldest = Math.max(0, newest.number - tuning.erasurePages + 1);
+        long oldest = oldestBeside(newest);
         if (cursor != null && !cursor.matches("\\d{1,18}")) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "the cursor is not one of this list's");
         }
@@ -80,6 +136,59 @@ final class ErasureList {
                 oldest == 0,
                 page.orders.stream().filter(order -> order.done() > since).toList(),
                 number == newest.number ? null : Long.toString(number + 1));
+    }
+
+    private void add(Privacy.Order order, boolean wasInterrupted) {
+        while (true) {
+            Registry.Document document = scheduler.await(registry.read(KEY));
+            Page newest = pageOf(document);
+            if (isListed(order, newest)) {
+                return;
+            }
+            Page next = followedBy(newest, order);
+            if (wasInterrupted) {
+                next = next.with(covering(newest.interrupted, order.done(), document.version()));
+            }
+            if ((!isFull(newest) || keep(newest.with(null))) && write(KEY, document, next)) {
+                if (wasInterrupted) {
+                    counters.increment(Counter.INTERRUPTED_ERASURES);
+                }
+                return;
+            }
+        }
+    }
+
+    private Page followedBy(Page page, Privacy.Order order) {
+        return isFull(page)
+                ? new Page(page.salt, page.number + 1, List.of(order), page.interrupted)
+                : new Page(
+                        page.salt,
+                        page.number,
+                        Stream.concat(page.orders.stream(), Stream.of(order)).toList(),
+                        page.interrupted);
+    }
+
+    private static Interrupted covering(@Nullable Interrupted stretch, long done, int version) {
+        return stretch == null
+                ? new Interrupted(done, done, version)
+                : new Interrupted(Math.min(stretch.from, done), Math.max(stretch.through, done), version);
+    }
+
+    /** Orders come nearly by stamp, so it looks back only as far as the first full page that is all older. */
+    private boolean isListed(Privacy.Order order, Page newest) {
+        for (Page page = newest; !page.orders.contains(order); ) {
+            boolean isOlder = page.orders.stream().allMatch(other -> other.stamp() < order.stamp());
+            if (page.number == oldestBeside(newest) || isOlder && page.number < newest.number) {
+                return false;
+            }
+            page = pageOf(scheduler.await(registry.read(keyOf(page.number - 1))));
+        }
+        return true;
+    }
+
+    /** The slot after the newest full page's may be in the middle of being reused. */
+    private long oldestBeside(Page newest) {
+        return Math.max(0, newest.number - tuning.erasurePages + 1);
     }
 
     /** A full page never changes, so whoever copies it writes the same. Returns whether it is in the ring. */

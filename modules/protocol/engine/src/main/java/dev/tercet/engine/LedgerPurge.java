@@ -37,9 +37,9 @@ final class LedgerPurge {
         while (true) {
             long trimmed = lanes.trimmedThrough();
             // The pause also lets the bookie learn that those ledgers are gone, so it copies none of them to new files.
-            scheduler.sleep(1_000
-                    * state.record().settings().erasureS()
-                    / platform.tuning().forgetting().ledgerPurgesPerBound);
+            scheduler.sleep(platform.tuning()
+                    .forgetting()
+                    .purgeMillis(state.record().settings().erasureS()));
             try {
                 scheduler.await(platform.ledgers().replaceLocalFiles());
                 purgedThrough = Math.max(purgedThrough, trimmed);

@@ -6,7 +6,6 @@ import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
 import dev.tercet.graph.Agenda;
 import dev.tercet.model.TercetException;
-import dev.tercet.platform.LabelledDisk;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
@@ -15,7 +14,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /**
  * Finds out how far erased numbers have left the disks. Nothing looks for a number: every kind of file is replaced in
@@ -41,12 +39,7 @@ final class Purges {
         this.scheduler = platform.scheduler();
         this.membership = membership;
         this.state = membership.state();
-        this.keepers = Stream.concat(
-                        keepers.stream(),
-                        Stream.of(new Keeper(
-                                "files in " + LabelledDisk.SET_ASIDE + "/, which only an operator deletes",
-                                this::setAside)))
-                .toList();
+        this.keepers = keepers;
         membership.network().serve(ASK, _ -> holdings());
     }
 
@@ -92,12 +85,5 @@ final class Purges {
         } catch (TercetException unknown) {
             return 0;
         }
-    }
-
-    private long setAside() {
-        return scheduler.offload(platform.disk()::paths).stream()
-                        .anyMatch(path -> path.startsWith(LabelledDisk.SET_ASIDE + "/"))
-                ? 0
-                : Long.MAX_VALUE;
     }
 }

@@ -171,9 +171,13 @@ class ReassignTest {
     }
 
     private void giveAllTo(String duty) {
+        cluster.operate(operations -> operations.reassign(allTo(duty)));
+    }
+
+    static Map<String, String> allTo(String duty) {
         Map<String, String> owners = new TreeMap<>();
         SITES.forEach(a -> SITES.forEach(b -> SITES.forEach(c -> owners.put(String.join(",", a, b, c), duty))));
-        cluster.operate(operations -> operations.reassign(owners));
+        return owners;
     }
 
     private Assignment newest() {

@@ -42,6 +42,7 @@ final class Lane {
     private final String name;
     private final ReplicatedLog log;
     private final CompletableFuture<?> permitted;
+    private final SavedErasures erasures;
     private final Stamper stamper;
     private final LaneFeed feed;
     private final LaneGate gate;
@@ -63,7 +64,8 @@ final class Lane {
             ClusterHealth health,
             LaneId id,
             ReplicatedLog log,
-            CompletableFuture<?> permitted) {
+            CompletableFuture<?> permitted,
+            SavedErasures erasures) {
         ClusterRecord record = state.record();
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().ingest();
@@ -76,6 +78,7 @@ final class Lane {
         this.name = id.name(record.topology());
         this.log = log;
         this.permitted = permitted;
+        this.erasures = erasures;
         stamper = new Stamper(platform, clock, record, log);
         feed = new LaneFeed(platform, record.epochs(tuning.feedCacheMillis), peers::liveNodes, log);
         long configuredPerS = record.topology().sites().get(id.site()).recordsPerS() / settings.lanesPerSite();
@@ -89,6 +92,7 @@ final class Lane {
     void run(Scope scope, CompletableFuture<Receipts> loading) {
         try {
             scope.spawn("seal " + id, stamper::sealOnTime);
+            scope.spawn("list erasures " + id, erasures::keepListing);
             CompletableFuture<?> confirming = scope.async(() -> stamper.confirmInOrder(this::confirmed));
             CompletableFuture<?> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
             while (!log.isClosed() && !hasNewerLeader()) {
@@ -113,7 +117,7 @@ final class Lane {
 
     /** No record of this epoch or an earlier one is left. */
     long trimmedThrough() {
-        return log.trimmedMark();
+        return log.deletedMark();
     }
 
     TrafficMix traffic() {
@@ -251,17 +255,19 @@ final class Lane {
             if (batch.id() != null) {
                 inFlight.remove(batch.id());
                 receipts().add(batch, append.epoch());
+                erasures.note(batch, append.epoch());
             }
         }
     }
 
     /** Copies new receipts to their own log, and trims both logs. It never returns normally. */
     private Void keepReceipts(Receipts kept) {
-        kept.catchUpWith(log);
+        kept.catchUpWith(log, erasures::note);
         receipts = kept;
         loaded.fire();
         while (true) {
-            kept.saveIfDue(feed.sealed());
+            // The next leader reads the lane from the receipts' mark on, and so finds the erasures that are left.
+            kept.saveIfDue(Math.min(feed.sealed(), erasures.listedThrough()));
             Progress progress = state.progress();
             log.trimBelow(Math.min(progress.archived(), kept.savedThrough()));
             // A retired site's producers may ask about their batches at any later time.

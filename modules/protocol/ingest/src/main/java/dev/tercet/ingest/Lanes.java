@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A node's part in ingest: it leads some lanes, and passes each batch and look-up to the leader of its lane. */
@@ -41,6 +42,7 @@ public final class Lanes implements Ingest {
     private final BatchLookup lookup;
     private final CostLimit costs;
     private Function<List<Long>, Map<Long, Long>> contacts = _ -> Map.of();
+    private ObjLongConsumer<List<Erasure>> erasureLister = (_, _) -> {};
 
     public Lanes(Platform platform, Membership membership, Feeds feeds) {
         this.platform = platform;
@@ -58,8 +60,16 @@ public final class Lanes implements Ingest {
                 feeds,
                 (scope, key, rolling, waitingFor, checkEnd) ->
                         ReplicatedLog.takeOver(platform, membership, scope, key, rolling, waitingFor, checkEnd),
-                (id, log, permitted) ->
-                        new Lane(platform, state, peers, membership.clock(), health, id, log, permitted));
+                (id, log, permitted) -> new Lane(
+                        platform,
+                        state,
+                        peers,
+                        membership.clock(),
+                        health,
+                        id,
+                        log,
+                        permitted,
+                        new SavedErasures(platform, erasureLister)));
         router = new BatchRouter(platform, state, peers, network, health, leadership);
         lookup = new BatchLookup(platform, state, peers, crossSite, leadership);
         String site = state.record().topology().sites().get(state.site()).name();
@@ -75,6 +85,11 @@ public final class Lanes implements Ingest {
     /** Says how many contacts subscribers have, for judging what a batch costs. */
     public void weighWith(Function<List<Long>, Map<Long, Long>> source) {
         contacts = source;
+    }
+
+    /** It is given every saved erasure with its epoch, at least once, until it returns. Set it before {@link #start}. */
+    public void listErasuresWith(ObjLongConsumer<List<Erasure>> lister) {
+        erasureLister = lister;
     }
 
     public void start() {

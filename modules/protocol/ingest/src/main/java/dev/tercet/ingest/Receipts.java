@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,8 +73,12 @@ final class Receipts {
         savedMillis = scheduler.monotonicMillis();
     }
 
-    /** Adds what the lane's last leader had not copied yet. No batch with a producer may be appended meanwhile. */
-    void catchUpWith(ReplicatedLog lane) {
+    /**
+     * Adds what the lane's last leader had not copied yet. No batch with a producer may be appended meanwhile.
+     *
+     * @param found is shown each of those batches, with its epoch
+     */
+    void catchUpWith(ReplicatedLog lane, ObjLongConsumer<StoredBatch> found) {
         if (lane.trimmedMark() >= savedThrough && lane.trimmedMark() != ReplicatedLog.NO_MARK) {
             // Most likely another leader came and went between this node's takeovers of the two logs. If so, this
             // append is fenced, and the lane starts again. If it succeeds, the receipts really are lost, and the
@@ -83,7 +88,9 @@ final class Receipts {
         }
         readAll(lane.read(savedThrough), record -> {
             if (!StoredBatch.isSeal(record)) {
-                add(StoredBatch.decode(record.bytes()), StoredBatch.epochOf(record));
+                StoredBatch batch = StoredBatch.decode(record.bytes());
+                add(batch, StoredBatch.epochOf(record));
+                found.accept(batch, StoredBatch.epochOf(record));
             }
         });
     }

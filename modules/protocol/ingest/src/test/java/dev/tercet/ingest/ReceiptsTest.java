@@ -91,7 +91,7 @@ class ReceiptsTest {
                 List<Boolean> ofEachLeader = new ArrayList<>();
                 for (int leader = 0; leader < 2; leader++) {
                     Receipts receipts = new Receipts(platform, takeOver.apply("its receipts"), _ -> {});
-                    receipts.catchUpWith(lane);
+                    receipts.catchUpWith(lane, (_, _) -> {});
                     ofEachLeader.add(receipts.isComplete());
                     platform.scheduler().sleep(platform.tuning().ingest().idleReceiptsMillis);
                     receipts.saveIfDue(20);

@@ -49,6 +49,7 @@ final class Catalog {
     private final List<Long> garbage;
     private List<Segment> open;
     private Segment trimmed;
+    private long deletedMark = ReplicatedLog.NO_MARK;
     private int version;
     private boolean saving;
 
@@ -90,6 +91,10 @@ final class Catalog {
 
     Segment trimmed() {
         return trimmed;
+    }
+
+    long deletedMark() {
+        return deletedMark;
     }
 
     List<Segment> open() {
@@ -196,6 +201,7 @@ final class Catalog {
     /** Saves, and then deletes the ledgers that the saved document no longer uses. */
     void collectGarbage() {
         List<Long> ledgers = List.copyOf(garbage);
+        long mark = trimmed.mark();
         save();
         List<CompletableFuture<Void>> deletions =
                 ledgers.stream().map(platform.ledgers()::delete).toList();
@@ -203,5 +209,6 @@ final class Catalog {
             platform.scheduler().await(deletions.get(index));
             garbage.remove(ledgers.get(index));
         }
+        deletedMark = mark;
     }
 }

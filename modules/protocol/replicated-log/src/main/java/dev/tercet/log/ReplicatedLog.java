@@ -122,6 +122,11 @@ public final class ReplicatedLog implements AutoCloseable {
         return catalog.trimmed().mark();
     }
 
+    /** Like {@link #trimmedMark}, once this writer has also deleted the ledgers. */
+    public long deletedMark() {
+        return catalog.deletedMark();
+    }
+
     /** The last confirmed mark. After a crash it may be that of a record that was left incomplete. */
     public long mark() {
         return appender.confirmed().mark();

@@ -7,11 +7,14 @@ import dev.tercet.platform.Mutex;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -104,12 +107,12 @@ final class Leftovers {
     /** Each file is searched once, when it is first needed. */
     private <T> T reading(Supplier<T> read) {
         return mutex.get(() -> scheduler.offload(() -> {
-            List<String> unread = Stream.of(SetAside.paths(disk, identity), SetAside.unlabelled(disk, identity))
+            Set<String> paths = Stream.of(SetAside.paths(disk, identity), SetAside.unlabelled(disk, identity))
                     .flatMap(List::stream)
-                    .filter(path -> !byPath.containsKey(path))
-                    .toList();
-            if (!unread.isEmpty()) {
-                unread.forEach(path -> byPath.put(path, search(path)));
+                    .collect(Collectors.toCollection(LinkedHashSet::new));
+            if (!paths.equals(byPath.keySet())) {
+                byPath.keySet().retainAll(paths);
+                paths.forEach(path -> byPath.computeIfAbsent(path, this::search));
                 entries.clear();
                 byPath.forEach((path, salvage) -> salvage.entries()
                         .forEach(piece -> entries.put(piece.value().previous(), new Place<>(path, piece))));

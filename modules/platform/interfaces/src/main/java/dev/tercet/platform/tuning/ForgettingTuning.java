@@ -15,9 +15,17 @@ public final class ForgettingTuning extends DerivedSection {
     public final int rewritesPerBound = 4;
 
     /** A bookie replaces its files this often within {@code erasure_s}. Trimmed records need three, and each writes 140 MB. */
-    public final int ledgerPurgesPerBound = 24;
+    private static final int PURGES_PER_BOUND = 24;
+
+    /** The node that takes an erasure has this long to list it, before the lane's leader does. */
+    public final long listingGraceMillis = deadlines.refusalMillis;
 
     ForgettingTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
+    }
+
+    /** The pause between two replacements of a bookie's files, and the least time that a file stays set aside. */
+    public long purgeMillis(long erasureS) {
+        return 1_000 * erasureS / PURGES_PER_BOUND;
     }
 }
