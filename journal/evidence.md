@@ -97,7 +97,6 @@ and tests of moves, spilling and restarts from disk hold their promises.
 - Three cramped sizes of queries were raised, together with a real fix, after two seeds had failed. Both seeds pass with the old sizes.
 - The simulation's flipped bits can land in the padding behind a shard file's label, where they harm nothing.
 - No real cluster is flooded with batches of a million records any more.
-- After an erasure with an unknown outcome, the checker judges no later answer, and the test still passes.
 
 `ArchitectureTest` had left out the three new modules, and now covers them.
 

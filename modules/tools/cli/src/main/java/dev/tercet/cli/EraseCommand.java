@@ -80,7 +80,7 @@ final class EraseCommand implements Callable<Integer> {
             numbers.addAll(read(new InputFile(file)));
         }
         if (again != null) {
-            numbers.addAll(find(client, Json.read(Files.readAllBytes(again.list), ErasureFile.class), again.since));
+            numbers.addAll(find(client, Json.read(Files.readAllBytes(again.list), Privacy.OrderPage.class), again.since));
         }
         Result result = erase(client, numbers.stream().distinct().toList());
         output.print(
@@ -136,7 +136,7 @@ final class EraseCommand implements Callable<Integer> {
     }
 
     /** The list has no numbers, so the fingerprint of every subscriber is looked up in it. */
-    private List<Long> find(TercetClient client, ErasureFile list, long since) {
+    private List<Long> find(TercetClient client, Privacy.OrderPage list, long since) {
         if (!list.complete()) {
             output.note(
                     "This list has lost its oldest erasures. Apply an earlier export too, if the backup is that old.");

@@ -47,7 +47,7 @@ final class ErasuresCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         TercetClient client = target.client();
-        ErasureFile list = ErasureFile.fetch(client, 0);
+        Privacy.OrderPage list = client.allErasures();
         if (out != null) {
             Files.write(out, Json.write(list));
             output.note("The list is in " + out + ".");
@@ -71,7 +71,7 @@ final class ErasuresCommand implements Callable<Integer> {
         return 0;
     }
 
-    private static List<Privacy.Order> ordersOf(long number, ErasureFile list) {
+    private static List<Privacy.Order> ordersOf(long number, Privacy.OrderPage list) {
         String fingerprint = Privacy.fingerprint(list.salt(), number);
         List<Privacy.Order> orders = list.erasures().stream()
                 .filter(order -> order.fingerprints().contains(fingerprint))

@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
             "Given record files, it checks a running cluster's counts for the graph and for every subscriber."
                     + " Given load histories, it checks every recorded answer, and that T never went backward."
                     + " Either way the files must cover all that the cluster has saved."
+                    + " Retention and erasures are checked only from histories, if the driver had an operator's token."
         })
 final class VerifyCommand implements Callable<Integer> {
     private static final int PIECE_RECORDS = 1 << 16;

@@ -14,6 +14,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -186,6 +187,17 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return get(
                 "/v1/erasures?since=" + since + (cursor == null ? "" : "&cursor=" + encoded(cursor)),
                 Privacy.OrderPage.class);
+    }
+
+    /** Every page of the list, as one. */
+    public Privacy.OrderPage allErasures() {
+        Privacy.OrderPage page = erasures(0, null);
+        List<Privacy.Order> orders = new ArrayList<>(page.erasures());
+        while (page.next() != null) {
+            page = erasures(0, page.next());
+            orders.addAll(page.erasures());
+        }
+        return new Privacy.OrderPage(page.salt(), page.complete(), orders, null);
     }
 
     public Privacy.Purge purge() {

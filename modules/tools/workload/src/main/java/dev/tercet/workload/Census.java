@@ -38,14 +38,15 @@ public final class Census {
         }
         Findings findings = new Findings();
         findings.used("full recount");
-        compare(cluster, count, truth, findings);
+        compare(cluster, count, truth, Recount.THE_END, findings);
         return findings.verdict(GraphShape.of(records, truth), null);
     }
 
-    static void compare(Answers cluster, Answers.Count count, Recount truth, Findings findings) {
+    /** @param stamp one at which the recount has the graph of that count */
+    static void compare(Answers cluster, Answers.Count count, Recount truth, long stamp, Findings findings) {
         findings.used("every subscriber asked and compared");
-        findings.compare(Recount.GRAPH, count.watermark(), truth.atTheEnd(), count.triangles(), count.edges());
-        LongFunction<Workload.Totals> totals = truth.everyoneAtTheEnd();
+        findings.compare(Recount.GRAPH, count.watermark(), truth.at(Recount.GRAPH, stamp), count.triangles(), count.edges());
+        LongFunction<Workload.Totals> totals = truth.everyoneAt(stamp);
         askEveryone(
                 cluster,
                 count.watermark(),

@@ -1,7 +1,9 @@
 package dev.tercet.workload;
 
+import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
 import dev.tercet.client.NodeClient;
+import dev.tercet.client.TercetClient;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Load}: a feed for each site, the analysts, and a look at the cluster's status each second. */
 final class Driver {
@@ -63,7 +66,7 @@ final class Driver {
                     resultOf(task);
                 }
                 sampleStatus();
-                recorder.end(new History.End(System.currentTimeMillis(), nextRecord));
+                recorder.end(new History.End(System.currentTimeMillis(), nextRecord, forgetting()));
             } finally {
                 threads.shutdownNow();
             }
@@ -75,6 +78,20 @@ final class Driver {
             return task.get();
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e.getCause());
+        }
+    }
+
+    private History.@Nullable Forgetting forgetting() {
+        try {
+            TercetClient cluster = new TercetClient(nodes).withPatience(load.patience());
+            Privacy.Retention retention = cluster.retention();
+            Privacy.OrderPage list = cluster.allErasures();
+            return retention.eras().isEmpty() && list.erasures().isEmpty()
+                    ? null
+                    : new History.Forgetting(retention, list.salt(), list.erasures());
+        } catch (TercetException unknown) {
+            // The answers are then checked as if no edge had left, so a departure shows as a wrong answer.
+            return null;
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tercet.workload;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.MappingIterator;
+import dev.tercet.api.Privacy;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -87,8 +88,14 @@ public record History(
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     public record Sample(long atMs, long wanBytes, long memoryBytes) {}
 
-    /** @param nextRecord the position in the stream up to which every site's records were saved */
-    public record End(long atMs, long nextRecord) {}
+    /**
+     * @param nextRecord the position in the stream up to which every site's records were saved
+     * @param forgetting null if no edge has ever left the cluster, or if the driver's token may not ask
+     */
+    public record End(long atMs, long nextRecord, @Nullable Forgetting forgetting) {}
+
+    /** All that decides when edges leave. */
+    public record Forgetting(Privacy.Retention retention, String salt, List<Privacy.Order> erasures) {}
 
     /** Exactly one field is set. */
     record Line(

@@ -39,6 +39,7 @@ public final class HistoryCheck {
     private final Records records;
     private final Set<Long> watch = new TreeSet<>();
     private final List<Answer> answers;
+    private final History.@Nullable Forgetting forgetting;
     private final boolean full;
     private final Findings findings = new Findings();
 
@@ -56,9 +57,15 @@ public final class HistoryCheck {
                 .flatMap(History::answered)
                 .filter(answer -> answer.watermark() < certainUntil)
                 .toList();
+        forgetting = histories.stream()
+                .map(History::end)
+                .filter(end -> end != null && end.forgetting() != null)
+                .max(Comparator.comparingLong(History.End::atMs))
+                .map(History.End::forgetting)
+                .orElse(null);
         full = depth == Depth.FULL
                 || depth == Depth.AUTO
-                        && records.size() * FULL_BYTES_PER_RECORD
+                        && records.size() * (FULL_BYTES_PER_RECORD + (forgetting == null ? 0 : Integer.BYTES))
                                 < Runtime.getRuntime().maxMemory() * 2 / 3;
     }
 
@@ -73,7 +80,17 @@ public final class HistoryCheck {
             return findings.verdict(null, RingScore.of(histories));
         }
         findings.used(full ? "full recount" : "recount of the watched subscribers");
-        Recount truth = new Recount(full ? records : Neighbourhood.of(watch, records), questions());
+        Map<Long, Set<Long>> questions = questions();
+        long censusStamp = Recount.THE_END;
+        if (forgetting != null) {
+            findings.used("with departures");
+            if (cluster != null && full) {
+                // The graph goes on changing, so the recount must know the census's watermark.
+                censusStamp = cluster.count(Moment.atLeast(lastStamp())).watermark();
+                questions.computeIfAbsent(Recount.GRAPH, _ -> new HashSet<>()).add(censusStamp);
+            }
+        }
+        Recount truth = new Recount(full ? records : Neighbourhood.of(watch, records), questions, forgetting);
         for (Answer answer : answers) {
             if (answer.kind() == History.Kind.SURGES) {
                 checkSurges(answer, truth);
@@ -83,14 +100,14 @@ public final class HistoryCheck {
         }
         checkClosedForm();
         if (cluster != null) {
-            Answers.Count count = cluster.count(Moment.atLeast(lastStamp()));
+            Answers.Count count = cluster.count(censusStamp == Recount.THE_END ? Moment.atLeast(lastStamp()) : Moment.asOf(censusStamp));
             if (full) {
-                Census.compare(cluster, count, truth, findings);
+                Census.compare(cluster, count, truth, censusStamp, findings);
             } else {
                 Census.addUp(cluster, count, NumberTable.of(records), findings);
             }
         }
-        return findings.verdict(full ? GraphShape.of(records, truth) : null, RingScore.of(histories));
+        return findings.verdict(full && forgetting == null ? GraphShape.of(records, truth) : null, RingScore.of(histories));
     }
 
     private void checkTimes(long clockErrorMs) {
@@ -159,8 +176,7 @@ public final class HistoryCheck {
                 findings.skip();
                 return;
             }
-            long closed = truth.at(number, answer.watermark()).triangles()
-                    - truth.at(number, answer.since()).triangles();
+            long closed = truth.closedBy(number, answer.watermark()) - truth.closedBy(number, answer.since());
             findings.check(
                     listed.containsKey(number) ? listed.get(number) == closed : closed <= floor,
                     () -> "exact: the surge of %d at %d is %d, listed as %s"
@@ -195,6 +211,7 @@ public final class HistoryCheck {
         Spec spec = histories.getFirst().run().spec();
         Optional<Workload.Totals> known = spec.workload().closedForm();
         if (known.isEmpty()
+ || forgetting != null
                 || !histories.stream().allMatch(history -> history.run().spec().equals(spec))
                 || !IntStream.range(0, spec.sites().size())
                         .allMatch(site -> savedPrefix(site) >= spec.partOf(site, spec.records()))) {

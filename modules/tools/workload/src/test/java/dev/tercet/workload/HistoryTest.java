@@ -167,7 +167,7 @@ class HistoryTest {
     private static History history(List<Batch> batches, Answer... answers) {
         List<History.Sample> samples =
                 List.of(new History.Sample(100_000, 70_000, 0), new History.Sample(106_000, 110_000, 0));
-        return new History(RUN, batches, List.of(answers), samples, List.of(), new History.End(106_000, 0));
+        return new History(RUN, batches, List.of(answers), samples, List.of(), new History.End(106_000, 0, null));
     }
 
     private static List<String> problems(long clockErrorMs, History... histories) {

@@ -85,6 +85,7 @@ final class ToyCluster implements AutoCloseable {
                         new Answers.Count(
                                 clock, totals.triangles() + (bug == Bug.OVERCOUNTS_THE_GRAPH ? 1 : 0), totals.edges()));
             }
+            case "/v1/retention" -> reply(exchange, 403, Map.of("code", "forbidden"));
             case "/v1/status" ->
                 reply(exchange, 200, Map.of("sites", List.of(), "nodes", List.of(), "links", List.of()));
             case "/v1/subscribers" -> {

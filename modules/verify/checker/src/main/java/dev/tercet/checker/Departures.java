@@ -1,6 +1,6 @@
 package dev.tercet.checker;
 
-import dev.tercet.checker.Event.Erasure;
+import dev.tercet.checker.SavedErasures.Erasure;
 import dev.tercet.checker.Traffic.Edge;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -31,7 +31,6 @@ final class Departures {
         this.timetable = timetable;
         this.recount = recount;
         this.erasures = erasures.stream()
-                .filter(erasure -> erasure.reply().succeeded())
                 .collect(Collectors.groupingBy(Erasure::stamp, TreeMap::new, Collectors.toList()));
     }
 

@@ -11,6 +11,7 @@ import java.util.List;
     @JsonSubTypes.Type(Event.Attempt.class),
     @JsonSubTypes.Type(Event.LookUp.class),
     @JsonSubTypes.Type(Event.Erasure.class),
+    @JsonSubTypes.Type(Event.ErasurePage.class),
     @JsonSubTypes.Type(Event.Retention.class),
     @JsonSubTypes.Type(Event.Answer.class)
 })
@@ -68,6 +69,9 @@ sealed interface Event {
                     && !reply.text("outcome").equals("refused");
         }
     }
+
+    /** What {@code /v1/erasures} said at the end, which settles the erasures in doubt. */
+    record ErasurePage(Reply reply) implements Event {}
 
     /** What {@code /v1/retention} said. Only a history in which edges leave has one. */
     record Retention(Reply reply) implements Event {}

@@ -40,7 +40,7 @@ final class ExactnessChecks {
                 : new Departures(
                         traffic,
                         Timetable.of(history.retentions().getLast().reply().json()),
-                        history.erasures(),
+                        SavedErasures.check(history, verdict),
                         recount);
         history.stamps()
                 .forEach((batch, stamp) ->
@@ -48,15 +48,8 @@ final class ExactnessChecks {
     }
 
     void run() {
-        // Nothing says what became of an erasure that got no reply, so no answer from then on can be judged.
-        long knownThrough = history.erasures().stream()
-                .filter(Event.Erasure::unknown)
-                .mapToLong(erasure -> erasure.reply().sent() - Judge.STAMP_TOLERANCE_MS)
-                .min()
-                .orElse(Long.MAX_VALUE);
         List<Answer> answers = history.answers().stream()
                 .filter(answer -> answer.reply().succeeded())
-                .filter(answer -> answer.watermark() <= knownThrough)
                 .sorted(Comparator.comparingLong(Answer::watermark))
                 .toList();
         Answer lastCount = null;
@@ -82,15 +75,7 @@ final class ExactnessChecks {
         if (departures != null) {
             verdict.add("edges departed", departures.departed());
         }
-        if (knownThrough == Long.MAX_VALUE) {
-            checkEnd(lastCount);
-        } else {
-            verdict.add(
-                    "answers not judged, after an erasure in doubt",
-                    history.answers().stream()
-                            .filter(answer -> answer.watermark() > knownThrough)
-                            .count());
-        }
+        checkEnd(lastCount);
     }
 
     private void replayThrough(long watermark) {

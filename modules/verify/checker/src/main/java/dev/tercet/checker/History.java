@@ -24,11 +24,13 @@ record History(
         List<LookUp> lookUps,
         List<Answer> answers,
         List<Event.Erasure> erasures,
+        List<Event.ErasurePage> erasurePages,
         List<Event.Retention> retentions) {
     static final ObjectMapper JSON = new ObjectMapper();
 
     static History read(List<Path> files) throws IOException {
         History history = new History(
+                new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
@@ -58,6 +60,7 @@ record History(
             case LookUp lookUp -> lookUps.add(lookUp);
             case Answer answer -> answers.add(answer);
             case Event.Erasure erasure -> erasures.add(erasure);
+            case Event.ErasurePage page -> erasurePages.add(page);
             case Event.Retention retention -> retentions.add(retention);
         }
     }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
 /** Loads a cluster that starts out empty, asks it questions, and writes down all that it sends and gets back. */
 public final class Recorder implements AutoCloseable {
     private static final int MAX_BATCH_RECORDS = 1_000_000;
+
+    /** Once T is fresh, an erasure that was saved is in the list within this time. */
+    private static final long LISTING_MS = 15_000;
 
     /**
      * @param sites where this recorder's clients are; empty for everywhere. Others need the same seed.
@@ -39,6 +43,7 @@ public final class Recorder implements AutoCloseable {
     private final ExecutorService sending = Executors.newVirtualThreadPerTaskExecutor();
     private final ExecutorService asking = Executors.newVirtualThreadPerTaskExecutor();
     private final AtomicReference<Throwable> failure = new AtomicReference<>();
+    private final List<Event.Erasure> erasures = new CopyOnWriteArrayList<>();
     private volatile Load load;
 
     public Recorder(Path clusterFile, Path history, Options options, Load load) throws IOException {
@@ -91,7 +96,9 @@ public final class Recorder implements AutoCloseable {
     public boolean erase(int hub, String site) throws InterruptedException {
         long number = recording.traffic.numberOf(hub);
         Reply reply = recording.endpoints.delete(recording.endpoints.pick(site), "/v1/subscribers/" + number);
-        recording.write(new Event.Erasure(number, reply));
+        Event.Erasure erasure = new Event.Erasure(number, reply);
+        erasures.add(erasure);
+        recording.write(erasure);
         return reply.succeeded();
     }
 
@@ -141,10 +148,26 @@ public final class Recorder implements AutoCloseable {
             askUntil(deadline, Question.of(Kind.SUBSCRIBERS, recording.someNumbers(200)));
         }
         stop(asking);
+        if (erasures.stream().anyMatch(Event.Erasure::unknown)) {
+            Thread.sleep(LISTING_MS);
+        }
+        if (!erasures.isEmpty()) {
+            readErasures(System.currentTimeMillis() + patience.toMillis());
+        }
         if (failure.get() != null) {
             throw new IllegalStateException("the recorder itself failed", failure.get());
         }
         recording.write(new Event.Run(Event.VERSION, recording.traffic.seed(), sites, began, until));
+    }
+
+    private void readErasures(long deadline) throws InterruptedException {
+        for (String cursor = "0"; !cursor.isEmpty() && System.currentTimeMillis() < deadline; Thread.sleep(100)) {
+            Reply reply = recording.endpoints.get(recording.endpoints.pickAnywhere(), "/v1/erasures?cursor=" + cursor);
+            if (reply.succeeded()) {
+                recording.write(new Event.ErasurePage(reply));
+                cursor = reply.text("next");
+            }
+        }
     }
 
     private void askUntil(long deadline, Question question) throws InterruptedException {

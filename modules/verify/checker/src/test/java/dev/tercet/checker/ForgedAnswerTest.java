@@ -91,7 +91,48 @@ class ForgedAnswerTest {
         assertThat(broken(question, Map.of("since", 600))).contains(Promise.WATCH_HAS_NO_GAPS);
     }
 
+    @Test
+    void theListSettlesAnErasureInDoubt() throws IOException {
+        Event.Erasure inDoubt = new Event.Erasure(HUB, new Reply("a-1", "a", STAMP, STAMP, 503, null, "{}"));
+        Question question = Question.of(Kind.SUBSCRIBERS, List.of(HUB));
+        Map<String, Object> before = hubWith(trianglesOf(HUB).size());
+        Map<String, Object> after = Map.of("subscriber", HUB, "triangles", 0, "contacts", 0, "clustering", 0);
+
+        assertThat(broken(question, after, List.of(inDoubt), list(true))).isEmpty();
+        assertThat(broken(question, before, List.of(inDoubt), list(false))).isEmpty();
+        assertThat(broken(question, before, List.of(inDoubt), list(true))).containsExactly(Promise.ANSWERS_ARE_EXACT);
+        assertThat(broken(question, after, List.of(inDoubt), list(false))).containsExactly(Promise.ANSWERS_ARE_EXACT);
+        assertThat(broken(question, before, List.of(inDoubt), List.of())).containsExactly(Promise.ERASURES_ARE_LISTED);
+    }
+
+    @Test
+    void theListHasTheAcknowledgedErasuresAndNoRefusedOne() throws IOException {
+        Event.Erasure acknowledged = new Event.Erasure(HUB, reply(Map.of("stamp", STAMP)));
+        Event.Erasure refused = new Event.Erasure(
+                HUB, new Reply("a-1", "a", STAMP, STAMP, 503, null, "{\"outcome\": \"refused\"}"));
+        Question question = Question.of(Kind.SUBSCRIBERS, List.of(HUB));
+        Map<String, Object> after = Map.of("subscriber", HUB, "triangles", 0, "contacts", 0, "clustering", 0);
+
+        assertThat(broken(question, after, List.of(acknowledged), list(true))).isEmpty();
+        assertThat(broken(question, after, List.of(acknowledged), list(false))).contains(Promise.ERASURES_ARE_LISTED);
+        assertThat(broken(question, after, List.of(refused), list(true))).contains(Promise.ERASURES_ARE_LISTED);
+    }
+
+    /** The fingerprint is from {@code printf s:1 | sha256sum}. */
+    private static List<Event.ErasurePage> list(boolean hasTheHub) throws IOException {
+        Map<String, Object> order = Map.of("stamp", STAMP, "done", STAMP, "fingerprints", List.of("1b25f38c1aa8553b03240e79"));
+        return List.of(
+                new Event.ErasurePage(reply(Map.of("salt", "s", "erasures", hasTheHub ? List.of(order) : List.of()))));
+    }
+
     private static Set<Promise> broken(Question question, Map<String, ?> fields) throws IOException {
+        return broken(question, fields, List.of(), List.of());
+    }
+
+    private static Set<Promise> broken(
+            Question question, Map<String, ?> fields, List<Event.Erasure> erasures, List<Event.ErasurePage> list)
+            throws IOException {
+        Reply retention = reply(Map.of("retention_s", 0, "since", 0, "epoch_ms", 100, "parts", 1, "seed", "1"));
         Map<String, Object> body = new HashMap<>(fields);
         body.put("watermark", STAMP);
         History history = new History(
@@ -99,8 +140,9 @@ class ForgedAnswerTest {
                 List.of(new Event.Attempt(BATCH, Event.Purpose.SAVE, reply(Map.of("stamp", STAMP)))),
                 List.of(),
                 List.of(Answer.of(question, reply(body), List.of())),
-                List.of(),
-                List.of());
+                erasures,
+                list,
+                erasures.isEmpty() ? List.of() : List.of(new Event.Retention(retention)));
         Verdict verdict = new Verdict();
         new ExactnessChecks(history, verdict).run();
         new WatermarkChecks(history, List.of(), 0, verdict).run();

@@ -1,0 +1,121 @@
+package dev.tercet.workload;
+
+import dev.tercet.api.Privacy;
+import dev.tercet.model.RetentionPolicy;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+
+/** When edges leave, worked out from docs/forgetting.md and from what the cluster has published, with none of its code. */
+final class Departures {
+    static final long NEVER = Long.MAX_VALUE;
+
+    private static final long FIFTY_BITS = (1L << 50) - 1;
+
+    /** One setting of retention, in epochs. Its window is 0 while retention is off. */
+    private record Era(long from, long through, long window, long stride, long steps, long laps) {}
+
+    private final long epochMs;
+    private final long beat;
+    private final long parts;
+    private final long seed;
+    private final List<Era> eras = new ArrayList<>();
+    private final Map<Long, List<Privacy.Order>> erasures = new HashMap<>();
+
+    /** @param subscribers all that are in the records, since the list of erasures has only fingerprints */
+    Departures(History.Forgetting published, LongStream subscribers) {
+        Privacy.Retention retention = published.retention();
+        epochMs = retention.epochMs();
+        beat = Math.max(1, 500 / epochMs);
+        parts = retention.parts();
+        seed = Long.parseLong(retention.seed());
+        List<RetentionPolicy.Era> settings = retention.eras();
+        for (int i = 0; i < settings.size(); i++) {
+            eras.add(era(settings.get(i), i + 1 < settings.size() ? settings.get(i + 1).from() - 1 : NEVER));
+        }
+        Map<String, List<Privacy.Order>> byFingerprint = new HashMap<>();
+        published.erasures().forEach(order -> order.fingerprints()
+                .forEach(one -> byFingerprint.computeIfAbsent(one, _ -> new ArrayList<>()).add(order)));
+        if (!byFingerprint.isEmpty()) {
+            subscribers.forEach(number ->
+                    erasures.compute(number, (_, _) -> byFingerprint.get(Privacy.fingerprint(published.salt(), number))));
+        }
+    }
+
+    /** A record counts unless it has the very stamp of an erasure of either end. */
+    boolean counts(long a, long b, long stamp) {
+        return erasures.isEmpty() || !isErasedAt(a, stamp) && !isErasedAt(b, stamp);
+    }
+
+    /** The first stamp without the edge, if this is its last record's. */
+    long end(long a, long b, long stamp) {
+        long expiry = expiry(Math.min(a, b), Math.max(a, b), stamp / epochMs);
+        return erasures.isEmpty() ? expiry : Math.min(expiry, Math.min(erasure(a, b, stamp), erasure(b, a, stamp)));
+    }
+
+    private boolean isErasedAt(long number, long stamp) {
+        return erasures.getOrDefault(number, List.of()).stream().anyMatch(order -> order.stamp() == stamp);
+    }
+
+    private long erasure(long number, long contact, long stamp) {
+        long first = NEVER;
+        for (Privacy.Order order : erasures.getOrDefault(number, List.of())) {
+            if (order.stamp() > stamp) {
+                long steps = (order.done() - order.stamp()) / (beat * epochMs) + 1;
+                long step = (contact * 0x9e3779b97f4a7c15L >>> 32) * steps >>> 32;
+                first = Math.min(first, order.stamp() + step * beat * epochMs);
+            }
+        }
+        return first;
+    }
+
+    private long expiry(long smaller, long larger, long epoch) {
+        long seen = eras.isEmpty() ? epoch : Math.max(epoch, eras.getFirst().from - 1);
+        for (Era era : eras) {
+            if (era.through < epoch) {
+                continue;
+            }
+            if (era.window == 0) {
+                seen = era.through;
+                continue;
+            }
+            long visit = firstVisit(era, smaller, larger, Math.max(era.from, seen + era.window + 1));
+            if (visit <= era.through) {
+                return visit * epochMs;
+            }
+            if (epoch >= era.from) {
+                seen = Math.min(era.through, visit - era.window - 1);
+            }
+        }
+        return NEVER;
+    }
+
+    private long firstVisit(Era era, long smaller, long larger, long earliest) {
+        long cell = Math.unsignedMultiplyHigh(key(smaller) << 14, parts * era.steps);
+        long phase = (key(larger) % era.laps * era.steps + cell % era.steps) * era.stride;
+        return earliest + Math.floorMod(phase - earliest, era.laps * era.steps * era.stride);
+    }
+
+    private Era era(RetentionPolicy.Era setting, long through) {
+        long slackMs = Math.max(1_000 * setting.seconds() / 30, 20_000);
+        long laps = Math.clamp(slackMs / 60_000, 1, 32);
+        long stride = Math.max(beat, Math.ceilDiv(slackMs / epochMs, 32_768));
+        return new Era(
+                setting.from(),
+                through,
+                1_000 * setting.seconds() / epochMs,
+                stride,
+                slackMs / epochMs / stride / laps,
+                laps);
+    }
+
+    private long key(long number) {
+        return fold((fold((number ^ seed) * 0xbf58476d1ce4e5b9L) ^ seed >>> 14) * 0x94d049bb133111ebL);
+    }
+
+    private static long fold(long bits) {
+        return bits & FIFTY_BITS ^ (bits & FIFTY_BITS) >>> 25;
+    }
+}
