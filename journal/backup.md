@@ -33,6 +33,14 @@ The client needs to know nothing of shards, and the cluster keeps no state. Twel
 The folders look like those of a cluster that got its graph long ago and has trimmed its logs since. So an empty disk cannot pass for an empty graph, and repairs need no case for a restored cluster.
 `Preload` in the benchmarks uses the same path to found a cluster on a formula.
 
+## Ages
+
+The first backups had no ages, so after a restore an edge could stay for two windows. An age at T would need every change of age undone, as the edges' are. But a *later* age does as well, since it never makes an edge leave early.
+So the ages are read after everything else, as they stand, and joined to the sorted edges. An edge that this reading misses counts as seen at the watermark.
+
+An age is stored as one more byte of the edge's pair: a time, and not the cluster's own byte, which depends on its seed. A table of its own would have repeated every edge.
+An edge that is seen again is in the next increment twice, going and coming. So increments are larger with retention, by an amount that has not been measured.
+
 ## Measured
 
 One run each, on six nodes at three emulated sites. They shared one machine with the command and with other work, at a load of 100 to 180 on 32 cores, so the times say little about a real deployment. The graph was `aged`, with 200 contacts each.
@@ -49,4 +57,4 @@ One run each, on six nodes at three emulated sites. They shared one machine with
 Without the pauses there were 23,063 refusals, and T was at most 7.6 s old. With them there were none, and it was at most 5.5 s old. Both runs began on JVMs that had just started, and neither was compared with a run without a backup.
 Most of the increment is counts, since each new edge changed those of 38 subscribers.
 
-**Not done.** Alerts and their notes, the history of the global count, and the ages of edges are not in a backup.
+**Not done.** Alerts and their notes, and the history of the global count, are not in a backup.

@@ -8,7 +8,12 @@ public enum ExportTable {
     /** Everybody who has a contact. */
     SUBSCRIBERS("subscriber", "triangles", "contacts"),
     /** Each edge once, with the smaller number first. */
-    EDGES("a", "b");
+    EDGES("a", "b"),
+    /**
+     * For backups: edges with a stamp by which they were last seen. Each page is as of the moment that it is read, so an
+     * edge may be missed or listed twice.
+     */
+    AGES("a", "b", "last_seen");
 
     private final List<String> columns;
 

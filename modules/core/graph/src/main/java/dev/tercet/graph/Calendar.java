@@ -80,6 +80,16 @@ public final class Calendar {
         return 1 + present().slot * VISITS + Math.floorMod(sweep.lastVisit(phase(sweep, key, larger), epoch), VISITS);
     }
 
+    /**
+     * The age for an entry in the files on which a cluster is founded, or 0 if it needs none. An edge that is overdue
+     * leaves at its first visit.
+     */
+    public int firstAgeOf(long key, long neighbour, long lastSeen) {
+        return isOn() && lastSeen < turnedOn && sharding().number(key) < neighbour
+                ? ageOf(key, neighbour, Math.max(lastSeen, turnedOn - sweep().window()))
+                : Ages.NONE;
+    }
+
     /** @param epoch one of the edge's visits */
     boolean isDue(long key, long larger, int age, long epoch) {
         return epoch > lastSeen(key, larger, age, epoch) + sweep().window();

@@ -12,6 +12,7 @@ public final class ShardWriter {
     private final byte[] runAges = new byte[RunWriter.MAX_NUMBERS];
     private final AgeColumn ages = new AgeColumn();
     private final long[] single = new long[1];
+    private final byte[] singleAge = new byte[1];
     private final LongList directory = new LongList();
     private final RunWriter runs = new RunWriter();
     private final LongList fences = new LongList();
@@ -30,8 +31,14 @@ public final class ShardWriter {
 
     /** Entries must come in ascending order of key, and then of neighbour. */
     public void add(long nextKey, long neighbour) {
+        add(nextKey, neighbour, Ages.NONE);
+    }
+
+    /** The same with an age from the {@link Calendar}. */
+    public void add(long nextKey, long neighbour, int age) {
         single[0] = neighbour;
-        add(nextKey, single, 0, 1);
+        singleAge[0] = (byte) age;
+        add(nextKey, single, singleAge, 0, 1);
     }
 
     /** Adds the whole of a row, or its next piece. */

@@ -47,6 +47,10 @@ public final class GraphClient {
         return hedge.call(nearest.graphs(ask.part(), ask.epoch()), GraphCalls.SCAN, _ -> ask, withPart);
     }
 
+    public GraphCalls.ScannedAges ages(GraphCalls.ScanEdges ask) {
+        return hedge.call(nearest.graphs(ask.part(), ask.epoch()), GraphCalls.AGES, _ -> ask, withPart);
+    }
+
     public GraphCalls.ChangedEdges changes(GraphCalls.ScanChanges ask) {
         return hedge.call(
                 nearest.graphs(ask.upTo().part(), ask.upTo().epoch()), GraphCalls.CHANGES, _ -> ask, withPart);

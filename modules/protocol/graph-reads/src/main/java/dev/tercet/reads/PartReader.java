@@ -85,6 +85,16 @@ final class PartReader {
         });
     }
 
+    GraphCalls.ScannedAges ages(GraphCalls.ScanEdges ask) {
+        return admit(ask.epoch(), store -> {
+            AgeReads reads = new AgeReads(scheduler, state, store.grouping(), ask);
+            while (reads.wantsMore()) {
+                reads.add(turns.get(() -> reads.take(store, tuning.entriesPerTurn)));
+            }
+            return reads.reply();
+        });
+    }
+
     /** Ends with the stretch of epochs that takes it past the limit. */
     GraphCalls.ChangedEdges changes(GraphCalls.ScanChanges ask) {
         long epoch = ask.upTo().epoch();

@@ -168,7 +168,7 @@ public final class Answerer implements Answers {
     }
 
     private Mark roundedForGlobalCounts(Mark mark) {
-        long stamp = retention().roundDown(mark.stamp());
+        long stamp = Math.max(retention().roundDown(mark.stamp()), watermarks.firstStamp());
         return new Mark(settings().epochAt(stamp), stamp);
     }
 

@@ -32,4 +32,7 @@ interface ExportSource {
 
     /** Rows of smaller and larger number. */
     Page edges(long epoch, long[] after, int limit);
+
+    /** Rows of {@link ExportTable#AGES}, as of the epoch or later. */
+    Page ages(long epoch, long[] after, int limit);
 }

@@ -70,10 +70,13 @@ final class Exporter {
             mark = resolve(cursor, moment);
             after = cursor.position;
         }
-        watermarks.requireHistory(mark.stamp());
+        if (table != ExportTable.AGES) {
+            watermarks.requireHistory(mark.stamp());
+        }
         ExportSource.Page page = switch (table) {
             case SUBSCRIBERS -> source.subscribers(mark.epoch(), after, limit);
             case EDGES -> source.edges(mark.epoch(), after, limit);
+            case AGES -> source.ages(mark.epoch(), after, limit);
         };
         int width = table.columns().size();
         long[][] rows = new long[page.values().length / width][];

@@ -40,7 +40,7 @@ final class PartScan implements ExportSource {
 
     @Override
     public long[] start(ExportTable table, int share, int shares) {
-        return startOf(share, shares, table == ExportTable.EDGES ? EDGE_FIELDS : SUBSCRIBER_FIELDS);
+        return startOf(share, shares, table == ExportTable.SUBSCRIBERS ? SUBSCRIBER_FIELDS : EDGE_FIELDS);
     }
 
     @Override
@@ -68,6 +68,14 @@ final class PartScan implements ExportSource {
         return page(after, EDGE_FIELDS, (part, from) -> {
             GraphCalls.ScannedEdges found = graphs.scan(scanFrom(part, epoch, from, limit));
             return new Page(found.ends(), found.next());
+        });
+    }
+
+    @Override
+    public Page ages(long epoch, long[] after, int limit) {
+        return page(after, EDGE_FIELDS, (part, from) -> {
+            GraphCalls.ScannedAges found = graphs.ages(scanFrom(part, epoch, from, limit));
+            return new Page(found.rows(), found.next());
         });
     }
 

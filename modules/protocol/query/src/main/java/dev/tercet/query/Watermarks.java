@@ -1,6 +1,7 @@
 package dev.tercet.query;
 
 import dev.tercet.api.Moment;
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Progress;
 import dev.tercet.model.ErrorCode;
@@ -26,6 +27,10 @@ final class Watermarks {
     /** Fails with NO_QUORUM or WATERMARK_BEHIND, or as {@link #requireAgreement} does. */
     Mark resolve(Moment moment) {
         Settings settings = state.record().settings();
+        if (moment.at() != null && moment.at() < firstStamp()) {
+            throw new TercetException(
+                    ErrorCode.HISTORY_GONE, "this cluster was restored from a backup at " + firstStamp());
+        }
         long needed = neededEpoch(moment);
         // Every T that was ever committed stays true, so a query about the past needs no quorum.
         long watermark = moment.at() != null && state.progress().watermark() >= needed
@@ -40,6 +45,12 @@ final class Watermarks {
         return moment.at() == null
                 ? new Mark(watermark, settings.stampOf(watermark))
                 : new Mark(settings.epochAt(moment.at()), moment.at());
+    }
+
+    /** A cluster that was founded on a graph knows nothing of the time before. */
+    long firstStamp() {
+        ClusterRecord record = state.record();
+        return record.origin() < record.firstEpoch() ? record.settings().stampOf(record.firstEpoch()) : Long.MIN_VALUE;
     }
 
     /** The least T, as an epoch, at which the query can be answered. */

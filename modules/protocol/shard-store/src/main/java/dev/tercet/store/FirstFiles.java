@@ -2,6 +2,7 @@ package dev.tercet.store;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.HostedParts;
+import dev.tercet.graph.Calendar;
 import dev.tercet.graph.ShardWriter;
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.Part;
@@ -38,7 +39,8 @@ public final class FirstFiles {
         PartShape shape = PartShape.of(record, part, Tuning.SHIPPED.store());
         ShardWriter writer = new ShardWriter(
                 shape.identity(shard, record.firstEpoch()), page -> drafts.forEach(draft -> draft.append(page)));
-        return new Writer(record.layout().plan().counted(part.duty()), writer, drafts);
+        Calendar calendar = new Calendar(record.newestRules().retention(), record.settings(), shape.grouping());
+        return new Writer(record.layout().plan().counted(part.duty()), calendar, writer, drafts);
     }
 
     private static String folder(Part part) {
@@ -48,19 +50,25 @@ public final class FirstFiles {
     /** One shard's file. */
     public static final class Writer implements AutoCloseable {
         private final long classes;
+        private final Calendar calendar;
         private final ShardWriter writer;
         private final List<Draft> drafts;
 
-        private Writer(long classes, ShardWriter writer, List<Draft> drafts) {
+        private Writer(long classes, Calendar calendar, ShardWriter writer, List<Draft> drafts) {
+            this.calendar = calendar;
             this.classes = classes;
             this.writer = writer;
             this.drafts = drafts;
         }
 
-        /** Entries must ascend. Those of classes that the part does not hold are left out. */
-        public void add(long key, long neighbour, int edgeClass) {
+        /**
+         * Entries must ascend. Those of classes that the part does not hold are left out.
+         *
+         * @param lastSeen an epoch
+         */
+        public void add(long key, long neighbour, int edgeClass, long lastSeen) {
             if ((classes >>> edgeClass & 1) != 0) {
-                writer.add(key, neighbour);
+                writer.add(key, neighbour, calendar.firstAgeOf(key, neighbour, lastSeen));
             }
         }
 

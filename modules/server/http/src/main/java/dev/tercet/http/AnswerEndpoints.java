@@ -49,7 +49,8 @@ final class AnswerEndpoints {
                 route("/v1/rings", search(this::rings)).taking("window_s", "limit"),
                 route("/v1/history", this::history).taking("number", "window_s", "points"),
                 export(ExportTable.SUBSCRIBERS),
-                export(ExportTable.EDGES));
+                export(ExportTable.EDGES),
+ export(ExportTable.AGES));
     }
 
     private Route route(String template, Question question) {

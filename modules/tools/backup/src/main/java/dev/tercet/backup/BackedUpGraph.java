@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** A backup, read once into scratch files, with its edges dealt out to the shards of a new cluster. */
 final class BackedUpGraph implements FirstGraph, AutoCloseable {
     private final Manifest manifest;
+    private final AgeCode ages;
     private final Path scratch;
     private final Spool counts;
     private final @Nullable Spool[] byShard;
@@ -21,6 +22,7 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
      */
     BackedUpGraph(Backup backup, Sharding sharding, List<Integer> shards, Path scratch, Progress progress) {
         this.manifest = backup.manifest();
+        this.ages = manifest.ageCode();
         this.scratch = scratch;
         this.counts = new Spool(scratch);
         this.byShard = new Spool[sharding.shards()];
@@ -28,9 +30,9 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
             shards.forEach(shard -> byShard[shard] = new Spool(scratch));
             backup.read(
                     progress,
-                    (smaller, larger) -> {
-                        deal(sharding, smaller, larger);
-                        deal(sharding, larger, smaller);
+                    (smaller, packed) -> {
+                        deal(sharding, smaller, packed);
+                        deal(sharding, ages.number(packed), ages.pack(smaller, ages.lastSeen(packed)));
                     },
                     counts);
             counts.endRun();
@@ -62,12 +64,12 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
     }
 
     @Override
-    public void entries(Sharding sharding, int shard, PairSink sink) {
+    public void entries(Sharding sharding, int shard, EntrySink sink) {
         try (Sorter sorter = new Sorter(scratch)) {
             try (Spool dealt = Objects.requireNonNull(byShard[shard], "the shard was not asked for")) {
                 dealt.runs().getFirst().forEach(sorter);
             }
-            sorter.sorted().forEach(sink);
+            sorter.sorted().forEach((key, packed) -> sink.add(key, ages.number(packed), ages.lastSeen(packed)));
         }
     }
 

@@ -25,6 +25,8 @@ public final class BackupWriter implements AutoCloseable {
     private final Progress progress;
     private final Sorter edges;
     private final Sorter counts;
+    private final Sorter ages;
+    private AgeCode ageCode = new AgeCode(0, 0);
     private long subscribers;
     private long corners;
     private long ends;
@@ -37,11 +39,21 @@ public final class BackupWriter implements AutoCloseable {
         this.progress = progress;
         this.edges = new Sorter(scratch);
         this.counts = new Sorter(scratch);
+        this.ages = new Sorter(scratch);
     }
 
     /** Adds the edge, or removes it if it has been added. */
     void toggleEdge(long smaller, long larger) {
         edges.add(smaller, larger);
+    }
+
+    /** Must come before {@link #addAge}. */
+    void keepAges(long watermark, long retentionS) {
+        ageCode = new AgeCode(watermark, retentionS);
+    }
+
+    void addAge(long smaller, long larger, long lastSeen) {
+        ages.add(smaller, ageCode.pack(larger, lastSeen));
     }
 
     void addSubscriber(long number, long triangles, long contacts) {
@@ -81,6 +93,7 @@ public final class BackupWriter implements AutoCloseable {
     public void close() {
         edges.close();
         counts.close();
+        ages.close();
     }
 
     /** The graph and the tallies are kept apart, so each subscriber's edges are a check of the whole reading. */
@@ -107,9 +120,9 @@ public final class BackupWriter implements AutoCloseable {
     private Manifest existing(long watermark) {
         Backup backup = Backup.open(location, watermark);
         backup.verify(progress);
-        Checksummed own = new Checksummed(edges.sorted());
+        Checksummed own = new Checksummed(counts.sorted());
         own.forEach((_, _) -> {});
-        if (own.checksum() != backup.manifest().edgeTable().checksum()) {
+        if (own.checksum() != backup.manifest().countTable().checksum()) {
             throw new TercetException(
                     ErrorCode.CONFLICT, location.describe(Manifest.name(watermark)) + " is another cluster's backup");
         }
@@ -123,20 +136,22 @@ public final class BackupWriter implements AutoCloseable {
                         && location.read(Manifest.name(earlier)).isPresent())
                 .findFirst()
                 .map(earlier -> Backup.open(location, earlier))
-                .filter(base -> base.chain().size() < MAX_CHAIN
+                .filter(base -> base.manifest().retentionS() == ageCode.retentionS()
+ && base.chain().size() < MAX_CHAIN
                         && base.bytes() <= 2 * base.chain().getFirst().bytes());
     }
 
     private Manifest store(long watermark, Optional<Backup> base) {
         progress.begin("storing the backup", ends / 2 + 2 * subscribers);
         Manifest manifest = new Manifest(
-                Manifest.FORMAT,
+                ageCode.retentionS() == 0 ? Manifest.FORMAT : Manifest.FORMAT_WITH_AGES,
                 watermark,
                 corners / 3,
                 ends / 2,
                 base.map(earlier -> earlier.manifest().watermark()).orElse(null),
-                store(watermark, "edges", edges, Manifest::edgeTable, base),
-                store(watermark, "counts", counts, Manifest::countTable, base));
+                ageCode.retentionS(),
+ store(watermark, "edges", ageCode.join(edges.sorted(), ages.sorted()), Manifest::edgeTable, base),
+                store(watermark, "counts", counts.sorted(), Manifest::countTable, base));
         location.write(Manifest.name(watermark), manifest.encode());
         return manifest;
     }
@@ -144,7 +159,7 @@ public final class BackupWriter implements AutoCloseable {
     private Manifest.Table store(
             long watermark,
             String name,
-            Sorter pairs,
+            Pairs pairs,
             Function<Manifest, Manifest.Table> table,
             Optional<Backup> base) {
         List<Manifest.File> files = new ArrayList<>();
@@ -152,7 +167,7 @@ public final class BackupWriter implements AutoCloseable {
             files.add(new Manifest.File(name + "-" + files.size(), bytes.length, Manifest.sha256(bytes)));
             location.write(watermark + "/" + files.getLast().name(), bytes);
         });
-        Checksummed now = new Checksummed(counting(pairs.sorted()));
+        Checksummed now = new Checksummed(counting(pairs));
         if (base.isPresent()) {
             Checksummed then = base.get().pairs(table, new Progress());
             Difference.of(List.of(then, now)).forEach(writer);

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  *
  * <p>A large graph takes longer to read than the cluster keeps its history. So the edges are read in rounds, and each
  * round moves the export to the newest T: the cluster then first sends those of the edges so far that have changed.
- * The subscribers are far fewer, and are read last.
+ * The subscribers are far fewer, and are read after that. The ages of edges need no history, and come last.
  */
 public final class ClusterReader {
     private static final int PAGES_A_ROUND = 100;
@@ -40,8 +40,12 @@ public final class ClusterReader {
         this.progress = progress;
     }
 
-    /** Returns the watermark at which the writer now has everything. It is not before {@code start}. */
-    public long into(BackupWriter writer, Moment start) {
+    /**
+     * Returns the watermark at which the writer now has everything. It is not before {@code start}.
+     *
+     * @param retentionS the cluster's, or 0 if its edges have no ages
+     */
+    public long into(BackupWriter writer, Moment start, long retentionS) {
         Answers.Count whole = clients.getFirst().count(start);
         progress.begin("reading edges", whole.edges());
         List<Share> edges = shares(ExportTable.EDGES, row -> {
@@ -61,7 +65,21 @@ public final class ClusterReader {
         round(subscribers, whole.watermark(), Integer.MAX_VALUE);
         subscribers.forEach(Share::finish);
         writer.requireTotals(whole.triangles(), whole.edges());
+        if (retentionS > 0) {
+            readAges(writer, whole, retentionS);
+        }
         return whole.watermark();
+    }
+
+    private void readAges(BackupWriter writer, Answers.Count whole, long retentionS) {
+        progress.begin("reading ages", whole.edges());
+        writer.keepAges(whole.watermark(), retentionS);
+        List<Share> ages = shares(ExportTable.AGES, row -> {
+            writer.addAge(row[0], row[1], row[2]);
+            progress.advance(1);
+        });
+        round(ages, whole.watermark(), Integer.MAX_VALUE);
+        ages.forEach(Share::finish);
     }
 
     private List<Share> shares(ExportTable table, Consumer<long[]> sink) {
@@ -99,7 +117,7 @@ public final class ClusterReader {
 
         boolean read(long watermark, int pages) {
             for (int read = 0; read < pages && !hasFailed; read++) {
-                if (table == ExportTable.EDGES) {
+                if (table != ExportTable.SUBSCRIBERS) {
                     giveWay.run();
                 }
                 Answers.ExportPage page = fetch(watermark);

@@ -8,6 +8,11 @@ public interface FirstGraph {
         void add(long number, long triangles, long contacts);
     }
 
+    interface EntrySink {
+        /** @param lastSeen a stamp, which may be any later one if it is not known */
+        void add(long key, long neighbour, long lastSeen);
+    }
+
     long triangles();
 
     long edges();
@@ -16,5 +21,5 @@ public interface FirstGraph {
     void subscribers(SubscriberSink sink);
 
     /** The key of each of the shard's subscribers with each of its neighbours, ascending by both. */
-    void entries(Sharding sharding, int shard, PairSink sink);
+    void entries(Sharding sharding, int shard, EntrySink sink);
 }

@@ -83,10 +83,11 @@ public final class Founder {
         try {
             partsWith(shard).forEach(part -> writers.add(files.open(part, shard, disksOf(part))));
             Sharding sharding = sharding();
-            graph.entries(sharding, shard, (key, neighbour) -> {
+            graph.entries(sharding, shard, (key, neighbour, lastSeen) -> {
+                long epoch = Math.ceilDiv(lastSeen, record.settings().epochMs());
                 int edgeClass = homes.edgeClass(sharding.number(key), neighbour);
                 for (FirstFiles.Writer writer : writers) {
-                    writer.add(key, neighbour, edgeClass);
+                    writer.add(key, neighbour, edgeClass, epoch);
                 }
             });
             writers.forEach(FirstFiles.Writer::finish);

@@ -1,5 +1,6 @@
 package dev.tercet.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Lists one backup's files. It is written last, as {@code WATERMARK/manifest.json}, so a backup without it is partial.
  *
  * @param previous the backup from which these files hold the difference; null if they hold everything
+ * @param retentionS the cluster's setting. Unless it is 0, the edges have an {@link AgeCode}.
  * @param edgeTable pairs of the smaller and the larger number
  * @param countTable for each subscriber n, the pairs (2n, contacts) and (2n + 1, triangles)
  */
@@ -25,9 +27,13 @@ public record Manifest(
         long triangles,
         long edges,
         @Nullable Long previous,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long retentionS,
         Table edgeTable,
         Table countTable) {
     static final int FORMAT = 1;
+
+    /** A release that knows no ages would take them for parts of the numbers. */
+    static final int FORMAT_WITH_AGES = 2;
 
     /** @param checksum of all the pairs at this watermark, not only of those in these files */
     public record Table(long checksum, List<File> files) {}
@@ -43,6 +49,10 @@ public record Manifest(
                 .sum();
     }
 
+    AgeCode ageCode() {
+        return new AgeCode(watermark, retentionS);
+    }
+
     static String name(long watermark) {
         return watermark + "/manifest.json";
     }
@@ -51,7 +61,7 @@ public record Manifest(
         String name = name(watermark);
         byte[] bytes = location.read(name).orElseThrow(() -> refusal(location, name, "is missing"));
         Manifest manifest = parse(bytes);
-        if (manifest != null && manifest.format != FORMAT) {
+        if (manifest != null && manifest.format != FORMAT && manifest.format != FORMAT_WITH_AGES) {
             throw refusal(location, name, "is damaged, or has a format that this release cannot read");
         }
         if (manifest == null || manifest.watermark != watermark || !Arrays.equals(manifest.encode(), bytes)) {

@@ -66,7 +66,8 @@ final class Model {
 
     static List<List<Long>> edgesOf(Backup backup) {
         List<List<Long>> edges = new ArrayList<>();
-        backup.read(new Progress(), (smaller, larger) -> edges.add(List.of(smaller, larger)), (_, _) -> {});
+        AgeCode ages = backup.manifest().ageCode();
+        backup.read(new Progress(), (smaller, packed) -> edges.add(List.of(smaller, ages.number(packed))), (_, _) -> {});
         return edges;
     }
 

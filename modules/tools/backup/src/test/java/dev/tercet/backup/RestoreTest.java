@@ -14,6 +14,7 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.jvm.FileDisk;
 import dev.tercet.model.Edges;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
@@ -41,7 +42,7 @@ class RestoreTest {
     private static final int HISTORY_S = 60;
 
     private Topology topology = Topologies.of(3, 2, new Settings(null, null, null, HISTORY_S, null).withParts(2, 3));
-    private final World world = new World(1, topology);
+    private World world = new World(1, topology);
     private final Model graph = new Model();
     private final Map<String, Engine> engines = new TreeMap<>();
 
@@ -75,6 +76,8 @@ class RestoreTest {
         assertExact();
         assertThat(ask(answers -> answers.count(Moment.asOf(watermark))).triangles())
                 .isEqualTo(graph.triangles());
+        assertThatThrownBy(() -> ask(answers -> answers.count(Moment.asOf(watermark - 1))))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.HISTORY_GONE);
         assertThat(ask(answers -> answers.surges(HISTORY_S, 10, moment)).subscribers())
                 .isEmpty();
         long number = Model.number(1);
@@ -111,7 +114,7 @@ class RestoreTest {
         Progress progress = new Progress();
         try (BackupWriter writer = new BackupWriter(location, folder, progress)) {
             long taken = new ClusterReader(List.of(growing, growing), Runnable::run, 4, () -> {}, progress)
-                    .into(writer, moment);
+                    .into(writer, moment, 0);
             writer.finish(taken, false, _ -> {});
             assertThat(taken - beganMillis).isGreaterThan(1_000L * HISTORY_S);
             assertThat(Model.edgesOf(Backup.open(location, taken)))
@@ -150,6 +153,57 @@ class RestoreTest {
         assertThat(List.of(later.triangles(), later.edges())).containsOnly(0L);
     }
 
+    /** An edge's age is known to within the slack of 20 s in each of the two clusters, and within a grain between them. */
+    @Test
+    void edgesKeepTheirAgesThroughABackupAndARestore() {
+        topology = topology.with(topology.settings().withForgetting(200, 86_400));
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        world.runFor(60_000);
+        backUpWithAges(200);
+        Model later = new Model();
+        Edges repeats = later.grow(1_000);
+        ingest(repeats);
+        long seenAgain = moment.minWatermark();
+        world.runFor(80_000);
+
+        Manifest second = backUpWithAges(200);
+        long nowMillis = world.nowMillis();
+        world.close();
+        world = new World(2, topology);
+        world.runFor(nowMillis - world.nowMillis());
+        topology = topology.with(topology.settings().withParts(1, 2));
+        world.machines().forEach(machine -> restore(machine, 8));
+        startAll();
+
+        assertThat(second.previous()).isNotNull();
+        assertExactAt(watermark + 200_000);
+        graph.rows.clear();
+        graph.rows.putAll(later.rows);
+        assertExactAt(watermark + 242_000);
+        assertExactAt(seenAgain + 200_000);
+        graph.rows.clear();
+        assertExactAt(seenAgain + 242_000);
+    }
+
+    private Manifest backUpWithAges(long retentionS) {
+        Answers cluster = (Answers) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Answers.class},
+                (_, method, arguments) -> ask(answers -> invoke(method, answers, arguments)));
+        try (BackupWriter writer = new BackupWriter(location, folder, new Progress())) {
+            ClusterReader reader =
+                    new ClusterReader(List.of(cluster, cluster), Runnable::run, 300, () -> {}, new Progress());
+            return writer.finish(reader.into(writer, moment, retentionS), false, _ -> {});
+        }
+    }
+
+    private void assertExactAt(long stamp) {
+        world.runFor(Math.max(0, stamp + 2_000 - world.nowMillis()));
+        moment = Moment.asOf(stamp);
+        assertExact();
+    }
+
     @Test
     void aNodeThatWasRestoredWithAnotherSeedIsRefused() {
         Machine odd = world.machine("c-2");
@@ -166,12 +220,12 @@ class RestoreTest {
         assertThatThrownBy(() -> restore(world.machine("a-1"), 7)).hasMessageContaining("not empty");
         Files.write(folder.resolve("backups/" + watermark + "/counts-0"), new byte[1]);
         assertThatThrownBy(() -> restore(world.machine("a-2"), 7)).hasMessageContaining(watermark + "/counts-0");
-        assertThat(new FileDisk(folder.resolve("a-2")).paths()).isEmpty();
+        assertThat(new FileDisk(folder.resolve("7/a-2")).paths()).isEmpty();
     }
 
     /** A restore uses many threads, so it writes real files, which are then put on the simulated disk. */
     private void restore(Machine machine, long seed) {
-        FileDisk disk = new FileDisk(folder.resolve(machine.name()));
+        FileDisk disk = new FileDisk(folder.resolve(seed + "/" + machine.name()));
         new Restore(Backup.open(location, null), topology, seed, folder)
                 .onto(Map.of(machine.name(), disk), world.scheduler(), new Progress());
         disk.paths().forEach(path -> machine.disk().write(path, disk.readAll(path)));

@@ -140,7 +140,7 @@ final class BackupCommand implements Callable<Void> {
             List<Answers> clients = List.copyOf(target.clients(streams, TIMEOUT));
             long watermark = new ClusterReader(
                             clients, threads, Answers.MAX_EXPORT_ROWS, () -> giveWay(watcher), progress)
-                    .into(writer, start);
+                    .into(writer, start, watcher.retention().retentionS());
             return writer.finish(watermark, full, output::note).watermark();
         }
     }

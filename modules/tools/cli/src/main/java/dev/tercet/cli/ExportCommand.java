@@ -49,6 +49,9 @@ final class ExportCommand implements Callable<Void> {
 
     @Override
     public Void call() throws IOException {
+        if (table == ExportTable.AGES) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "ages are not at one T, so only a backup reads them");
+        }
         TableFile.Format format = TableFile.Format.of(out);
         Path folder = out.toAbsolutePath().resolveSibling("");
         if (!Files.isDirectory(folder)) {

@@ -82,6 +82,11 @@ final class RestoreCommand implements Callable<Void> {
 
     /** @param dataFolders by the names of their nodes */
     static void fill(Restore restore, Map<String, Path> dataFolders, Output output) throws IOException {
+        long then = restore.backup().manifest().retentionS();
+        long now = restore.topology().settings().retentionS();
+        if (then != now) {
+            output.note("The backup's cluster had retention_s = " + then + ", but the new one will have " + now + ".");
+        }
         List<DataFolder> locked = new ArrayList<>();
         try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
             Map<String, Disk> disks = new TreeMap<>();

@@ -2,7 +2,6 @@ package dev.tercet.benchmarks;
 
 import dev.tercet.backup.FirstGraph;
 import dev.tercet.backup.Founder;
-import dev.tercet.backup.PairSink;
 import dev.tercet.backup.Progress;
 import dev.tercet.graph.Sharding;
 import dev.tercet.jvm.HostScheduler;
@@ -107,7 +106,7 @@ public final class Preload implements FirstGraph {
     }
 
     @Override
-    public void entries(Sharding sharding, int shard, PairSink sink) {
+    public void entries(Sharding sharding, int shard, EntrySink sink) {
         int rows = places[shard].length;
         long[] keysAndPlaces = new long[2 * rows];
         for (int row = 0; row < rows; row++) {
@@ -120,7 +119,7 @@ public final class Preload implements FirstGraph {
             circle.contacts(keysAndPlaces[2 * row + 1], contacts);
             Arrays.sort(contacts);
             for (long contact : contacts) {
-                sink.add(keysAndPlaces[2 * row], contact);
+                sink.add(keysAndPlaces[2 * row], contact, Long.MAX_VALUE);
             }
         }
     }

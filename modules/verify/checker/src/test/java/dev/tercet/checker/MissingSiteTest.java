@@ -43,6 +43,7 @@ class MissingSiteTest {
                         .mapToObj(answerAt)
                         .toList(),
                 List.of(),
+                List.of(),
                 List.of());
         Verdict verdict = new Verdict();
         new LivenessChecks(history, List.of(new Fault(Fault.Kind.LOST, List.of("c"), LOST_MS, RETIRED_MS)), verdict)

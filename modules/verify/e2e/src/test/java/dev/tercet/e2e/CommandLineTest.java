@@ -191,6 +191,9 @@ class CommandLineTest {
         assertThat(second.at("/needs")).hasSize(1);
         Path before = folder.resolve("before.csv");
         tercet("export", "subscribers", "--out", before).exitsWith(0);
+        tercet("erase", 4791).exitsWith(0);
+        Path erasures = folder.resolve("erasures.json");
+        tercet("erasures", "--out", erasures).exitsWith(0);
         tercet("cluster", "down", cluster).exitsWith(0);
 
         Path restored = folder.resolve("restored");
@@ -218,6 +221,12 @@ class CommandLineTest {
         assertThat(Files.readAllLines(after))
                 .contains("4791,1,2")
                 .containsExactlyInAnyOrderElementsOf(Files.readAllLines(before));
+
+        JsonNode again = tercet("erase", "--again", erasures, "--since", second.get("watermark"), "--json")
+                .json(JsonNode.class);
+        assertThat(again.get("subscribers").asInt()).isOne();
+        tercet("export", "subscribers", "--out", after, "--min-watermark", again.get("done")).exitsWith(0);
+        assertThat(Files.readAllLines(after)).contains("3492,0,1").noneMatch(row -> row.startsWith("4791,"));
     }
 
     private Program tercet(Object... arguments) throws IOException {

@@ -70,11 +70,7 @@ class ForgettingTest {
             tercet("retention", "5s", "--yes").exitsWith(0);
             await(
                     "all edges have expired",
-                    () -> tercet("count", "--json")
-                                    .json(JsonNode.class)
-                                    .get("edges")
-                                    .asLong()
-                            == 0);
+                    () -> edges() == 0);
 
             await("the number is said to be gone", () -> purged() == 1);
             assertThat(filesWithTheNumber()).singleElement().asString().contains("/audit/");
@@ -103,6 +99,34 @@ class ForgettingTest {
             SiteFaultTest.destroy(scenario, "virginia");
         });
         assertThat(verdict.figure("edges departed")).isPositive();
+    }
+
+    /** Retention is turned on and then shortened under load, so that every case of the documented rule occurs. */
+    @Test
+    void verifyRecountsALoadFromWhichEdgesLeave() throws Exception {
+        Path topology = Files.write(folder.resolve("three.json"), Json.write(Clique.threeSites()));
+        tercet("cluster", "up", cluster(), "--topology", topology, "--nodes-per-site", 1)
+                .exitsWith(0);
+        try {
+            Path history = folder.resolve("load.jsonl.gz");
+            Program load = tercet("load", "--rate", 5_000, "--records", 400_000, "--history", history);
+            await("edges have come", () -> edges() > 0);
+            tercet("retention", "25s", "--yes").exitsWith(0);
+            JsonNode busiest = tercet("surges", "--json").json(JsonNode.class).at("/subscribers/0/subscriber");
+            tercet("erase", busiest).exitsWith(0);
+            Thread.sleep(15_000);
+            tercet("retention", "5s", "--yes").exitsWith(0);
+            load.exitsWith(0);
+
+            assertThat(tercet("verify", history, "--everyone").exitsWith(0).out())
+                    .contains("with departures");
+        } finally {
+            tercet("cluster", "down", cluster()).exitsWith(0);
+        }
+    }
+
+    private long edges() throws Exception {
+        return tercet("count", "--json").json(JsonNode.class).get("edges").asLong();
     }
 
     private void ingestClique(long... members) throws Exception {
