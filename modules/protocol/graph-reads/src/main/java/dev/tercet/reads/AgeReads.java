@@ -66,11 +66,13 @@ final class AgeReads {
         scheduler.offload(() -> {
             // In the middle of an epoch, an entry that has just moved here may not have its age yet.
             Set<Excerpt.Place> changing = new HashSet<>();
-            reading.staged().forEach(changes ->
-                    entries.forEachIn(changes, (key, neighbour) -> changing.add(new Excerpt.Place(key, neighbour))));
+            reading.staged()
+                    .forEach(changes -> entries.forEachIn(
+                            changes, (key, neighbour) -> changing.add(new Excerpt.Place(key, neighbour))));
             reading.value().forEach(calendar, now, (key, larger, lastSeen) -> {
                 long smaller = grouping.sharding().number(key);
-                if (plan.edgeCounter(homes.of(smaller), homes.of(larger)) == ask.part().duty()
+                if (plan.edgeCounter(homes.of(smaller), homes.of(larger))
+                                == ask.part().duty()
                         && !changing.contains(new Excerpt.Place(key, larger))) {
                     rows.add(smaller).add(larger).add(settings.stampOf(lastSeen));
                 }

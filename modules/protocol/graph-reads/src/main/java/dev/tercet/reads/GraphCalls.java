@@ -72,7 +72,8 @@ public final class GraphCalls {
     public static final Rpc<ScanEdges, ScannedEdges> SCAN =
             new Rpc<>("graph.scan", ScanEdges.class, ScannedEdges.class);
 
-    public static final Rpc<ScanEdges, ScannedAges> AGES = new Rpc<>("graph.scan-ages", ScanEdges.class, ScannedAges.class);
+    public static final Rpc<ScanEdges, ScannedAges> AGES =
+            new Rpc<>("graph.scan-ages", ScanEdges.class, ScannedAges.class);
 
     private GraphCalls() {}
 }

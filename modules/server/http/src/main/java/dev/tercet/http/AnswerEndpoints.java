@@ -50,7 +50,7 @@ final class AnswerEndpoints {
                 route("/v1/history", this::history).taking("number", "window_s", "points"),
                 export(ExportTable.SUBSCRIBERS),
                 export(ExportTable.EDGES),
- export(ExportTable.AGES));
+                export(ExportTable.AGES));
     }
 
     private Route route(String template, Question question) {

@@ -137,7 +137,7 @@ public final class BackupWriter implements AutoCloseable {
                 .findFirst()
                 .map(earlier -> Backup.open(location, earlier))
                 .filter(base -> base.manifest().retentionS() == ageCode.retentionS()
- && base.chain().size() < MAX_CHAIN
+                        && base.chain().size() < MAX_CHAIN
                         && base.bytes() <= 2 * base.chain().getFirst().bytes());
     }
 
@@ -150,18 +150,14 @@ public final class BackupWriter implements AutoCloseable {
                 ends / 2,
                 base.map(earlier -> earlier.manifest().watermark()).orElse(null),
                 ageCode.retentionS(),
- store(watermark, "edges", ageCode.join(edges.sorted(), ages.sorted()), Manifest::edgeTable, base),
+                store(watermark, "edges", ageCode.join(edges.sorted(), ages.sorted()), Manifest::edgeTable, base),
                 store(watermark, "counts", counts.sorted(), Manifest::countTable, base));
         location.write(Manifest.name(watermark), manifest.encode());
         return manifest;
     }
 
     private Manifest.Table store(
-            long watermark,
-            String name,
-            Pairs pairs,
-            Function<Manifest, Manifest.Table> table,
-            Optional<Backup> base) {
+            long watermark, String name, Pairs pairs, Function<Manifest, Manifest.Table> table, Optional<Backup> base) {
         List<Manifest.File> files = new ArrayList<>();
         PairCodec.Writer writer = new PairCodec.Writer(FILE_BYTES, bytes -> {
             files.add(new Manifest.File(name + "-" + files.size(), bytes.length, Manifest.sha256(bytes)));

@@ -67,7 +67,8 @@ final class Model {
     static List<List<Long>> edgesOf(Backup backup) {
         List<List<Long>> edges = new ArrayList<>();
         AgeCode ages = backup.manifest().ageCode();
-        backup.read(new Progress(), (smaller, packed) -> edges.add(List.of(smaller, ages.number(packed))), (_, _) -> {});
+        backup.read(
+                new Progress(), (smaller, packed) -> edges.add(List.of(smaller, ages.number(packed))), (_, _) -> {});
         return edges;
     }
 

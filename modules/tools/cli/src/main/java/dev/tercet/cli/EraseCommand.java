@@ -80,7 +80,8 @@ final class EraseCommand implements Callable<Integer> {
             numbers.addAll(read(new InputFile(file)));
         }
         if (again != null) {
-            numbers.addAll(find(client, Json.read(Files.readAllBytes(again.list), Privacy.OrderPage.class), again.since));
+            numbers.addAll(
+                    find(client, Json.read(Files.readAllBytes(again.list), Privacy.OrderPage.class), again.since));
         }
         Result result = erase(client, numbers.stream().distinct().toList());
         output.print(

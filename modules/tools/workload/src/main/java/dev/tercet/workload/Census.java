@@ -45,7 +45,8 @@ public final class Census {
     /** @param stamp one at which the recount has the graph of that count */
     static void compare(Answers cluster, Answers.Count count, Recount truth, long stamp, Findings findings) {
         findings.used("every subscriber asked and compared");
-        findings.compare(Recount.GRAPH, count.watermark(), truth.at(Recount.GRAPH, stamp), count.triangles(), count.edges());
+        findings.compare(
+                Recount.GRAPH, count.watermark(), truth.at(Recount.GRAPH, stamp), count.triangles(), count.edges());
         LongFunction<Workload.Totals> totals = truth.everyoneAt(stamp);
         askEveryone(
                 cluster,

@@ -33,14 +33,20 @@ final class Departures {
         seed = Long.parseLong(retention.seed());
         List<RetentionPolicy.Era> settings = retention.eras();
         for (int i = 0; i < settings.size(); i++) {
-            eras.add(era(settings.get(i), i + 1 < settings.size() ? settings.get(i + 1).from() - 1 : NEVER));
+            eras.add(era(
+                    settings.get(i),
+                    i + 1 < settings.size() ? settings.get(i + 1).from() - 1 : NEVER));
         }
         Map<String, List<Privacy.Order>> byFingerprint = new HashMap<>();
-        published.erasures().forEach(order -> order.fingerprints()
-                .forEach(one -> byFingerprint.computeIfAbsent(one, _ -> new ArrayList<>()).add(order)));
+        published
+                .erasures()
+                .forEach(order -> order.fingerprints()
+                        .forEach(one -> byFingerprint
+                                .computeIfAbsent(one, _ -> new ArrayList<>())
+                                .add(order)));
         if (!byFingerprint.isEmpty()) {
-            subscribers.forEach(number ->
-                    erasures.compute(number, (_, _) -> byFingerprint.get(Privacy.fingerprint(published.salt(), number))));
+            subscribers.forEach(number -> erasures.compute(
+                    number, (_, _) -> byFingerprint.get(Privacy.fingerprint(published.salt(), number))));
         }
     }
 

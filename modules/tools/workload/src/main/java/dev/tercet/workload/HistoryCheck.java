@@ -100,14 +100,16 @@ public final class HistoryCheck {
         }
         checkClosedForm();
         if (cluster != null) {
-            Answers.Count count = cluster.count(censusStamp == Recount.THE_END ? Moment.atLeast(lastStamp()) : Moment.asOf(censusStamp));
+            Answers.Count count = cluster.count(
+                    censusStamp == Recount.THE_END ? Moment.atLeast(lastStamp()) : Moment.asOf(censusStamp));
             if (full) {
                 Census.compare(cluster, count, truth, censusStamp, findings);
             } else {
                 Census.addUp(cluster, count, NumberTable.of(records), findings);
             }
         }
-        return findings.verdict(full && forgetting == null ? GraphShape.of(records, truth) : null, RingScore.of(histories));
+        return findings.verdict(
+                full && forgetting == null ? GraphShape.of(records, truth) : null, RingScore.of(histories));
     }
 
     private void checkTimes(long clockErrorMs) {
@@ -211,7 +213,7 @@ public final class HistoryCheck {
         Spec spec = histories.getFirst().run().spec();
         Optional<Workload.Totals> known = spec.workload().closedForm();
         if (known.isEmpty()
- || forgetting != null
+                || forgetting != null
                 || !histories.stream().allMatch(history -> history.run().spec().equals(spec))
                 || !IntStream.range(0, spec.sites().size())
                         .allMatch(site -> savedPrefix(site) >= spec.partOf(site, spec.records()))) {

@@ -56,7 +56,8 @@ final class Recount {
                 isAsked.set(vertex);
                 asked.put(
                         vertex,
-                        new Series(when.stream().mapToInt(graph::timeOf).sorted().toArray()));
+                        new Series(
+                                when.stream().mapToInt(graph::timeOf).sorted().toArray()));
             }
         });
         Map<Thread, Counter> counters = new ConcurrentHashMap<>();

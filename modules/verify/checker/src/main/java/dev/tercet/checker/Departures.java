@@ -30,8 +30,8 @@ final class Departures {
         this.traffic = traffic;
         this.timetable = timetable;
         this.recount = recount;
-        this.erasures = erasures.stream()
-                .collect(Collectors.groupingBy(Erasure::stamp, TreeMap::new, Collectors.toList()));
+        this.erasures =
+                erasures.stream().collect(Collectors.groupingBy(Erasure::stamp, TreeMap::new, Collectors.toList()));
     }
 
     long departed() {

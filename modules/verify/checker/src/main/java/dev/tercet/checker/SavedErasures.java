@@ -47,7 +47,10 @@ final class SavedErasures {
         for (Event.ErasurePage page : history.erasurePages()) {
             String fingerprint = fingerprint(page.reply().text("salt"), number);
             for (JsonNode order : page.reply().json().path("erasures")) {
-                if (order.path("fingerprints").valueStream().map(JsonNode::asText).anyMatch(fingerprint::equals)) {
+                if (order.path("fingerprints")
+                        .valueStream()
+                        .map(JsonNode::asText)
+                        .anyMatch(fingerprint::equals)) {
                     listed.add(new Erasure(
                             number,
                             order.path("stamp").asLong(),

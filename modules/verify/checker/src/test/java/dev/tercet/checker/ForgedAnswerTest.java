@@ -108,8 +108,8 @@ class ForgedAnswerTest {
     @Test
     void theListHasTheAcknowledgedErasuresAndNoRefusedOne() throws IOException {
         Event.Erasure acknowledged = new Event.Erasure(HUB, reply(Map.of("stamp", STAMP)));
-        Event.Erasure refused = new Event.Erasure(
-                HUB, new Reply("a-1", "a", STAMP, STAMP, 503, null, "{\"outcome\": \"refused\"}"));
+        Event.Erasure refused =
+                new Event.Erasure(HUB, new Reply("a-1", "a", STAMP, STAMP, 503, null, "{\"outcome\": \"refused\"}"));
         Question question = Question.of(Kind.SUBSCRIBERS, List.of(HUB));
         Map<String, Object> after = Map.of("subscriber", HUB, "triangles", 0, "contacts", 0, "clustering", 0);
 
@@ -120,7 +120,8 @@ class ForgedAnswerTest {
 
     /** The fingerprint is from {@code printf s:1 | sha256sum}. */
     private static List<Event.ErasurePage> list(boolean hasTheHub) throws IOException {
-        Map<String, Object> order = Map.of("stamp", STAMP, "done", STAMP, "fingerprints", List.of("1b25f38c1aa8553b03240e79"));
+        Map<String, Object> order =
+                Map.of("stamp", STAMP, "done", STAMP, "fingerprints", List.of("1b25f38c1aa8553b03240e79"));
         return List.of(
                 new Event.ErasurePage(reply(Map.of("salt", "s", "erasures", hasTheHub ? List.of(order) : List.of()))));
     }

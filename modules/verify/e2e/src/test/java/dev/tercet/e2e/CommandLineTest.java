@@ -225,7 +225,8 @@ class CommandLineTest {
         JsonNode again = tercet("erase", "--again", erasures, "--since", second.get("watermark"), "--json")
                 .json(JsonNode.class);
         assertThat(again.get("subscribers").asInt()).isOne();
-        tercet("export", "subscribers", "--out", after, "--min-watermark", again.get("done")).exitsWith(0);
+        tercet("export", "subscribers", "--out", after, "--min-watermark", again.get("done"))
+                .exitsWith(0);
         assertThat(Files.readAllLines(after)).contains("3492,0,1").noneMatch(row -> row.startsWith("4791,"));
     }
 

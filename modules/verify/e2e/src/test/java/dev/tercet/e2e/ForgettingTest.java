@@ -68,9 +68,7 @@ class ForgettingTest {
             assertThat(tercet("retention", "5s").exitsWith(2).err())
                     .contains("of 10 edges are older than 5 s", "--yes");
             tercet("retention", "5s", "--yes").exitsWith(0);
-            await(
-                    "all edges have expired",
-                    () -> edges() == 0);
+            await("all edges have expired", () -> edges() == 0);
 
             await("the number is said to be gone", () -> purged() == 1);
             assertThat(filesWithTheNumber()).singleElement().asString().contains("/audit/");
