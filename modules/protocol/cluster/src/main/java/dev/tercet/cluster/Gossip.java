@@ -13,13 +13,17 @@ import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ClusterTuning;
 import dev.tercet.platform.tuning.Deadlines;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * Spreads reports, progress and the time.
  *
- * <p>The nodes of one site talk to each other directly. Only the site leader talks to other sites. Now and then it also
- * forwards what third sites have said, so that news gets round a dead link.
+ * <p>The first few live nodes of a site are its <i>seeds</i>. They talk to all their neighbours, and pass on the reports of
+ * the others, which talk only to them. So a site's messages grow with its nodes, and not with their square.
+ *
+ * <p>Only the site leader talks to other sites. Now and then it also forwards what third sites have said, so that news
+ * gets round a dead link.
  */
 final class Gossip {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -89,16 +93,37 @@ final class Gossip {
                 reporter.next(isLeading ? summary() : null), state.record().version());
         hear(List.of(own));
 
-        boolean toEveryone = round % tuning.roundsBetweenBroadcasts == 0;
-        List<PackedReport> reports = isLeading && toEveryone ? peers.recentReports(_ -> true) : List.of(own);
-        for (String node : nodesAt(state.site())) {
-            if (!node.equals(state.self()) && (toEveryone || isLeading || node.equals(leader))) {
-                tell(node, state.site(), reports);
-            }
+        if (round % tuning.roundsBetweenBroadcasts == 0) {
+            broadcast(leader, own);
+        } else {
+            tellNeighbours(node -> isLeading || node.equals(leader), List.of(own));
         }
         if (isLeading) {
             clocks.correctClock();
             tellOtherSites(round % tuning.roundsBetweenForwarding == 0);
+        }
+    }
+
+    private void broadcast(String leader, PackedReport own) {
+        List<String> seeds =
+                peers.liveNodes(state.site()).stream().limit(tuning.gossipSeeds).toList();
+        if (isLeading) {
+            tellNeighbours(_ -> true, peers.recentReports((_, _) -> true));
+        } else if (seeds.contains(state.self())) {
+            tellNeighbours(
+                    _ -> true,
+                    peers.recentReports((node, site) ->
+                            node.equals(state.self()) || site == state.site() && !seeds.contains(node)));
+        } else {
+            tellNeighbours(node -> seeds.contains(node) || node.equals(leader), List.of(own));
+        }
+    }
+
+    private void tellNeighbours(Predicate<String> isTold, List<PackedReport> reports) {
+        for (String node : nodesAt(state.site())) {
+            if (!node.equals(state.self()) && isTold.test(node)) {
+                tell(node, state.site(), reports);
+            }
         }
     }
 
@@ -122,7 +147,7 @@ final class Gossip {
         for (int site = 0; site < state.record().sites(); site++) {
             int to = site;
             if (to != state.site() && !state.record().isRetired(to)) {
-                List<PackedReport> reports = peers.recentReports(of -> of == state.site() || forward && of != to);
+                List<PackedReport> reports = peers.recentReports((_, of) -> of == state.site() || forward && of != to);
                 tell(contacts.get(to).target(nodesAt(to)), to, reports);
             }
         }

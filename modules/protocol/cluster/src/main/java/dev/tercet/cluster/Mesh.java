@@ -169,7 +169,11 @@ final class Mesh implements Network {
             if (!Objects.equals(relay, paths.relayTo(node))) {
                 throw new TercetException(ErrorCode.NO_REPLY, "the path to " + node + " has changed");
             }
-            return unwrap.apply(stream.next(timeoutMillis));
+            M message = stream.next(timeoutMillis);
+            if (relay == null) {
+                paths.heard(node);
+            }
+            return unwrap.apply(message);
         }
 
         @Override

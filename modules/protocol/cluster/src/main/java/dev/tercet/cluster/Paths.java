@@ -33,6 +33,9 @@ final class Paths {
     private static final Logger LOG = LoggerFactory.getLogger(Paths.class);
     private static final int RELAYS_PER_SITE = 2;
 
+    /** So many nodes of a site watch another site's voter, and the next as many its second node, and so on. */
+    private static final int WATCHERS_PER_NODE = 4;
+
     interface Pinger {
         /** @param relay null to go directly */
         CompletableFuture<?> ping(String node, @Nullable String relay, long timeoutMillis);
@@ -70,6 +73,14 @@ final class Paths {
         Path path = paths.get(node);
         if (path != null) {
             path.call = reply;
+        }
+    }
+
+    /** Notes a message of a direct stream. It saves a ping too, unless a call or a ping is waiting for its reply. */
+    void heard(String node) {
+        Path path = paths.get(node);
+        if (path != null && path.call == null && path.ping == null) {
+            path.answeredMillis = scheduler.monotonicMillis();
         }
     }
 
@@ -111,10 +122,12 @@ final class Paths {
         }
     }
 
-    /** Pings the site's voter and, while that is silent, the site's other nodes in turn until one answers. */
+    /** Pings one node of the site and, while that is silent, the others in turn until one answers. */
     private void watchSite(int site) {
-        List<String> nodes = state.record().topology().nodeNames(site);
-        if (watch(nodes.getFirst()).isSilent()
+        Topology topology = state.record().topology();
+        List<String> nodes = topology.nodeNames(site);
+        int group = topology.nodeNames(state.site()).indexOf(state.self()) / WATCHERS_PER_NODE;
+        if (watch(nodes.get(group % nodes.size())).isSilent()
                 && watch(nodes.get(sampledNodes[site] % nodes.size())).isSilent()) {
             sampledNodes[site] = (sampledNodes[site] + 1) % nodes.size();
         }
@@ -145,7 +158,7 @@ final class Paths {
         private @Nullable String relay;
         private long wantedMillis;
         private long answeredMillis = scheduler.monotonicMillis();
-        private long pingedMillis = answeredMillis - tuning.pingMillis;
+        private long pingedMillis = answeredMillis - tuning.streamingPingMillis;
 
         Path(String node) {
             Topology topology = state.record().topology();
@@ -169,13 +182,18 @@ final class Paths {
                 relayed.clear();
                 use(null);
             }
-            if ((ping == null || ping.isDone()) && ageMillis(pingedMillis) >= tuning.pingMillis) {
+            if ((ping == null || ping.isDone()) && isPingDue()) {
                 pingedMillis = scheduler.monotonicMillis();
                 ping = pinger.ping(node, null, deadlines.nodeSilenceMillis);
             }
             if (isSilent()) {
                 search();
             }
+        }
+
+        private boolean isPingDue() {
+            boolean isStreaming = ageMillis(answeredMillis) < tuning.pingMillis;
+            return ageMillis(pingedMillis) >= (isStreaming ? tuning.streamingPingMillis : tuning.pingMillis);
         }
 
         /** Tries a few relays at once, and from then on only the one that got through, until it fails. */

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -203,9 +203,9 @@ public final class Peers {
     }
 
     /** Only recent reports are forwarded, or a dead node would seem alive to whoever hears of it for the first time. */
-    List<PackedReport> recentReports(IntPredicate ofSite) {
+    List<PackedReport> recentReports(BiPredicate<String, Integer> ofNodeAndSite) {
         return heard.values().stream()
-                .filter(last -> ofSite.test(last.site) && isRecent(last))
+                .filter(last -> ofNodeAndSite.test(last.packed.node(), last.site) && isRecent(last))
                 .map(Heard::packed)
                 .toList();
     }

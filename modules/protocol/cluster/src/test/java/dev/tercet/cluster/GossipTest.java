@@ -42,6 +42,32 @@ class GossipTest {
     }
 
     @Test
+    void inALargeSiteNobodyElseSeemsDeadWhenTheLeaderAndASeedDie() {
+        try (Gossipers large = new Gossipers(2, 9, Map.of())) {
+            List<String> survivors = List.of("a-3", "a-4", "a-5", "a-6", "a-7", "a-8", "a-9");
+            large.world.machine("a-1").losePower();
+            large.world.machine("a-2").losePower();
+            large.throughout(
+                    6_000,
+                    () -> assertThat(survivors)
+                            .allMatch(
+                                    node -> large.at(node).peers().liveNodes(0).containsAll(survivors)));
+            assertThat(large.running())
+                    .allMatch(node -> node.peers().liveNodes(0).equals(survivors));
+
+            large.world.machine("a-9").losePower();
+            large.world.runFor(2_000);
+            assertThat(large.at("a-8").peers().isAlive("a-9")).isFalse();
+
+            large.boot("a-1");
+            large.boot("a-9");
+            large.world.runFor(3_000);
+            assertThat(large.running())
+                    .allMatch(node -> node.peers().liveNodes(0).size() == 8);
+        }
+    }
+
+    @Test
     void aNodeThatWakesDoesNotTrustItsFailureDetectorAtFirst() {
         world.machine("a-3").pause();
         world.runFor(5_000);

@@ -13,6 +13,7 @@ import dev.tercet.platform.tuning.AdmissionTuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Reads gossip several times a second, and passes on what the {@link AdmissionController} needs to know. */
@@ -113,7 +114,7 @@ final class ClusterHealth {
         List<Incarnation> live = reports.stream()
                 .map(report -> new Incarnation(report.node(), report.boot()))
                 .toList();
-        if (!live.containsAll(lastLive)) {
+        if (!Set.copyOf(live).containsAll(lastLive)) {
             nodeLostUntilMillis = nowMillis + tuning.failoverMillis;
         }
         lastLive = live;

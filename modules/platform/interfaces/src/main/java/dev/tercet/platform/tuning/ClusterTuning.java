@@ -8,8 +8,11 @@ public final class ClusterTuning extends DerivedSection {
     /** With long epochs there is less news, but the failure detector still needs several rounds a second. */
     public final long longestRoundMillis = deadlines.nodeSilenceMillis / 6;
 
-    /** Nodes tell their site leader in every round, and all their neighbours only this often, to save messages. */
+    /** Nodes tell their site leader in every round, and other neighbours only this often, to save messages. */
     public final int roundsBetweenBroadcasts = 3;
+
+    /** So many nodes of a site gossip with all the others. If all of them die at once, the rest seem dead for a round. */
+    public final int gossipSeeds = 4;
 
     /** How often a site leader forwards third sites' reports. That matters only while a link is dead. */
     public final int roundsBetweenForwarding = 6;

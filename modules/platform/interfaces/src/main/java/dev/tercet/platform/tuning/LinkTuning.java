@@ -5,6 +5,9 @@ public final class LinkTuning extends DerivedSection {
     /** How often a peer in use is pinged, unless a call to it has just been answered. */
     public final long pingMillis = vary(400, 300, 500);
 
+    /** How often while a stream from it is flowing, which shows that at least the way back works. */
+    public final long streamingPingMillis = 2_000;
+
     /** What a ping or a probe may take beyond its round trips, for queues and a busy processor. */
     public final long graceMillis = vary(300, 250, 400);
 
