@@ -60,6 +60,13 @@ public final class Founder {
                 .toList();
     }
 
+    /** A bit for each class that any of these nodes keeps of the shard. The graph may leave the others out. */
+    public long classesOf(int shard) {
+        return partsWith(shard).stream()
+                .mapToLong(part -> record.layout().plan().counted(part.duty()))
+                .reduce(0, (some, more) -> some | more);
+    }
+
     /** Uses all cores. Only once it has returned can the nodes found the cluster. */
     public void fill(FirstGraph graph, Progress progress) {
         List<Part> parts = record.layout().allParts().stream()

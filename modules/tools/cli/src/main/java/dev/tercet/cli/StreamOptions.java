@@ -19,8 +19,8 @@ final class StreamOptions {
             names = "--workload",
             paramLabel = "NAME",
             description = "carrier (the default); warm, a carrier with 200 contacts each and 95%% repeats; kronecker;"
-                    + " hubs; lattice, whose counts are known in closed form; or aged, which is like warm, but for a cluster"
-                    + " that was founded on its graph.")
+                    + " hubs; lattice, whose counts are known in closed form; sorted, the same graph by caller; or aged,"
+                    + " which is like warm, but for a cluster that was founded on its graph.")
     private Spec.Kind kind = Spec.Kind.CARRIER;
 
     @Option(
@@ -76,7 +76,7 @@ final class StreamOptions {
     @Option(
             names = "--density",
             paramLabel = "N",
-            description = "Makes a carrier's circles and degrees N times larger. Default: 1, or 10 for warm.")
+            description = "Makes circles and degrees N times larger. Default: 1, or 10 for warm.")
     private @Nullable Integer density;
 
     /** 0 for as fast as possible. */

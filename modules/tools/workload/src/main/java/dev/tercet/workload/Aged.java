@@ -1,6 +1,7 @@
 package dev.tercet.workload;
 
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -52,12 +53,29 @@ public final class Aged implements Workload {
         return numbering.at((int) (run % sites), run / sites * RUN + wrapped % RUN);
     }
 
-    /** Fills the array with the numbers of a subscriber's contacts before any traffic, in no order. */
-    public void contacts(long place, long[] numbers) {
-        for (int step = 1; step <= REACH; step++) {
-            numbers[2 * step - 2] = number(place - step);
-            numbers[2 * step - 1] = number(place + step);
+    /**
+     * Fills the array with the numbers of a subscriber's contacts before any traffic, in no order, and returns how many.
+     *
+     * @param classes a bit for each class of edge that is wanted
+     */
+    public int contacts(long place, long classes, long[] numbers) {
+        int count = 0;
+        int home = homeOf(place);
+        for (long other = place - REACH; other <= place + REACH; ) {
+            long runEnd = Math.min(place + REACH + 1, (Math.floorDiv(other, RUN) + 1) * RUN);
+            boolean isWanted = (classes >>> Regions.edgeClass(home, homeOf(other)) & 1) != 0;
+            for (; isWanted && other < runEnd; other++) {
+                if (other != place) {
+                    numbers[count++] = number(other);
+                }
+            }
+            other = runEnd;
         }
+        return count;
+    }
+
+    private int homeOf(long place) {
+        return Math.floorMod(Math.floorDiv(place, RUN), sites);
     }
 
     /** Each subscriber's, before any traffic. */

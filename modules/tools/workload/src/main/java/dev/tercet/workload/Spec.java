@@ -17,7 +17,7 @@ import java.util.List;
  * @param paceRecordsPerS the rate that turns the seconds between planted events into records
  * @param newShare of a carrier's records that bring an edge for the first time
  * @param local false scatters a carrier's people over all homes, whichever site has their records
- * @param density how many times larger a carrier's circles and degrees are than usual
+ * @param density how many times larger a carrier's circles and degrees, or a lattice's degree, are than usual
  */
 public record Spec(
         Kind kind,
@@ -45,6 +45,8 @@ public record Spec(
         HUBS,
         @JsonProperty("lattice")
         LATTICE,
+        @JsonProperty("sorted")
+        SORTED,
         @JsonProperty("aged")
         AGED;
 
@@ -99,7 +101,7 @@ public record Spec(
             case KRONECKER -> new Kronecker(this);
             case HUBS -> new Hubs(this);
             case AGED -> new Aged(this);
-            case LATTICE -> new Lattice(this);
+            case LATTICE, SORTED -> new Lattice(this);
         };
     }
 

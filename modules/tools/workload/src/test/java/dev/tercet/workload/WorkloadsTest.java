@@ -162,6 +162,14 @@ class WorkloadsTest {
     }
 
     @Test
+    void aDenseSortedLatticeMatchesItsClosedFormToo() {
+        Spec spec = new Spec(Kind.SORTED, 1, SITES, 100_003, 0, 1_000, 1, true, 3);
+        assertThat(spec.workload().closedForm())
+                .contains(naive(spec, 0, 100_003).totals(Recount.GRAPH))
+                .contains(new Workload.Totals(3_030 * 33 * 16, 3_030 * 33));
+    }
+
+    @Test
     void theOptionsChangeWhatTheyName() {
         Spec scattered = new Spec(Kind.CARRIER, 1, SITES, 500_000, 0, 1_000, Spec.DEFAULT_NEW_SHARE, false, 1);
         assertThat(Mix.of(scattered, Records.of(scattered, 0, 500_000)).acrossHomes())

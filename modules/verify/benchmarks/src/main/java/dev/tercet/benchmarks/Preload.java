@@ -17,7 +17,6 @@ import dev.tercet.workload.Spec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -38,13 +37,16 @@ public final class Preload implements FirstGraph {
     private static final long CLUSTER_SEED = 0x5eed_0f_a9edL;
 
     private final Aged circle;
+    private final Founder founder;
     /** By shard: the places of its subscribers in the circle. */
     private final int[][] places;
 
-    private Preload(Aged circle, Sharding sharding, List<Integer> shards) {
+    private Preload(Aged circle, Founder founder) {
         this.circle = circle;
+        this.founder = founder;
+        Sharding sharding = founder.sharding();
         IntStream.@Nullable Builder[] found = new IntStream.Builder[sharding.shards()];
-        shards.forEach(shard -> found[shard] = IntStream.builder());
+        founder.shards().forEach(shard -> found[shard] = IntStream.builder());
         for (int place = 0; place < Math.toIntExact(circle.subscribers()); place++) {
             IntStream.Builder ofShard = found[sharding.shardOfNumber(circle.number(place))];
             if (ofShard != null) {
@@ -81,7 +83,7 @@ public final class Preload implements FirstGraph {
         }
         try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
             Founder founder = new Founder(topology, CLUSTER_SEED, 0, disks, scheduler);
-            founder.fill(new Preload(circle, founder.sharding(), founder.shards()), new Progress());
+            founder.fill(new Preload(circle, founder), new Progress());
         }
         System.out.printf(
                 "%s: their share of %s, in %.1f s%n",
@@ -115,11 +117,12 @@ public final class Preload implements FirstGraph {
         }
         PairSort.sort(keysAndPlaces, rows);
         long[] contacts = new long[Aged.CONTACTS];
+        long classes = founder.classesOf(shard);
         for (int row = 0; row < rows; row++) {
-            circle.contacts(keysAndPlaces[2 * row + 1], contacts);
-            Arrays.sort(contacts);
-            for (long contact : contacts) {
-                sink.add(keysAndPlaces[2 * row], contact, Long.MAX_VALUE);
+            int count = circle.contacts(keysAndPlaces[2 * row + 1], classes, contacts);
+            Arrays.sort(contacts, 0, count);
+            for (int i = 0; i < count; i++) {
+                sink.add(keysAndPlaces[2 * row], contacts[i], Long.MAX_VALUE);
             }
         }
     }
