@@ -23,7 +23,6 @@ final class GrpcInbound<R> implements Network.Inbound<R>, Connection.Receiver {
     private CompletableFuture<Void> news = new CompletableFuture<>();
     private @Nullable TercetException ended;
     private @Nullable ClientCall<?, ?> call;
-    private int taken;
 
     GrpcInbound(Scheduler scheduler, Class<R> type) {
         this.scheduler = scheduler;
@@ -53,11 +52,7 @@ final class GrpcInbound<R> implements Network.Inbound<R>, Connection.Receiver {
         if (messages.isEmpty()) {
             throw Objects.requireNonNull(ended);
         }
-        // Each request wakes the network's thread, which for a small message costs about as much as receiving it.
-        if (++taken == READ_AHEAD - 1) {
-            Objects.requireNonNull(call).request(taken);
-            taken = 0;
-        }
+        Objects.requireNonNull(call).request(1);
         return messages.remove();
     }
 
