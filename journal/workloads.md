@@ -34,7 +34,7 @@ at its lower-ranked end, lists every triangle once and dates it by its last edge
 
 A sample is the same recount on fewer records: those that touch a watched subscriber, or join two contacts of one. It cannot judge the global
 count, and says how many answers it skipped. `--everyone` (subscribers' counts add up to three times the graph's) and the `lattice` workload
-(a closed form) cover that.
+(a closed form) cover that. `sorted` is the same graph in the order of its callers, which a cluster takes much faster once it is larger than memory.
 
 On 600M records of `hubs`, with 3,000 watermarks and 8 threads on a busy machine, the full recount took 270 s (2,020 s of CPU) and held 5.7 GB.
 The sample, with all ten hubs in it, kept 200M records and took 134 s. The two agreed on all 174,000 watched counts. No sample of billions has been run yet.

@@ -4,6 +4,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 
 /**
@@ -94,6 +95,22 @@ public final class Aged implements Workload {
                 - Math.min(perHome, Math.ceilDiv(firstRecord, newEvery));
     }
 
+    /** Tells what each new edge in a range of the site's records adds to the counts of a watched subscriber. */
+    void watchedGainsIn(int site, long firstRecord, long records, BiConsumer<Long, Totals> gains) {
+        long first = Math.ceilDiv(firstRecord, newEvery);
+        for (long edge = first; edge < first + newEdgesIn(firstRecord, records); edge++) {
+            long start = placeAt(site, Dice.shuffle(key, edge, perHome));
+            for (long i = Math.ceilDiv(start * WATCHED, subscribers()); watchedPlace(i) <= start + NEW_REACH; i++) {
+                long step = watchedPlace(i) - start;
+                if (step == 0 || step == NEW_REACH) {
+                    gains.accept(number(watchedPlace(i)), new Totals(CLOSED_BY_NEW_EDGE, 1));
+                } else if (step <= REACH && NEW_REACH - step <= REACH) {
+                    gains.accept(number(watchedPlace(i)), new Totals(1, 0));
+                }
+            }
+        }
+    }
+
     @Override
     public void fill(int site, long firstRecord, long[] ends) {
         for (int at = 0; at < ends.length; at += 2) {
@@ -101,7 +118,7 @@ public final class Aged implements Workload {
             long roll = Dice.roll(key + site, record);
             boolean isNew = record % newEvery == 0 && record / newEvery < perHome;
             long index = isNew ? Dice.shuffle(key, record / newEvery, perHome) : Dice.below(roll, perHome);
-            long place = (index / RUN * sites + site) * RUN + index % RUN;
+            long place = placeAt(site, index);
             ends[at] = number(place);
             ends[at + 1] = number(place + (isNew ? NEW_REACH : stepByRank(Dice.roll(key, roll))));
         }
@@ -110,10 +127,18 @@ public final class Aged implements Workload {
     @Override
     public List<Long> watch() {
         return LongStream.range(0, WATCHED)
-                .map(i -> number(i * subscribers() / WATCHED))
+                .map(i -> number(watchedPlace(i)))
                 .sorted()
                 .boxed()
                 .toList();
+    }
+
+    private long watchedPlace(long index) {
+        return index * subscribers() / WATCHED;
+    }
+
+    private long placeAt(int site, long index) {
+        return (index / RUN * sites + site) * RUN + index % RUN;
     }
 
     private static int stepByRank(long roll) {

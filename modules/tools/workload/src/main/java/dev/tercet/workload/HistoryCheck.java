@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -186,22 +185,16 @@ public final class HistoryCheck {
         });
     }
 
-    /** The graph was never sent, so only the whole graph's counts are checked, at every watermark that was shown. */
+    /** The graph was never sent, so the counts come from its formula and the new edges. Surges are not checked. */
     private void checkFormula(Aged aged) {
         findings.used("closed form");
-        TreeMap<Long, Long> newEdges = new TreeMap<>(Map.of(0L, 0L));
-        batches()
-                .filter(Batch::isSaved)
-                .sorted(Comparator.comparingLong(Batch::stamp))
-                .forEachOrdered(batch -> newEdges.put(
-                        batch.stamp(),
-                        newEdges.lastEntry().getValue() + aged.newEdgesIn(batch.firstRecord(), batch.records())));
+        AgedCounts truth = new AgedCounts(aged, batches().filter(Batch::isSaved).toList());
         for (Answer answer : answers) {
-            Workload.Totals known =
-                    aged.totalsWith(newEdges.floorEntry(answer.watermark()).getValue());
             for (Row row : answer.rows()) {
-                if (row.subscriber() == Recount.GRAPH) {
-                    findings.compare(Recount.GRAPH, answer.watermark(), known, row.triangles(), row.edges());
+                if (answer.kind() == History.Kind.COUNTS) {
+                    long number = row.subscriber();
+                    long stamp = answer.watermark();
+                    findings.compare(number, stamp, truth.at(number, stamp), row.triangles(), row.edges());
                 } else {
                     findings.skip();
                 }

@@ -170,6 +170,29 @@ class WorkloadsTest {
     }
 
     @Test
+    void theFormulaOfAnAgedGraphMatchesARecountAfterEachBatch() {
+        Aged aged = new Aged(new Spec(Kind.AGED, 1, SITES, 1, 1, 1, 0.05, true, 1));
+        NaiveGraph graph = new NaiveGraph();
+        long[] contacts = new long[Aged.CONTACTS];
+        for (long place = 0; place < aged.subscribers(); place++) {
+            assertThat(aged.contacts(place, -1, contacts)).isEqualTo(Aged.CONTACTS);
+            for (long contact : contacts) {
+                graph.add(new long[] {aged.number(place), contact});
+            }
+        }
+        List<History.Batch> batches = IntStream.range(0, 10)
+                .mapToObj(i -> new History.Batch(i % 5, i / 5 * 4_010L, 4_010, 0, History.Outcome.SAVED, i + 1, 0, 0))
+                .toList();
+        AgedCounts truth = new AgedCounts(aged, batches);
+        for (History.Batch batch : batches) {
+            graph.add(aged.batch(batch.site(), batch.firstRecord(), batch.records()));
+            assertThat(truth.at(Recount.GRAPH, batch.stamp())).isEqualTo(graph.totals(Recount.GRAPH));
+            assertThat(aged.watch())
+                    .allMatch(number -> truth.at(number, batch.stamp()).equals(graph.totals(number)));
+        }
+    }
+
+    @Test
     void theOptionsChangeWhatTheyName() {
         Spec scattered = new Spec(Kind.CARRIER, 1, SITES, 500_000, 0, 1_000, Spec.DEFAULT_NEW_SHARE, false, 1);
         assertThat(Mix.of(scattered, Records.of(scattered, 0, 500_000)).acrossHomes())
