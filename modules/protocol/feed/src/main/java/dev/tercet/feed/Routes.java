@@ -161,7 +161,9 @@ final class Routes {
                 ? state.record().settings().lanesPerSite()
                 : state.record().settings().parts();
         List<String> nodes = new ArrayList<>(state.record().topology().nodeNames(site));
-        Collections.rotate(nodes, feed.site() * perSite + feed.index());
+        // The first node is the site leader, and the last ones lead its lanes, so a large site begins with the others.
+        int busyNodes = 1 + state.record().settings().lanesPerSite();
+        Collections.rotate(nodes, busyNodes + feed.site() * perSite + feed.index());
         // This runs several times a second for each feed, so it looks no further than it must.
         return Stream.concat(
                         nodes.stream().filter(node -> peers.isAlive(node) && !links.isHardToReach(node)),

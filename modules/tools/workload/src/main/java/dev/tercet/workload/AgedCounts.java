@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** The true counts of an {@link Aged} graph and of its watched subscribers, at any stamp. */
@@ -41,7 +42,7 @@ final class AgedCounts {
         seriesOf(number).put(stamp, new Totals(before.triangles() + gain.triangles(), before.edges() + gain.edges()));
     }
 
-    private TreeMap<Long, Totals> seriesOf(long number) {
+    private NavigableMap<Long, Totals> seriesOf(long number) {
         return requireNonNull(byNumber.get(number));
     }
 }
