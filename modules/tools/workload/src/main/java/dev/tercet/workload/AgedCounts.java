@@ -13,7 +13,7 @@ import java.util.TreeMap;
 
 /** The true counts of an {@link Aged} graph and of its watched subscribers, at any stamp. */
 final class AgedCounts {
-    private final Map<Long, TreeMap<Long, Totals>> byNumber = new HashMap<>();
+    private final Map<Long, NavigableMap<Long, Totals>> byNumber = new HashMap<>();
 
     AgedCounts(Aged aged, List<Batch> saved) {
         byNumber.put(Recount.GRAPH, new TreeMap<>(Map.of(0L, aged.totalsWith(0))));

@@ -42,7 +42,7 @@ final class Lattice implements Workload {
         subscribers = spec.subscribers() > 0 ? spec.subscribers() : firstSlots[sites] / reach;
         key = Dice.key(spec.seed(), "lattice");
         // In a smaller circle, three edges can close a triangle by going all the way round.
-        if (subscribers <= 3 * reach || subscribers * reach > firstSlots[sites]) {
+        if (subscribers <= 3L * reach || subscribers * reach > firstSlots[sites]) {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST,
                     "a lattice needs over %d subscribers, and %d records for each".formatted(3 * reach, reach));
