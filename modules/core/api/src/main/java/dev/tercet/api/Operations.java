@@ -38,8 +38,21 @@ public interface Operations {
      */
     int reassign(Map<String, String> owners);
 
-    /** Leaves each triple with its present owner. What was copied for others is dropped. */
+    /** Leaves each triple with its present owner, and each prefix in its present region. What was copied is dropped. */
     int cancelReassignment();
+
+    /**
+     * Gives the numbers that begin with the prefix to a region of the site, except those that have a longer prefix.
+     * Returns how many moves are then under way. Fails with CONFLICT if the site has no region, or the disks no room.
+     */
+    int movePrefix(String prefix, String site);
+
+    /**
+     * Makes the site the home of a whole region, and returns how many moves are then under way.
+     *
+     * @param region the name of the site at which it was founded
+     */
+    int moveRegion(String region, String site);
 
     /**
      * Lets answers resume after tallies have disagreed, on the operator's word that the wrong replicas are gone. Fails

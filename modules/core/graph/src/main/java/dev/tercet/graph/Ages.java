@@ -194,7 +194,7 @@ final class Ages {
     }
 
     private boolean holds(Edges records, int index) {
-        return (group.duty.classes() >>> group.duty.edgeClass(records.first(index), records.second(index)) & 1) != 0;
+        return group.duty.holds(records.first(index), records.second(index));
     }
 
     private boolean isHub(long number) {

@@ -19,7 +19,8 @@ public final class TransferStep {
     /** In place of an age. The entry's key is then the erasure's index among those that have steps left. */
     private static final int SPARED = Ages.MASK;
 
-    private final Calendar calendar;
+    private final Transfer transfer;
+private final Calendar calendar;
     private final HalfEpoch half;
     private final List<Pending> erasures;
     private final boolean isFirst;
@@ -29,7 +30,8 @@ public final class TransferStep {
     /** @param agenda as it stands at the end of the epoch */
     public TransferStep(Transfer transfer, Calendar calendar, Agenda agenda, long epoch) {
         long stepEpochs = calendar.stepEpochs();
-        this.calendar = calendar;
+        this.transfer = transfer;
+this.calendar = calendar;
         this.half = HalfEpoch.arrivalsOf(epoch);
         this.erasures = agenda.erasures().stream()
                 .filter(pending -> pending.lastEpoch(stepEpochs) > epoch)
@@ -39,13 +41,16 @@ public final class TransferStep {
         this.to = transfer.placeAfter(epoch, stepEpochs);
     }
 
-    /** Returns a copy for each of the sets of classes, for the group with the same index. */
-    public List<byte[]> copy(ShardGroup group, List<Long> classes) {
-        long all = classes.stream().reduce(0L, (some, more) -> some | more);
-        Entries edges = new Stretch(group, from, to).entries((a, b) -> a < b && has(all, group, a, b));
+    /** Returns a copy for each of the gaining duties, for the group with the same index. */
+    public List<byte[]> copy(ShardGroup group) {
+        Stretch.Filter[] wanted = transfer.gaining().stream()
+                .map(duty -> group.duty.copiesTo(duty, transfer.gains().get(duty)))
+                .toArray(Stretch.Filter[]::new);
+        Stretch.Filter byAny = Arrays.stream(wanted).reduce(Stretch.Filter::or).orElseThrow();
+        Entries edges = new Stretch(group, from, to).entries((a, b) -> a < b && byAny.keeps(a, b));
         byte[] ages = agesOf(group, edges);
         return Parcel.encode(
-                classes.stream().map(some -> pack(group, edges, ages, some)).toList());
+                Arrays.stream(wanted).map(some -> pack(group, edges, ages, some)).toList());
     }
 
     /** Adds a copy's edges. It takes two rounds, so that only the entry at the smaller end has to be looked up. */
@@ -66,7 +71,7 @@ public final class TransferStep {
     /** Both entries of an edge go at once, so an erasure can still take the edges that are left. */
     public void drop(Forgetting.Team team) {
         Entries edges = team.compute(group ->
-                new Stretch(group, from, to).entries((a, b) -> a < b && !has(group.duty.classes(), group, a, b)));
+                new Stretch(group, from, to).entries((a, b) -> a < b && !group.duty.holds(a, b)));
         List<byte[]> reversed = team.swap(team.compute(group -> reverse(group, edges)));
         team.apply(team.compute(group -> new ChangeList(group, half)
                 .add(Changes.Cause.MOVE_OUT, joined(edges, reversed))
@@ -74,10 +79,10 @@ public final class TransferStep {
                 .toList()));
     }
 
-    private Parcel pack(ShardGroup group, Entries edges, byte[] ages, long classes) {
+    private Parcel pack(ShardGroup group, Entries edges, byte[] ages, Stretch.Filter wanted) {
         Parcel parcel = new Parcel();
         for (int i = 0; i < edges.size(); i++) {
-            if (has(classes, group, group.sharding.number(edges.key(i)), edges.neighbour(i))) {
+            if (wanted.keeps(group.sharding.number(edges.key(i)), edges.neighbour(i))) {
                 parcel.add(edges.key(i), edges.neighbour(i), ages[i] & Ages.MASK);
             }
         }
@@ -151,7 +156,5 @@ public final class TransferStep {
         return group.grouping.groupOf(Arrays.binarySearch(hubs, subscriber) >= 0 ? neighbour : subscriber);
     }
 
-    private static boolean has(long classes, ShardGroup group, long a, long b) {
-        return (classes >>> group.duty.edgeClass(a, b) & 1) != 0;
-    }
+    
 }

@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Assignment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.Edges;
@@ -49,7 +50,7 @@ class TransferStepTest {
                         .isZero();
                 if (hasStep) {
                     TransferStep sending = new TransferStep(TRANSFER, CALENDAR, from.agenda, epoch);
-                    byte[] copy = from.compute(group -> sending.copy(group, List.of(ALL)))
+                    byte[] copy = from.compute(sending::copy)
                             .getFirst();
                     new TransferStep(TRANSFER, CALENDAR, to.agenda, epoch).adopt(to, copy);
                 }
@@ -90,7 +91,7 @@ class TransferStepTest {
     }
 
     private static Alone duty(Replica replica, int index, long held, long stale) {
-        Duty duty = new Duty(Samples.HOMES, ALL_TO_FIRST, index, held, stale);
+        Duty duty = new Duty(Samples.HOMES, ALL_TO_FIRST, index, Assignment.of(ALL_TO_FIRST).withClasses(List.of(held, held), List.of(stale, stale)));
         return new Alone(replica, new ShardGroup(GROUPING, 0, duty, replica.shards), CALENDAR);
     }
 

@@ -36,21 +36,30 @@ public final class Planner {
     }
 
     /**
-     * The plan with the same triples, every duty back at its own site unless that is retired, and better shadows and
+     * The plan with every duty at its seat, unless that is retired. The site that a duty leaves becomes its shadow.
+     *
+     * @param seats by duty
+     */
+    public static Plan atSeats(Plan present, List<Integer> seats, Topology topology, Set<Integer> retired, Traffic traffic) {
+        Search search = new Search(topology, retired, traffic);
+        return planOf(search.model, search.mended(seated(present, seats, retired)));
+    }
+
+    /**
+     * The plan with the same triples, every duty back at its seat unless that is retired, and better shadows and
      * partners, if there are any that are worth the copying.
      */
-    public static Plan withBetterSites(Plan present, Topology topology, Set<Integer> retired, Traffic traffic) {
+    public static Plan withBetterSites(Plan present, List<Integer> seats, Topology topology, Set<Integer> retired, Traffic traffic) {
         Search search = new Search(topology, retired, traffic);
-        return planOf(search.model, search.improved(search.mended(backHome(present, retired))));
+        return planOf(search.model, search.improved(search.mended(seated(present, seats, retired))));
     }
 
     /** The same, but triples change their owners too where that is worth the copying. */
-    public static Plan withBetterOwners(Plan present, Topology topology, Set<Integer> retired, Traffic traffic) {
+    public static Plan withBetterOwners(Plan present, List<Integer> seats, Topology topology, Set<Integer> retired, Traffic traffic) {
         if (topology.settings().routing() == Settings.Routing.CENTRAL) {
-            return withBetterSites(present, topology, retired, traffic);
+            return withBetterSites(present, seats, topology, retired, traffic);
         }
-        Search search = new Search(topology, retired, traffic);
-        return planOf(search.model, search.reassigned(search.mended(backHome(present, retired))));
+        Search search = new Search(topology, seats, retired, traffic); return planOf(search.model, search.reassigned(search.mended(seated(present, seats, retired))));
     }
 
     /** The plan with one more site, which has no region, and which nothing uses yet. */
@@ -61,11 +70,11 @@ public final class Planner {
         return new Plan(present.owners(), present.homes(), present.shadows(), partners);
     }
 
-    private static Placement backHome(Plan present, Set<Integer> retired) {
+    private static Placement seated(Plan present, List<Integer> seats, Set<Integer> retired) {
         Placement placement = Placement.of(present);
         for (int duty = 0; duty < present.regions(); duty++) {
-            if (present.home(duty) != duty && !retired.contains(duty)) {
-                placement.homes()[duty] = duty;
+            int seat = seats.get(duty);
+if (present.home(duty) != seat && !retired.contains(seat)) { placement.homes()[duty] = seat;
                 placement.shadows()[duty] = present.home(duty);
             }
         }

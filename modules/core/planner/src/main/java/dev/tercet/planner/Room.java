@@ -1,5 +1,6 @@
 package dev.tercet.planner;
 
+import java.util.function.IntToLongFunction;
 import dev.tercet.model.Assignment;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
@@ -18,9 +19,13 @@ import java.util.stream.IntStream;
 public record Room(Layout layout, Assignment present, List<Long> classBytes, Map<String, Long> freeBytes) {
     /** @param held by duty */
     public boolean fits(List<Long> held) {
+        return fitsGrowth(duty -> bytesOf(held.get(duty)) - bytesOf(stored(duty)));
+    }
+
+    public boolean fitsGrowth(IntToLongFunction bytesByDuty) {
         Map<String, Long> growth = new HashMap<>();
         for (Part part : layout.allParts()) {
-            long bytes = Math.ceilDiv(bytesOf(held.get(part.duty())) - bytesOf(stored(part.duty())), layout.parts());
+            long bytes = Math.ceilDiv(bytesByDuty.applyAsLong(part.duty()), layout.parts());
             layout.replicas(part).forEach(node -> growth.merge(node, bytes, Long::sum));
         }
         return growth.entrySet().stream()

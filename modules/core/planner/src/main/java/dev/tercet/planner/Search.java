@@ -1,5 +1,6 @@
 package dev.tercet.planner;
 
+import java.util.List;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
 import java.util.Arrays;
@@ -33,14 +34,18 @@ final class Search {
 
     final CostModel model;
     private final CostModel scattered;
-    /** Those whose own site is live. Only they are given triples. */
+    /** Those whose seat is live. Only they are given triples. */
     private final int[] duties;
 
     private final SplittableRandom random = new SplittableRandom(1);
 
     Search(Topology topology, Set<Integer> retired, Traffic traffic) {
+        this(topology, IntStream.range(0, topology.regions()).boxed().toList(), retired, traffic);
+    }
+
+    Search(Topology topology, List<Integer> seats, Set<Integer> retired, Traffic traffic) {
         model = new CostModel(topology, retired, traffic);
-        duties = Arrays.stream(model.live).filter(site -> site < model.regions).toArray();
+        duties = IntStream.range(0, model.regions).filter(duty -> model.isLive(seats.get(duty))).toArray();
         scattered = new CostModel(topology, retired, Traffic.expected(topology, 0));
     }
 

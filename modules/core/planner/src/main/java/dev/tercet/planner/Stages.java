@@ -76,8 +76,8 @@ public final class Stages {
 
     private Assignment finished(Assignment present, Transfer transfer, long epoch) {
         return transfer.drops()
-                ? new Assignment(present.owners(), present.held(), nothing(), present.settledAt(), null)
-                : new Assignment(present.owners(), present.held(), present.stale(), epoch + historyEpochs, null);
+                ? present.withClasses(present.held(), nothing()).with(null)
+                : present.settlingAt(epoch + historyEpochs).with(null);
     }
 
     /** A copy goes on with the classes that are still wanted. A drop starts again, since it now has more to drop. */
@@ -93,12 +93,7 @@ public final class Stages {
         Transfer rest = transfer == null
                 ? null
                 : transfer.withGains(byDuty(duty -> transfer.gains().get(duty) & held.get(duty)));
-        return new Assignment(
-                present.owners(),
-                held,
-                stale,
-                present.settledAt(),
-                rest == null || rest.gains().equals(nothing()) ? null : rest);
+        return present.withClasses(held, stale).with(rest == null || rest.gains().equals(nothing()) ? null : rest);
     }
 
     /** There is one source at a time, so no two duties ever wait for each other's epochs. */
@@ -109,7 +104,7 @@ public final class Stages {
                 Transfer transfer = Transfer.of(
                         source, byDuty(duty -> held.get(duty) & ~present.held().get(duty)));
                 return Optional.of(
-                        new Assignment(present.owners(), held, present.stale(), present.settledAt(), transfer));
+                        present.withClasses(held, present.stale()).with(transfer));
             }
         }
         return Optional.empty();
@@ -136,7 +131,7 @@ public final class Stages {
                         ? goal.owners().get(triple)
                         : present.owners().get(triple))
                 .toList();
-        return new Assignment(owners, present.held(), present.stale(), present.settledAt(), null);
+        return present.withOwners(owners);
     }
 
     private List<Long> byDuty(IntToLongFunction classes) {

@@ -74,10 +74,10 @@ class PlannerTest {
     void aReplanKeepsAGoodPlanAndARestoredSiteGetsItsDutyBack() {
         Traffic traffic = Traffic.expected(HALVARD);
         Plan plan = plan(HALVARD);
-        assertThat(Planner.withBetterSites(plan, HALVARD, Set.of(), traffic).shadows())
+        assertThat(Planner.withBetterSites(plan, plan.homes(), HALVARD, Set.of(), traffic).shadows())
                 .isEqualTo(plan.shadows());
         Plan without = Planner.withoutSites(plan, HALVARD, Set.of(OSLO), traffic);
-        Plan restored = Planner.withBetterSites(without, HALVARD, Set.of(), traffic);
+        Plan restored = Planner.withBetterSites(without, plan.homes(), HALVARD, Set.of(), traffic);
         assertThat(restored.homes()).isEqualTo(plan.homes());
         assertThat(restored.owners()).isEqualTo(plan.owners());
     }

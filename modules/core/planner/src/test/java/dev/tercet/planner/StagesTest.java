@@ -84,11 +84,11 @@ class StagesTest {
         Topology topology = Topology.halvard();
         Traffic traffic = Traffic.expected(topology);
         Plan best = Planner.plan(topology, traffic);
-        assertThat(Planner.withBetterOwners(best, topology, Set.of(), traffic).owners())
+        assertThat(Planner.withBetterOwners(best, best.homes(), topology, Set.of(), traffic).owners())
                 .isEqualTo(best.owners());
 
         Plan scattered = best.withOwners(anyPlan(new Random(3)).owners());
-        Plan better = Planner.withBetterOwners(scattered, topology, Set.of(), traffic);
+        Plan better = Planner.withBetterOwners(scattered, best.homes(), topology, Set.of(), traffic);
         assertThat(Forecast.of(topology, Set.of(), traffic, better).copies())
                 .isLessThan(Forecast.of(topology, Set.of(), traffic, scattered).copies() / 1.5);
     }

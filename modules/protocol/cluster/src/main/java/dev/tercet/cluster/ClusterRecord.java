@@ -40,7 +40,8 @@ public record ClusterRecord(
         Layout layout,
         Pending pending,
         List<Revocation> revocations,
-        List<Rules> rules) {
+        List<Rules> rules,
+Territory territory) {
     public static final String KEY = "cluster";
     public static final int FORMAT = Build.FORMAT;
 
@@ -95,7 +96,8 @@ public record ClusterRecord(
                         0,
                         RetentionPolicy.first(fixed.retentionS(), firstEpoch == 0 ? 0 : firstEpoch + 1),
                         Assignment.of(layout.plan()),
-                        topology.sites().size())));
+                        topology.sites().size())),
+Territory.founding(topology));
     }
 
     /** The next version, like the other changes below. So one write takes one of these calls. */
@@ -115,9 +117,7 @@ public record ClusterRecord(
                 nowRetired,
                 newLayout,
                 nowPending,
-                revocations,
-                rules);
-    }
+                revocations, rules, territory); }
 
     public ClusterRecord with(Layout newLayout) {
         return with(topology, retired, newLayout, pending);
@@ -127,11 +127,21 @@ public record ClusterRecord(
         return with(newTopology, retired, layout, pending);
     }
 
+    public ClusterRecord with(Territory other) {
+        return with(layout).and(other);
+    }
+
+    /** The same version, for a write that has already made another change. */
+    public ClusterRecord and(Territory other) {
+        return new ClusterRecord(
+                format, version, seed, origin, firstEpoch, topology, lives, retired, layout, pending, revocations, rules, other);
+    }
+
     public ClusterRecord revoking(List<Revocation> more) {
         List<Revocation> all =
                 Stream.concat(revocations.stream(), more.stream()).distinct().toList();
         return new ClusterRecord(
-                format, version + 1, seed, origin, firstEpoch, topology, lives, retired, layout, pending, all, rules);
+                format, version + 1, seed, origin, firstEpoch, topology, lives, retired, layout, pending, all, rules, territory);
     }
 
     /**
@@ -156,8 +166,7 @@ public record ClusterRecord(
                 retired,
                 layout,
                 pending,
-                revocations,
-                all);
+                revocations, all, territory);
     }
 
     /** Fails with NOT_READY if they begin something, and have no epoch yet. That lasts for a moment. */

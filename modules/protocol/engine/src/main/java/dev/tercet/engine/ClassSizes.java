@@ -1,5 +1,8 @@
 package dev.tercet.engine;
 
+import dev.tercet.model.Prefixes;
+import dev.tercet.model.Homes;
+import java.util.ArrayList;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.Assignment;
@@ -18,14 +21,37 @@ record ClassSizes(ClusterState state, GraphClient graphs, Disks disks) {
     private static final int SAMPLE_EDGES = 20_000;
     private static final double KEYS = 1L << 50;
 
+    /** @param weight how many edges it stands for */
+    private record Sampled(long a, long b, double weight) {}
+
     /** Asks every duty, and fails if one does not answer. */
     Room room(ClusterRecord record) {
+        return room(record, sample(record));
+    }
+
+    /** Whether the duties could hold their classes under these prefixes too. It fails as {@link #room} does. */
+    boolean haveRoomFor(ClusterRecord record, Prefixes prefixes) {
+        List<Sampled> sample = sample(record);
         Assignment present = record.newestRules().assignment();
+        Homes before = present.homes(state.homes());
+        Homes after = before.with(prefixes);
+        Room room = room(record, sample);
+        double bytesPerEdge = room.classBytes().stream().mapToLong(bytes -> bytes).sum()
+                / (1 + sample.stream().mapToDouble(Sampled::weight).sum());
+        long[] growth = present.held().stream()
+                .mapToLong(held -> (long) sample.stream()
+                        .filter(edge -> (held >>> before.edgeClass(edge.a, edge.b) & 1) < (held >>> after.edgeClass(edge.a, edge.b) & 1))
+                        .mapToDouble(edge -> edge.weight * bytesPerEdge)
+                        .sum())
+                .toArray();
+        return room.fitsGrowth(duty -> growth[duty]);
+    }
+
+    private Room room(ClusterRecord record, List<Sampled> sample) {
+        Assignment present = record.newestRules().assignment().afterRegrouping();
+        Homes homes = present.homes(state.homes());
         double[] edges = new double[Regions.classes(present.duties())];
-        long epoch = state.progress().watermark();
-        for (int duty = 0; duty < present.duties(); duty++) {
-            sample(record, duty, epoch, edges);
-        }
+        sample.forEach(edge -> edges[homes.edgeClass(edge.a, edge.b)] += edge.weight);
         double bytesPerEdge = bytesPerEdge(record, present, edges);
         List<Long> classBytes = Arrays.stream(edges)
                 .mapToObj(count -> (long) (count * bytesPerEdge))
@@ -37,7 +63,16 @@ record ClassSizes(ClusterState state, GraphClient graphs, Disks disks) {
         return new Room(record.layout(), present, classBytes, freeBytes);
     }
 
-    private void sample(ClusterRecord record, int duty, long epoch, double[] edges) {
+    private List<Sampled> sample(ClusterRecord record) {
+        List<Sampled> sample = new ArrayList<>();
+        long epoch = state.progress().watermark();
+        for (int duty = 0; duty < record.layout().duties(); duty++) {
+            sample(record, duty, epoch, sample);
+        }
+        return sample;
+    }
+
+    private void sample(ClusterRecord record, int duty, long epoch, List<Sampled> into) {
         GraphCalls.ScannedEdges found =
                 graphs.scan(new GraphCalls.ScanEdges(new Part(duty, 0), epoch, 0, 0, 0, SAMPLE_EDGES));
         double shards = record.layout().parts() * record.settings().shardsPerPart();
@@ -46,7 +81,7 @@ record ClassSizes(ClusterState state, GraphClient graphs, Disks disks) {
                 ? 1.0 / record.layout().parts()
                 : Math.clamp(next[1] / KEYS, next[0] / shards, (next[0] + 1) / shards);
         for (int i = 0; i < found.ends().length; i += 2) {
-            edges[state.homes().edgeClass(found.ends()[i], found.ends()[i + 1])] += 1 / covered;
+            into.add(new Sampled(found.ends()[i], found.ends()[i + 1], 1 / covered));
         }
     }
 

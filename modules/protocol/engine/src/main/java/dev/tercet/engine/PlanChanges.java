@@ -1,5 +1,8 @@
 package dev.tercet.engine;
 
+import dev.tercet.cluster.Territory;
+import dev.tercet.model.Assignment;
+import dev.tercet.model.Prefixes;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterRecord.Pending;
 import dev.tercet.cluster.ClusterState;
@@ -27,6 +30,9 @@ import org.slf4j.LoggerFactory;
 /** An operator's changes to the cluster. Each only sets a new goal, which the {@link Reconciler} and the {@link Reassigner} work towards. */
 final class PlanChanges {
     private static final Logger LOG = LoggerFactory.getLogger(PlanChanges.class);
+
+    /** Every stage of a change lists them all, in a record that the registry must hold whole. */
+    private static final int MAX_PREFIXES = 256;
 
     private final Scheduler scheduler;
     private final RecordEditor editor;
@@ -94,8 +100,7 @@ final class PlanChanges {
     /** The same, and chooses the triples' owners too. */
     ClusterRecord reassign(long[][] measured) {
         return editor.change(record -> {
-            Plan plan = scheduler.offload(() -> Planner.withBetterOwners(
-                    record.layout().plan(),
+            Plan plan = scheduler.offload(() -> Planner.withBetterOwners(record.layout().plan(), record.territory().seats(),
                     record.topology(),
                     Set.copyOf(record.retired()),
                     traffic(record, measured)));
@@ -116,8 +121,47 @@ final class PlanChanges {
     }
 
     ClusterRecord keepOwners() {
-        return editor.change(
-                record -> withOwners(record, record.newestRules().assignment().owners()));
+        return editor.change(record -> {
+            Assignment newest = record.newestRules().assignment();
+            return withOwners(record, newest.owners())
+                    .and(record.territory().with(newest.prefixesOr(Prefixes.of(record.topology()))));
+        });
+    }
+
+    ClusterRecord movePrefix(String prefix, String siteName) {
+        if (!prefix.matches(Prefixes.PATTERN)) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "a prefix is 1 to 15 digits, and does not start with 0");
+        }
+        return editor.change(record -> {
+            Prefixes before = record.territory().prefixes();
+            Prefixes after = before.with(prefix, regionFor(record, prefix, siteName));
+            if (after.equals(before)) {
+                return record;
+            }
+            if (after.regions().size() > Math.max(MAX_PREFIXES, before.regions().size())) {
+                throw new TercetException(ErrorCode.CONFLICT, "a cluster can have " + MAX_PREFIXES + " prefixes");
+            }
+            if (!sizes.haveRoomFor(record, after)) {
+                throw new TercetException(
+                        ErrorCode.CONFLICT, "the disks have no room to copy the edges of that prefix; add nodes, or move it in smaller pieces");
+            }
+            return record.with(record.territory().with(after));
+        });
+    }
+
+    /** The region's duty moves as files, just as it does when its site is restored. */
+    ClusterRecord moveRegion(String regionName, String siteName) {
+        return editor.change(record -> {
+            Topology topology = record.topology();
+            Territory territory = record.territory().withSeat(regionOf(topology, regionName), liveSite(record, siteName));
+            if (territory.equals(record.territory())) {
+                return record;
+            }
+            Plan plan = scheduler.offload(() -> Planner.atSeats(
+                    record.layout().plan(), territory.seats(), topology, Set.copyOf(record.retired()), Traffic.expected(topology)));
+            return fitting(goals.revised(record, topology, record.retired(), record.layout().with(plan), record.pending()))
+                    .and(territory);
+        });
     }
 
     /** Adopts the configuration's nodes, addresses, links and settings. No duty changes its sites. */
@@ -159,7 +203,7 @@ final class PlanChanges {
 
     private ClusterRecord withBetterSites(ClusterRecord record, List<Integer> retired, Traffic traffic) {
         Plan plan = scheduler.offload(
-                () -> Planner.withBetterSites(record.layout().plan(), record.topology(), Set.copyOf(retired), traffic));
+                () -> Planner.withBetterSites(record.layout().plan(), record.territory().seats(), record.topology(), Set.copyOf(retired), traffic));
         return goals.revised(record, record.topology(), retired, record.layout().with(plan), record.pending());
     }
 
@@ -175,12 +219,30 @@ final class PlanChanges {
     private ClusterRecord reachable(ClusterRecord next) {
         Plan goal = next.layout().plan();
         Stages stages = new Stages(goal, next.historyEpochs(), sizes.room(next)::fits);
-        if (!stages.from(next.newestRules().assignment()).getLast().fulfils(goal)) {
+        if (!stages.from(next.newestRules().assignment().afterRegrouping()).getLast().fulfils(goal)) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "the disks have no room to copy the edges for those triples, even a few at a time; add nodes first");
         }
         return next;
+    }
+
+    /** Of a site's several regions, the one that has the prefix already, or else the first. */
+    private static int regionFor(ClusterRecord record, String prefix, String siteName) {
+        List<Integer> regions = record.territory().regionsOf(liveSite(record, siteName)).boxed().toList();
+        if (regions.isEmpty()) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT, "site " + siteName + " has no region; first give it one with `tercet site take-region`");
+        }
+        return record.territory().prefixes().regionOf(prefix).filter(regions::contains).orElse(regions.getFirst());
+    }
+
+    private static int liveSite(ClusterRecord record, String name) {
+        int site = record.topology().site(name);
+        if (record.isRetired(site)) {
+            throw new TercetException(ErrorCode.CONFLICT, "site " + name + " is retired, or has not joined yet; restore it first");
+        }
+        return site;
     }
 
     private static ClusterRecord withOwners(ClusterRecord record, List<Integer> owners) {
@@ -200,7 +262,7 @@ final class PlanChanges {
 
     private static int regionOf(Topology topology, String site) {
         if (topology.site(site) >= topology.regions()) {
-            throw new TercetException(ErrorCode.BAD_REQUEST, "site " + site + " has no region, and so no duty");
+            throw new TercetException(ErrorCode.BAD_REQUEST, "no region or duty was founded at site " + site);
         }
         return topology.site(site);
     }

@@ -1,5 +1,7 @@
 package dev.tercet.engine;
 
+import dev.tercet.cluster.RulesInForce;
+import dev.tercet.model.Prefixes;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterRecord;
@@ -111,16 +113,30 @@ final class StatusPage {
                         .orElse(0L))
                 .min()
                 .orElseThrow();
+        long counted = record.territory().regionsOf(site)
+                .mapToLong(new Frontier(state, peers)::closed)
+                .min()
+                .orElse(state.progress().watermark());
         return new Status.Site(
                 record.topology().siteName(site),
                 peers.isReachable(site),
                 record.isRetired(site),
                 record.settings().stampOf(sealed),
-                record.settings()
-                        .stampOf(
-                                site < record.layout().duties()
-                                        ? new Frontier(state, peers).closed(site)
-                                        : state.progress().watermark()));
+                record.settings().stampOf(counted),
+                IntStream.range(0, record.layout().duties())
+                        .filter(region -> record.layout().plan().home(region) == site)
+                        .mapToObj(this::region)
+                        .toList());
+    }
+
+    private Status.Region region(int region) {
+        ClusterRecord record = state.record();
+        Prefixes prefixes = state.rulesAt(state.progress().watermark())
+                .map(RulesInForce::rules)
+                .orElseGet(record::newestRules)
+                .assignment()
+                .prefixesOr(Prefixes.of(record.topology()));
+        return new Status.Region(record.topology().siteName(region), prefixes.in(region));
     }
 
     private Status.Node node(String name, String site, long now) {

@@ -27,7 +27,7 @@ record TopologyChange(Topology topology, List<String> leaving) {
         refuseIf(added > 1, "sites are added one at a time");
         refuseIf(
                 wanted.regions() != present.regions(),
-                "the regions are fixed for the cluster's life; give a new site the prefix \"none\"");
+                "the regions are fixed for the cluster's life; give a new site the prefix \"none\", and then use `tercet site take-region`");
         refuseIf(
                 present.regions() == 2
                         && present.sites().stream()
@@ -69,7 +69,7 @@ record TopologyChange(Topology topology, List<String> leaving) {
         refuseIf(
                 !present.name().equals(wanted.name())
                         || !Set.copyOf(present.prefixes()).equals(Set.copyOf(wanted.prefixes())),
-                "the sites' names, prefixes and order are fixed for the cluster's life");
+                "the file's sites keep their founding names, order and prefixes; to move a prefix, use `tercet site take-prefix`");
         refuseIf(wanted.nodes().isEmpty(), "site " + wanted.name() + " needs a node; to do without it, retire it");
         Map<String, Topology.Node> byName = new LinkedHashMap<>();
         Stream.concat(present.nodes().stream(), wanted.nodes().stream()).forEach(node -> byName.put(node.name(), node));

@@ -1,5 +1,7 @@
 package dev.tercet.reads;
 
+import dev.tercet.model.Assignment;
+import java.util.Objects;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Shard;
@@ -75,7 +77,7 @@ final class PartReader {
     GraphCalls.ScannedEdges edges(GraphCalls.ScanEdges ask) {
         long epoch = Math.max(ask.epoch(), state.record().origin());
         return admit(epoch, store -> {
-            EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask, epoch);
+            EdgeReads reads = new EdgeReads(store.grouping(), state.homesAt(epoch), state.planAt(epoch), ask, epoch);
             List<Visit> visits = new ArrayList<>();
             while (reads.wantsMore()) {
                 visits.addAll(take(store, shards -> List.of(reads.take(shards, tuning.entriesPerTurn))));
@@ -98,8 +100,9 @@ final class PartReader {
     /** Ends with the stretch of epochs that takes it past the limit. */
     GraphCalls.ChangedEdges changes(GraphCalls.ScanChanges ask) {
         long epoch = ask.upTo().epoch();
+requireSameCounters(ask.since(), epoch);
         return admit(epoch, store -> {
-            EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask.upTo(), epoch);
+            EdgeReads reads = new EdgeReads(store.grouping(), state.homesAt(epoch), state.planAt(epoch), ask.upTo(), epoch);
             Edges changed = new Edges(0);
             long stretch = Math.ceilDiv(epoch - ask.since(), STRETCHES);
             long through = ask.since();
@@ -118,6 +121,14 @@ final class PartReader {
             Arrays.setAll(ends, end -> end % 2 == 0 ? changed.first(end / 2) : changed.second(end / 2));
             return new GraphCalls.ChangedEdges(ends, through);
         });
+    }
+
+    /** An edge that has gone to a part which an export has already passed is not among that part's changes. */
+    private void requireSameCounters(long since, long epoch) {
+        if (!state.assignmentAt(since).countsLike(state.assignmentAt(epoch))) {
+            throw new TercetException(
+                    ErrorCode.HISTORY_GONE, "edges have changed duties since this export began; start it again");
+        }
     }
 
     /** A copied edge has no date. Triples change owners only once no history reaches back to the copy. */

@@ -1,5 +1,6 @@
 package dev.tercet.query;
 
+import dev.tercet.model.Homes;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
 import dev.tercet.model.Plan;
@@ -62,9 +63,10 @@ public final class Contacts {
     /** A subscriber's contacts in each region are counted by one duty. */
     private Map<Integer, List<Integer>> indexesByDuty(long[] numbers, long epoch) {
         Plan plan = state.planAt(epoch);
+Homes homes = state.homesAt(epoch);
         Map<Integer, List<Integer>> byDuty = new TreeMap<>();
         for (int i = 0; i < numbers.length; i++) {
-            int home = state.homes().of(numbers[i]);
+            int home = homes.of(numbers[i]);
             for (int duty : IntStream.range(0, plan.regions())
                     .map(other -> plan.contactCounter(home, other))
                     .distinct()

@@ -386,14 +386,7 @@ public final class PartStore implements AutoCloseable {
         ClusterState state = node.membership.state();
         Assignment counted =
                 assignment == null ? state.record().rules().getFirst().assignment() : assignment;
-        int index = shape.part().duty();
-        Plan plan = state.record().layout().plan().withOwners(counted.owners());
-        Duty duty = new Duty(
-                state.homes(),
-                plan,
-                index,
-                counted.held().get(index),
-                counted.stale().get(index));
+        Duty duty = new Duty(state.homes(), state.record().layout().plan(), shape.part().duty(), counted);
         List<Shard> shards =
                 replica.shards.all().stream().map(loaded -> loaded.shard).toList();
         return new ShardGroup(shape.grouping(), shape.part().index(), duty, shards);

@@ -47,6 +47,16 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus) imple
     }
 
     @Override
+    public int movePrefix(String prefix, String site) {
+        return bridge.call(backend -> backend.operations().movePrefix(prefix, site));
+    }
+
+    @Override
+    public int moveRegion(String region, String site) {
+        return bridge.call(backend -> backend.operations().moveRegion(region, site));
+    }
+
+    @Override
     public void endDispute() {
         bridge.run(backend -> backend.operations().endDispute());
     }

@@ -9,7 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "site", description = "Retire a site that is lost, or restore one.")
+@Command(name = "site", description = "Retire or restore a site, or give it subscribers.")
 final class SiteCommand {
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -32,6 +32,26 @@ final class SiteCommand {
         output.print(
                 new Result(site.name(), false),
                 () -> site.name() + " is restored, and catches up in the background: see tercet status.");
+    }
+
+    @Command(
+            name = "take-prefix",
+            description = "Store and count the edges of numbers with this prefix in the site's region. It may be new, or another site's.")
+    void takePrefix(
+            @Parameters(paramLabel = "SITE") String site,
+            @Parameters(paramLabel = "PREFIX", description = "Leading digits, such as 358.") String prefix,
+            @Mixin Target target,
+            @Mixin Output output) {
+        ReplanCommand.report(target.client().movePrefix(prefix.replaceFirst("^\\+", ""), site), output);
+    }
+
+    @Command(name = "take-region", description = "Make the site the home of a whole region, with all its prefixes and counts.")
+    void takeRegion(
+            @Parameters(paramLabel = "SITE") String site,
+            @Parameters(paramLabel = "REGION", description = "The name of the site at which it was founded.") String region,
+            @Mixin Target target,
+            @Mixin Output output) {
+        ReplanCommand.report(target.client().moveRegion(region, site), output);
     }
 
     /** The site in question, and the cluster that it belongs to. */

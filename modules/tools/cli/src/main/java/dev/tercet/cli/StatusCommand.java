@@ -126,9 +126,7 @@ final class StatusCommand implements Callable<Integer> {
 
     private static long secondsLeftOfPlan(List<Status.Move> moves) {
         return moves.stream()
-                .filter(move -> move.part().equals(Status.Move.TRIPLES))
-                .mapToLong(move -> Objects.requireNonNullElse(move.secondsLeft(), Long.MAX_VALUE))
-                .sum();
+                .filter(move -> move.part().equals(Status.Move.TRIPLES) || move.part().equals(Status.Move.PREFIXES)).map(Status.Move::secondsLeft).filter(Objects::nonNull).findFirst().orElse(Long.MAX_VALUE);
     }
 
     private static long bytesLeft(List<Status.Move> moves) {
@@ -164,7 +162,7 @@ final class StatusCommand implements Callable<Integer> {
     }
 
     private static Table sites(Status status) {
-        Table table = new Table("SITE", "STATE", ">SEALED", ">COUNTED", ">NODES UP", "DOWN");
+        Table table = new Table("SITE", "STATE", ">SEALED", ">COUNTED", ">NODES UP", "DOWN", "REGIONS");
         for (Status.Site site : status.sites()) {
             List<Status.Node> nodes = status.nodes().stream()
                     .filter(node -> node.site().equals(site.name()))
@@ -179,7 +177,8 @@ final class StatusCommand implements Callable<Integer> {
                     age(status, site.sealed()),
                     age(status, site.counted()),
                     nodes.size() - down.size() + " of " + nodes.size(),
-                    String.join(" ", down));
+                    String.join(" ", down),
+                    site.regions().stream().map(region -> region.name() + " (" + String.join(" ", region.prefixes()) + ")").collect(Collectors.joining(", ")));
         }
         return table;
     }

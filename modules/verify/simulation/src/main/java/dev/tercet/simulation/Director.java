@@ -26,7 +26,8 @@ final class Director {
     private final CombinedActs combined;
     private final MoveActs moves;
     private final PlanActs plans;
-    private final Analysts analysts;
+    private final PrefixActs prefixes;
+private final Analysts analysts;
 
     Director(Cluster cluster, History history, Analysts analysts) {
         this.cluster = cluster;
@@ -36,7 +37,8 @@ final class Director {
         this.combined = new CombinedActs(cluster, faults);
         this.moves = new MoveActs(cluster, faults);
         this.plans = new PlanActs(cluster);
-        this.analysts = analysts;
+        this.prefixes = new PrefixActs(cluster, faults);
+this.analysts = analysts;
     }
 
     /** Starts the cluster. In one run in ten, faults begin before it has been founded. */
@@ -87,7 +89,13 @@ final class Director {
             case FAULTS_IN_MID_WRITE -> moves.faultsInMidWrite();
             case HANDOVERS -> moves.handovers();
             case NEW_SITE -> plans.addSite(() -> new Storm(cluster, faults, false).run());
-            case NEW_TRIPLES -> reassign();
+            case NEW_PREFIXES -> mildly("new prefixes", prefixes::movePrefix);
+            case NEW_PREFIXES_IN_A_STORM ->
+                prefixes.interrupt(cluster.oneIn(4) ? prefixes::split : new Storm(cluster, faults, true)::run);
+            case NEW_PREFIXES_AND_MORE -> prefixes.interrupt(anotherChange());
+            case REGION_MOVES ->
+                prefixes.interruptRegion(cluster.oneIn(3) ? new Storm(cluster, faults, true)::run : anotherChange());
+            case NEW_TRIPLES -> mildly("new triples", plans::reassign);
             case NEW_TRIPLES_IN_A_STORM -> plans.interrupt(new Storm(cluster, faults, true)::run);
             case NEW_TRIPLES_AND_MORE ->
                 plans.interrupt(cluster.pick(List.<Runnable>of(
@@ -218,11 +226,21 @@ final class Director {
         history.mildFaults.add(new History.Span("a change of nodes", fromMillis, cluster.now(), cluster.liveSites()));
     }
 
-    private void reassign() {
-        long fromMillis = cluster.now();
-        plans.reassign();
+    private Runnable anotherChange() {
+        return cluster.pick(List.<Runnable>of(
+                prefixes::changeAgain,
+                prefixes::changeAgain,
+                prefixes::moveRegion,
+                plans::reassign,
+                new NodeChanges(cluster)::orderAny,
+                moves::handovers,
+                () -> retire(false)));
+    }
+
+    /** T must stay fresh through the change. */
+    private void mildly(String what, Runnable change) { long fromMillis = cluster.now(); change.run();
         recovery.healAndAwait();
-        history.mildFaults.add(new History.Span("new triples", fromMillis, cluster.now(), cluster.liveSites()));
+        history.mildFaults.add(new History.Span(what, fromMillis, cluster.now(), cluster.liveSites()));
     }
 
     private void replan() {

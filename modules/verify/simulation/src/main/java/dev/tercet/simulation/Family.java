@@ -19,7 +19,9 @@ enum Family {
     PLANS(5_000_000, 96, 2),
 
     /** A site is added, and then meets the basic faults. Every other seed draws its tuning. */
-    SITES(6_000_000, 64, 1);
+    SITES(6_000_000, 64, 1),
+    /** Prefixes and regions move, among other faults and changes. Some seeds add a site, and some let edges leave. */
+    PREFIXES(11_000_000, 128, 2);
 
     private final long firstSeed;
     private final int defaultSeeds;

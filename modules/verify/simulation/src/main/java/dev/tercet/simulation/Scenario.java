@@ -36,6 +36,8 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
                 seed % 2 == 0 ? plans(seed, random) : plans(seed, random).tuned(random);
             case SITES ->
                 seed % 2 == 0 ? sites(seed, random) : sites(seed, random).tuned(random);
+            case PREFIXES ->
+                seed % 2 == 0 ? prefixes(seed, random) : prefixes(seed, random).tuned(random);
             case TUNED -> basic(seed, random).tuned(random);
             case FORGETTING ->
                 seed % 3 == 0
@@ -94,6 +96,17 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
                 List.of(Act.NEW_SITE, Act.draw(random, Family.BASIC)));
     }
 
+    private static Scenario prefixes(long seed, RandomGenerator random) {
+        Scenario drawn = plans(seed, random);
+        if (seed % 5 == 0) {
+            Topology grown = Shapes.withShortHistory(sites(seed, random).topology);
+            return new Scenario(seed, grown, List.of(Act.NEW_SITE, Act.REGION_MOVES, drawn.acts.getFirst()));
+        }
+        Settings settings = drawn.topology.settings();
+        long retentionS = forgets(seed) ? Shapes.pick(random, RetentionOperator.WINDOWS_S) : 0;
+        return new Scenario(seed, drawn.topology.with(settings.withForgetting(retentionS, settings.erasureS())), drawn.acts);
+    }
+
     private Scenario tuned(RandomGenerator random) {
         boolean tiny = random.nextBoolean();
         return new Scenario(seed, topology, acts, Tuning.from(Draw.random(random, tiny)), tiny);
@@ -105,7 +118,11 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
     }
 
     boolean forgets() {
-        return Family.of(seed) == Family.FORGETTING;
+        return forgets(seed);
+    }
+
+    private static boolean forgets(long seed) {
+        return Family.of(seed) == Family.FORGETTING || (Family.of(seed) == Family.PREFIXES && seed % 5 >= 3);
     }
 
     /** Tiny buffers limit throughput, so a cramped tuning keeps every promise except the 15 s. */
