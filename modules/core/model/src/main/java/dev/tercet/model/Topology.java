@@ -1,5 +1,9 @@
 package dev.tercet.model;
 
+import java.util.stream.IntStream;
+import java.util.Comparator;
+import java.util.Collection;
+import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.InputStream;
@@ -104,6 +108,13 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
         }
     }
 
+    /** The node with this place in the site's list runs a voter of the registry. */
+    public record VoterPlace(int site, int place) {
+        public Node holder(Topology topology) {
+            return topology.sites().get(site).nodes().get(place);
+        }
+    }
+
     public static Topology halvard() {
         try (InputStream in = Topology.class.getResourceAsStream("halvard.json")) {
             return Json.read(in.readAllBytes(), Topology.class);
@@ -137,13 +148,40 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
         return new Topology(moved, links, settings);
     }
 
+    /** The first node of each site that has a region. With two such sites, also the first second node that there is. */
+    public List<VoterPlace> voterPlaces() {
+        return Stream.concat(placesAt(0), placesAt(1).limit(regions() == 2 ? 1 : 0)).toList();
+    }
+
+    public List<String> voters() {
+        return voterPlaces().stream().map(place -> place.holder(this).name()).toList();
+    }
+
+    /** A voter's place goes to the first node of its site that is no voter, so that all other voters keep theirs. */
     public Topology withoutNode(String name) {
-        List<Site> others = sites.stream()
-                .map(site -> site.withNodes(site.nodes().stream()
-                        .filter(node -> !node.name().equals(name))
-                        .toList()))
-                .toList();
-        return new Topology(others, links, settings);
+        List<String> voters = voters();
+        List<Site> others = new ArrayList<>();
+        for (Site site : sites) {
+            List<Node> nodes = new ArrayList<>(site.nodes());
+            int place = nodes.stream().map(Node::name).toList().indexOf(name);
+            int spare = (int) nodes.stream().filter(node -> voters.contains(node.name())).count();
+            if (place >= 0 && place < spare && spare < nodes.size()) {
+                nodes.set(place, nodes.remove(spare));
+            } else if (place >= 0) {
+                nodes.remove(place);
+            }
+            others.add(site.withNodes(List.copyOf(nodes)));
+        }
+        return new Topology(List.copyOf(others), links, settings);
+    }
+
+    /** Takes them out in the order in which a cluster lets them go: voters last, and in the order of their list. */
+    public Topology withoutNodes(Collection<String> names) {
+        Topology rest = this;
+        for (String name : nodeNames().stream().filter(names::contains).sorted(Comparator.comparing(voters()::contains)).toList()) {
+            rest = rest.withoutNode(name);
+        }
+        return rest;
     }
 
     public List<String> nodeNames() {
@@ -215,5 +253,11 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
 
     public double roundTripMs(int a, int b) {
         return a == b ? 0 : link(a, b).roundTripMs();
+    }
+
+    private Stream<VoterPlace> placesAt(int place) {
+        return IntStream.range(0, regions())
+                .filter(site -> sites.get(site).nodes().size() > place)
+                .mapToObj(site -> new VoterPlace(site, place));
     }
 }

@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import dev.tercet.model.Topology.VoterPlace;
 import dev.tercet.model.Topology;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -10,21 +11,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which nodes vote in ZooKeeper: the first of each site that has a region, and with two sites a third node if there is one. Thread-safe.
+ * Gives the nodes at the {@link Topology#voterPlaces} their ids in ZooKeeper. Thread-safe.
  *
- * <p>When a site's first node is removed, the next one takes over its id. To ZooKeeper, that is the same voter at
+ * <p>When a voter is removed, another node of its site takes over its id. To ZooKeeper, that is the same voter at
  * another address and with an empty disk, which {@link Voter} must cope with anyway.
  */
 final class Voters {
-    /** The site's node with this place in its list is a voter. */
-    private record Seat(int site, int place) {
-        Topology.Node holder(Topology topology) {
-            return topology.sites().get(site).nodes().get(place);
-        }
-    }
+    
 
     /** By id, from 1. */
-    private final List<Seat> seats = new ArrayList<>();
+    private final List<VoterPlace> seats = new ArrayList<>();
 
     private Topology configured;
     private @Nullable Topology learned;
@@ -33,23 +29,15 @@ final class Voters {
     Voters(Topology configured) {
         this.configured = configured;
         this.topology = configured;
-        seats.addAll(seatsAt(0));
-        if (seats.size() == 2) {
-            seatsAt(1).stream().findFirst().ifPresent(seats::add);
-        }
+        seats.addAll(configured.voterPlaces());
         // Among equally advanced voters the highest id leads, so the most central goes last.
-        List<Seat> unsorted = List.copyOf(seats);
+        List<VoterPlace> unsorted = List.copyOf(seats);
         seats.sort(Comparator.comparingDouble(seat -> -unsorted.stream()
-                .mapToDouble(other -> configured.roundTripMs(seat.site, other.site))
+                .mapToDouble(other -> configured.roundTripMs(seat.site(), other.site()))
                 .sum()));
     }
 
-    private List<Seat> seatsAt(int place) {
-        return IntStream.range(0, topology.regions())
-                .filter(site -> topology.nodeNames(site).size() > place)
-                .mapToObj(site -> new Seat(site, place))
-                .toList();
-    }
+    
 
     /**
      * Takes the names from the registry's topology. Its addresses count only once they change there, since after a
@@ -61,7 +49,7 @@ final class Voters {
             configured = configured.withoutNode(moved.name());
         }
         learned = committed;
-        if (seats.stream().allMatch(seat -> committed.nodeNames(seat.site).size() > seat.place)) {
+        if (seats.stream().allMatch(seat -> committed.nodeNames(seat.site()).size() > seat.place())) {
             topology = committed.withAddressesOf(configured);
         }
     }
@@ -90,8 +78,8 @@ final class Voters {
         Topology present = topology;
         int site = present.siteOf(from);
         return seats.stream()
-                .sorted(Comparator.comparing((Seat seat) -> seat.site != site)
-                        .thenComparingDouble(seat -> present.roundTripMs(site, seat.site)))
+                .sorted(Comparator.comparing((VoterPlace seat) -> seat.site() != site)
+                        .thenComparingDouble(seat -> present.roundTripMs(site, seat.site())))
                 .map(seat -> seat.holder(present))
                 .map(voter -> InetSocketAddress.createUnresolved(voter.host(), voter.registryPort()))
                 .toList();

@@ -5,71 +5,146 @@ import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.StoreTuning;
-import java.util.Comparator;
 
-/** Holds all that a node copies from other replicas to one rate, and what it copies from other sites to a lower one. */
+/**
+ * Holds all that a node copies from other replicas to one rate, and what it copies from other sites to a lower one.
+ *
+ * <p>Reading a stream slowly does not slow its sender until tens of megabytes are in flight, and live traffic would queue
+ * behind those. So a copy from another site asks for one short {@link Burst} at a time, and waits between them.
+ */
 public final class CopyThrottle {
     private static final double BYTES_PER_MILLI_IN_MBIT_S = 125;
+private static final double STEADY_SHARE = 0.5;
 
     private final Scheduler scheduler;
     private final StoreTuning tuning;
     private final long lateMillis;
     private final ClusterState state;
     private final Peers peers;
-    private final Account all = new Account();
-    private final Account remote = new Account();
+    private final AgreedClock clock;
+    private double nodeBusyUntilMillis = Double.NEGATIVE_INFINITY;
+    private double linkBusyUntilMillis = Double.NEGATIVE_INFINITY;
 
-    CopyThrottle(Platform platform, ClusterState state, Peers peers) {
+    CopyThrottle(Platform platform, ClusterState state, Peers peers, AgreedClock clock) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().store();
         this.lateMillis = platform.tuning().deadlines().lateMillis;
         this.state = state;
         this.peers = peers;
+        this.clock = clock;
+    }
+
+    /** A turn at a link. It may overrun by one message, which the next turn then waits for. */
+    public final class Burst {
+        private final long bytes;
+        private final double bytesPerMilli;
+        private long received;
+
+        private Burst(long bytes, double bytesPerMilli) {
+            this.bytes = bytes;
+            this.bytesPerMilli = bytesPerMilli;
+        }
+
+        /** How much to ask for. */
+        public long bytes() {
+            return bytes;
+        }
+
+        public void add(long more) {
+            long overrun = received + more - Math.max(bytes, received);
+            linkBusyUntilMillis += Math.max(0, overrun) / bytesPerMilli;
+            received += more;
+        }
+
+        public boolean isSpent() {
+            return received >= bytes;
+        }
+
+        /** Gives back what was not used. */
+        public void end() {
+            linkBusyUntilMillis -= Math.max(0, bytes - received) / bytesPerMilli;
+        }
+    }
+
+    /** A burst that never ends, for a copy that is not held up. */
+    public Burst unlimited() {
+        return new Burst(Long.MAX_VALUE, Double.POSITIVE_INFINITY);
+    }
+
+    /** Waits for this node's next turn at the link from the site, unless that is its own. */
+    public Burst awaitBurst(int site, Part part) {
+        if (site == state.site()) {
+            return unlimited();
+        }
+        // In short sleeps, since a burst that ends early makes the turn come sooner.
+        for (double wait; (wait = linkBusyUntilMillis - scheduler.monotonicMillis()) >= 1; ) {
+            scheduler.sleep(Math.min((long) wait, tuning.copyBurstMillis));
+        }
+        double rate = linkBytesPerMilli(site, part);
+        Burst burst = new Burst((long) Math.ceil(rate * tuning.copyBurstMillis), rate);
+        linkBusyUntilMillis = (double) scheduler.monotonicMillis() + tuning.copyBurstMillis;
+        return burst;
+    }
+
+    /** Makes the bursts wait for bytes that have come in a steady stream. */
+    public void charge(int site, Part part, long bytes) {
+        linkBusyUntilMillis = Math.max(linkBusyUntilMillis, scheduler.monotonicMillis()) + bytes / linkBytesPerMilli(site, part);
+    }
+
+    /** For a stream that its sender paces. A node fills two replicas at a time, so each gets half. */
+    public long steadyBytesPerMilli(int site, Part part) {
+        return (long) Math.ceil(linkBytesPerMilli(site, part) * STEADY_SHARE);
+    }
+
+    /** This node's share of the link from another site. */
+    private double linkBytesPerMilli(int site, Part part) {
+        Topology topology = state.record().topology();
+        double mbitS = topology.link(state.site(), site).mbitS();
+        double share = tuning.copyLinkShare * (isFillingHere(part) ? yielded() : 1);
+return share * mbitS * BYTES_PER_MILLI_IN_MBIT_S / Math.max(1, topology.nodeNames(state.site()).size());
+    }
+
+    /** This node's own for one that has left. */
+    public int siteOf(String node) {
+        Topology topology = state.record().topology();
+        return topology.node(node).isPresent() ? topology.siteOf(node) : state.site();
+    }
+
+    /** Whether a move needs the part's epochs after this one at this site, and they are too old for T to need them. */
+    public boolean isForAMove(Part part, long after) {
+        return after < state.progress().watermark() - state.record().epochs(lateMillis) && isFillingHere(part);
     }
 
     /**
-     * Waits until the bytes that have just come from the source fit the node's rate, and the link's.
+     * Waits until bytes that have just come fit the node's rate.
      *
      * @param beganMillis when the transfer began; the time that it took counts as paid
      */
-    public void pay(String source, long bytes, long beganMillis) {
-        all.pay(bytes, tuning.copyBytesPerMilli, beganMillis);
-        Topology topology = state.record().topology();
-        if (topology.node(source).isPresent() && topology.siteOf(source) != state.site()) {
-            double linkBytesPerMilli =
-                    topology.link(state.site(), topology.siteOf(source)).mbitS() * BYTES_PER_MILLI_IN_MBIT_S;
-            int nodes = Math.max(1, topology.nodeNames(state.site()).size());
-            remote.pay(bytes, tuning.copyLinkShare * linkBytesPerMilli / nodes, beganMillis);
+    public void pay(long bytes, long beganMillis) {
+        nodeBusyUntilMillis = Math.max(nodeBusyUntilMillis, beganMillis) + (double) bytes / tuning.copyBytesPerMilli;
+        long waitMillis = (long) nodeBusyUntilMillis - scheduler.monotonicMillis();
+        if (waitMillis > 0) {
+            scheduler.sleep(waitMillis);
         }
     }
 
-    /**
-     * For old epochs that a move reads as a feed, which is taken to come from the nearest replica that has reached T. A
-     * replica that is merely behind is not held up.
-     */
+    /** For old epochs that a move reads as a feed. A replica that is merely behind is not held up. */
     public void payIfFilling(Part part, long through, long bytes, long beganMillis) {
-        ClusterRecord record = state.record();
-        long watermark = state.progress().watermark();
-        if (bytes > 0 && through < watermark && record.isFilling(part, state.self())) {
-            peers.graphs(part).stream()
-                    .filter(other -> !other.node().equals(state.self())
-                            && other.report().applied() >= watermark - record.epochs(lateMillis))
-                    .map(From::node)
-                    .min(Comparator.comparingDouble(
-                            other -> record.topology().roundTripMs(state.site(), peers.siteOf(other))))
-                    .ifPresent(nearest -> pay(nearest, bytes, beganMillis));
+        if (through < state.progress().watermark() && state.record().isFilling(part, state.self())) {
+            pay(bytes, beganMillis);
         }
     }
 
-    private final class Account {
-        private double paidUntilMillis = Double.NEGATIVE_INFINITY;
+    private boolean isFillingHere(Part part) {
+        return state.record().pending().moves().stream()
+                .filter(move -> move.part().equals(part))
+                .flatMap(move -> move.filling().stream())
+                .anyMatch(node -> siteOf(node) == state.site());
+    }
 
-        void pay(long bytes, double bytesPerMilli, long beganMillis) {
-            paidUntilMillis = Math.max(paidUntilMillis, beganMillis) + bytes / bytesPerMilli;
-            long waitMillis = (long) paidUntilMillis - scheduler.monotonicMillis();
-            if (waitMillis > 0) {
-                scheduler.sleep(waitMillis);
-            }
-        }
+    /** What is left of a move's share as T grows late. A T that waits for a missing site says nothing about the links. */
+    private double yielded() {
+        double lagMillis = peers.missingSites().isEmpty() ? clock.nowMillis() - state.watermarkMillis() : 0;
+        return Math.clamp(2 * (1 - lagMillis / lateMillis), tuning.leastCopyPace, 1);
     }
 }

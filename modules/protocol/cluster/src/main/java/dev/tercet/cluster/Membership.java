@@ -27,7 +27,7 @@ public final class Membership {
         mesh = new Mesh(platform, state, peers);
         links = new LinkHealth(platform, state, peers, mesh);
         crossSite = new CrossSiteCalls(platform, state, peers, links, mesh);
-        copyThrottle = new CopyThrottle(platform, state, peers);
+        copyThrottle = new CopyThrottle(platform, state, peers, clock);
         scrubber = new Scrubber(platform);
         reporter = new Reporter(platform, state, clock, links, scrubber, boot);
         diagnosis = new Diagnosis(platform.tuning(), state, peers, links, clock);

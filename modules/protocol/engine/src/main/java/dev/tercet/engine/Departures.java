@@ -1,5 +1,6 @@
 package dev.tercet.engine;
 
+import dev.tercet.model.Topology;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Peers;
 import java.util.List;
@@ -37,22 +38,22 @@ record Departures(String self, Peers peers) {
                                 .isPresent()));
     }
 
-    /** A site's first node is its voter. The next takes over with an empty disk, so the others must be a quorum meanwhile. */
+    /** A voter's successor starts with an empty disk, so the other voters must be a quorum meanwhile. */
     private boolean canSpareVote(ClusterRecord record, String node) {
-        int ownSite = record.topology().siteOf(node);
-        List<String> neighbours = record.topology().nodeNames(ownSite);
-        int voters = record.topology().regions();
-        if (!neighbours.getFirst().equals(node) || ownSite >= voters) {
+        Topology topology = record.topology();
+        List<String> voters = topology.voters();
+        if (!voters.contains(node)) {
             return true;
         }
-        long otherVoters = IntStream.range(0, voters)
-                .filter(site -> site != ownSite
-                        && isVoting(record, record.topology().nodeNames(site).getFirst()))
-                .count();
-        String successor = neighbours.get(1);
-        return 2 * otherVoters > voters
+        int site = topology.siteOf(node);
+        // Which node gets which place depends on the order, and the operator's file has the outcome of this one.
+        boolean isNext = topology.nodeNames(site).stream().takeWhile(other -> !other.equals(node)).noneMatch(record::isLeaving);
+        long otherVoters = voters.stream().filter(other -> !other.equals(node) && isVoting(record, other)).count();
+        String successor = topology.withoutNode(node).voters().get(voters.indexOf(node));
+        return isNext
+                && 2 * otherVoters > voters.size()
                 && !record.isLeaving(successor)
-                && (peers.isAlive(successor) || record.isRetired(ownSite));
+                && (peers.isAlive(successor) || record.isRetired(site));
     }
 
     private boolean isVoting(ClusterRecord record, String node) {

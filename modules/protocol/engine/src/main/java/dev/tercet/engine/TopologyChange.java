@@ -28,13 +28,7 @@ record TopologyChange(Topology topology, List<String> leaving) {
         refuseIf(
                 wanted.regions() != present.regions(),
                 "the regions are fixed for the cluster's life; give a new site the prefix \"none\", and then use `tercet site take-region`");
-        refuseIf(
-                present.regions() == 2
-                        && present.sites().stream()
-                                .limit(2)
-                                .flatMap(site -> site.nodes().stream().limit(2))
-                                .anyMatch(node -> wanted.node(node.name()).isEmpty()),
-                "with only two sites, the first two nodes of each cannot be removed; start another machine under the same name instead");
+        
         List<Topology.Site> sites = new ArrayList<>();
         for (int site = 0; site < present.sites().size(); site++) {
             sites.add(merged(present.sites().get(site), wanted.sites().get(site)));
@@ -48,11 +42,18 @@ record TopologyChange(Topology topology, List<String> leaving) {
                 topology.nodeNames().stream().distinct().count()
                         < topology.nodeNames().size(),
                 "a node cannot change its site; give it another name");
-        return new TopologyChange(
-                topology,
-                present.nodeNames().stream()
-                        .filter(node -> wanted.node(node).isEmpty())
-                        .toList());
+        refuseIf(
+                !wanted.voterPlaces().equals(present.voterPlaces()) || !topology.voterPlaces().equals(present.voterPlaces()),
+                "with only two sites, one has a second voter if it was founded with two nodes; this change would add, drop or move that voter");
+        List<String> leaving = present.nodeNames().stream().filter(node -> wanted.node(node).isEmpty()).toList();
+        // The order says who the voters are, and a node goes by its own file until it has joined.
+        Topology outcome = topology.withoutNodes(leaving);
+        for (int site = 0; site < sites.size(); site++) {
+            refuseIf(
+                    !outcome.nodeNames(site).equals(wanted.nodeNames(site)),
+                    "a site's nodes must keep their order, and new ones go at the end or in the place of a voter that leaves; list them as " + String.join(", ", outcome.nodeNames(site)));
+        }
+        return new TopologyChange(topology, leaving);
     }
 
     private static Settings merged(Settings present, Settings wanted) {
@@ -64,7 +65,7 @@ record TopologyChange(Topology topology, List<String> leaving) {
         return settings;
     }
 
-    /** The order matters, because a site's first node is its voter, and a node goes by its own file until it has joined. */
+    
     private static Topology.Site merged(Topology.Site present, Topology.Site wanted) {
         refuseIf(
                 !present.name().equals(wanted.name())
@@ -73,11 +74,7 @@ record TopologyChange(Topology topology, List<String> leaving) {
         refuseIf(wanted.nodes().isEmpty(), "site " + wanted.name() + " needs a node; to do without it, retire it");
         Map<String, Topology.Node> byName = new LinkedHashMap<>();
         Stream.concat(present.nodes().stream(), wanted.nodes().stream()).forEach(node -> byName.put(node.name(), node));
-        List<Topology.Node> nodes = List.copyOf(byName.values());
-        refuseIf(
-                !nodes.stream().filter(wanted.nodes()::contains).toList().equals(wanted.nodes()),
-                "a site's nodes must keep their order, and new ones go at the end");
-        return wanted.withNodes(nodes);
+        return wanted.withNodes(List.copyOf(byName.values()));
     }
 
     private static void refuseIf(boolean wrong, String why) {

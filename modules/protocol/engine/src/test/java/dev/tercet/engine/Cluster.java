@@ -1,5 +1,9 @@
 package dev.tercet.engine;
 
+import java.util.stream.LongStream;
+import java.util.Set;
+import dev.tercet.api.ExportTable;
+import dev.tercet.model.Assignment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -364,6 +368,40 @@ final class Cluster implements AutoCloseable {
                 .flatMap(one -> neighbours.get(one).stream().mapToObj(other -> List.of(number(one), number(other))))
                 .filter(edge -> edge.getFirst() < edge.getLast())
                 .toList();
+    }
+
+    /** Returns about two seconds after T has reached such a stage. */
+    void awaitInForce(Predicate<Assignment> stage) {
+        await(_ -> stage.test(record().newestRules().assignment()), 120_000);
+        long dueMillis = world.nowMillis() + 11_000;
+        await(status -> status.watermark() >= dueMillis, 120_000);
+    }
+
+    void assertExports(List<List<Long>> expected, Moment moment) {
+        List<List<Long>> rows = new ArrayList<>();
+        String cursor = null;
+        do {
+            String from = cursor;
+            Answers.ExportPage page =
+                    call("a-2", engine -> engine.answers().export(ExportTable.EDGES, 100_000, from, moment));
+            for (long[] row : page.rows()) {
+                rows.add(LongStream.of(row).boxed().toList());
+            }
+            cursor = page.next();
+        } while (cursor != null);
+        assertThat(rows).hasSameSizeAs(expected);
+        assertThat(Set.copyOf(rows).equals(Set.copyOf(expected))).isTrue();
+    }
+
+    /** Forgets the batches so far too, since sending them again would bring the edges back. */
+    void erase(int subscriber) {
+        lastStamp = call("a-1", engine -> engine.privacy().erase(List.of(number(subscriber)))).end();
+        triangles -= trianglesOf(subscriber);
+        edges -= neighbours.get(subscriber).cardinality();
+        neighbours.forEach(row -> row.clear(subscriber));
+        neighbours.get(subscriber).clear();
+        saved.clear();
+        world.runFor(1_000);
     }
 
     long lastStamp() {

@@ -69,7 +69,7 @@ class ReassignTest {
             cluster.assertExact();
             cluster.assertListsTriangles("c-1");
             if (earlier > world.nowMillis() - 10_000) {
-                assertExports(edgesThen, Moment.asOf(earlier));
+                cluster.assertExports(edgesThen, Moment.asOf(earlier));
             }
         }
         assertThat(newest().owners()).isNotEqualTo(before).containsOnly(2);
@@ -102,7 +102,7 @@ class ReassignTest {
                 stage -> stage.transfer() != null && !stage.transfer().drops(),
                 stage -> stage.transfer() != null && stage.transfer().drops());
         for (Predicate<Assignment> stage : stages) {
-            awaitInForce(stage);
+            cluster.awaitInForce(stage);
             cluster.grow(2);
             world.machines().forEach(Machine::losePower);
             world.machines().forEach(cluster::start);
@@ -117,7 +117,7 @@ class ReassignTest {
         giveAllTo("c");
         cluster.awaitWhole();
         giveAllTo("b");
-        awaitInForce(stage -> stage.transfer() != null);
+        cluster.awaitInForce(stage -> stage.transfer() != null);
         world.machines(2).forEach(Machine::losePower);
         world.runFor(10_000);
         cluster.operate(operations -> operations.retire("c"));
@@ -131,10 +131,10 @@ class ReassignTest {
     void aSecondChangeAndACancellationTakeOverMidway() {
         List<Integer> before = newest().owners();
         giveAllTo("c");
-        awaitInForce(stage -> stage.transfer() != null);
+        cluster.awaitInForce(stage -> stage.transfer() != null);
         cluster.grow(2);
         giveAllTo("b");
-        awaitInForce(stage -> stage.transfer() != null && stage.transfer().copiesTo(1));
+        cluster.awaitInForce(stage -> stage.transfer() != null && stage.transfer().copiesTo(1));
         cluster.grow(2);
         cluster.operate(Operations::cancelReassignment);
         cluster.awaitWhole();
@@ -184,13 +184,6 @@ class ReassignTest {
         return cluster.record().newestRules().assignment();
     }
 
-    /** Returns about two seconds after T has reached such a stage. */
-    private void awaitInForce(Predicate<Assignment> stage) {
-        cluster.await(_ -> stage.test(newest()), 120_000);
-        long dueMillis = world.nowMillis() + 11_000;
-        cluster.await(status -> status.watermark() >= dueMillis, 120_000);
-    }
-
     private long shardBytes(int duty) {
         return world.machines().stream()
                 .flatMap(machine -> machine.disk().files().stream()
@@ -209,23 +202,7 @@ class ReassignTest {
     private void assertNothingIsLost() {
         cluster.grow(2);
         cluster.assertExact();
-        assertExports(cluster.edgeRows(), Moment.atLeast(cluster.lastStamp()));
+        cluster.assertExports(cluster.edgeRows(), Moment.atLeast(cluster.lastStamp()));
         cluster.assertDisksHoldEveryEdge();
-    }
-
-    private void assertExports(List<List<Long>> expected, Moment moment) {
-        List<List<Long>> rows = new ArrayList<>();
-        String cursor = null;
-        do {
-            String from = cursor;
-            Answers.ExportPage page =
-                    cluster.call("a-2", engine -> engine.answers().export(ExportTable.EDGES, 100_000, from, moment));
-            for (long[] row : page.rows()) {
-                rows.add(LongStream.of(row).boxed().toList());
-            }
-            cursor = page.next();
-        } while (cursor != null);
-        assertThat(rows).hasSameSizeAs(expected);
-        assertThat(Set.copyOf(rows).equals(Set.copyOf(expected))).isTrue();
     }
 }

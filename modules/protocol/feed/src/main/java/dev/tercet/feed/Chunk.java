@@ -22,6 +22,18 @@ public record Chunk(long through, List<Item> items) {
         return items.stream().mapToLong(item -> item.payload.length).sum();
     }
 
+    /** The first epochs, ending with the one that takes them to this size. */
+    Chunk upTo(long maxBytes) {
+        long bytes = 0;
+        for (int i = 0; i < items.size() - 1; i++) {
+            bytes += items.get(i).payload.length;
+            if (bytes >= maxBytes) {
+                return new Chunk(items.get(i).epoch, items.subList(0, i + 1));
+            }
+        }
+        return this;
+    }
+
     public Chunk select(long tags) {
         return new Chunk(
                 through,

@@ -1,5 +1,6 @@
 package dev.tercet.feed;
 
+import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Membership;
@@ -22,6 +23,7 @@ public final class Feeds {
     private final LinkHealth links;
     private final Network network;
     private final Gateway gateway;
+private final CopyThrottle throttle;
     private final Map<FeedId, FeedSource> sources = new ConcurrentHashMap<>();
     private References references = (chunk, _) -> chunk;
     private Share.Dealer dealer = (lane, _, _) -> {
@@ -34,14 +36,11 @@ public final class Feeds {
         this.peers = membership.peers();
         this.links = membership.links();
         this.network = membership.network();
-        this.gateway = new Gateway(platform, state, this);
+        this.throttle = membership.copyThrottle();
+this.gateway = new Gateway(platform, state, this);
         network.serveStream(Pull.RPC, (pull, out) -> {
             try (LocalStream local = new LocalStream(pull)) {
-                while (true) {
-                    long after = local.cursor;
-                    Pieces.split(local.next(Scheduler.FOREVER), after, pull.pieceBytes())
-                            .forEach(out);
-                }
+                for (long sent = 0; sent < pull.burstBytes(); ) { long after = local.cursor; Chunk chunk = local.next(Scheduler.FOREVER).upTo(pull.burstBytes() - sent); Pieces.split(chunk, after, pull.pieceBytes()).forEach(out); sent += chunk.bytes(); }
             }
         });
     }
@@ -76,7 +75,11 @@ public final class Feeds {
         return new Subscription(platform, state, this, routes, want, after, sink);
     }
 
-    References references() {
+    CopyThrottle throttle() {
+return throttle;
+}
+
+References references() {
         return references;
     }
 

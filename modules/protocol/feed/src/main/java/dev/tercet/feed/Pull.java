@@ -3,7 +3,10 @@ package dev.tercet.feed;
 import dev.tercet.platform.Rpc;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a node to stream a feed. {@link Want} explains {@code share} and {@code fromSite}. */
+/** Asks a node to stream a feed. {@link Want} explains {@code share} and {@code fromSite}.
+ *
+ * @param burstBytes the stream ends with the epoch that takes it to this size
+ */
 record Pull(
         FeedId feed,
         long tags,
@@ -12,7 +15,8 @@ record Pull(
         Role role,
         int fromSite,
         int referencesFor,
-        int pieceBytes) {
+        int pieceBytes,
+long burstBytes) {
     static final Rpc<Pull, Chunk> RPC = new Rpc<>("pull", Pull.class, Chunk.class);
 
     /** What the asked node is to the feed. */

@@ -1,5 +1,8 @@
 package dev.tercet.feed;
 
+import dev.tercet.model.Part;
+import dev.tercet.model.Sections;
+import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Regions;
@@ -96,8 +99,35 @@ final class Subscription {
         }
     }
 
-    /** Returns when there is a better way to get the feed. */
+    /** Returns when there is a better way to get the feed, or a move's burst is over. */
     private void follow(Routes.Route route) {
+        CopyThrottle throttle = feeds.throttle();
+        boolean inBursts = isForAMove(route);
+        CopyThrottle.Burst burst = inBursts ? throttle.awaitBurst(route.site(), readingPart()) : throttle.unlimited();
+        try {
+            follow(route, burst, inBursts);
+        } catch (TercetException ended) {
+            if (!burst.isSpent() || ended.code() != ErrorCode.NO_REPLY) {
+                throw ended;
+            }
+        } finally {
+            burst.end();
+        }
+    }
+
+    private boolean isForAMove(Routes.Route route) {
+        return routes.crossesWan(route)
+                && feed.kind() != FeedId.Kind.LANE
+                
+                && feeds.throttle().isForAMove(readingPart(), cursor);
+    }
+
+    /** A replica reads all sections of its own part's changes and credits, and a tally its region's section of any duty's. */
+    private Part readingPart() {
+        return want.tags() == Sections.ALL ? feed.part() : new Part(Long.numberOfTrailingZeros(want.tags()), feed.index());
+    }
+
+    private void follow(Routes.Route route, CopyThrottle.Burst burst, boolean inBursts) {
         boolean byReference = mayUseReferences(route);
         Pull pull = new Pull(
                 feed,
@@ -107,7 +137,8 @@ final class Subscription {
                 route.role(),
                 route.role() == Pull.Role.RELAY ? route.fromSite() : FeedSource.NO_SITE,
                 byReference ? site : FeedSource.NO_SITE,
-                routes.crossesWan(route) ? tuning.pieceBytes : Integer.MAX_VALUE);
+                routes.crossesWan(route) ? tuning.pieceBytes : Integer.MAX_VALUE,
+burst.bytes());
         long reviewedMillis = scheduler.monotonicMillis();
         long advancedMillis = reviewedMillis;
         Pieces pieces = new Pieces();
@@ -118,6 +149,7 @@ final class Subscription {
                 Chunk chunk = pieces.join(next(stream, route));
                 long waitedMillis = scheduler.monotonicMillis() - askedMillis;
                 boolean advances = chunk.through() > cursor;
+burst.add(chunk.bytes());
                 if (advances) {
                     sink.accept(byReference ? resolve(chunk) : chunk);
                     cursor = chunk.through();
@@ -131,8 +163,7 @@ final class Subscription {
                     // The other replicas may never get far ahead, if they have stopped too.
                     routes.avoidNode(route, tuning.avoidSilentNodeMillis);
                 }
-                if (routes.crossesWan(route)
-                        && throughput.isTooSlow(cursor, waitedMillis, () -> routes.isBehind(route, cursor))) {
+                if (routes.crossesWan(route) && !inBursts && throughput.isTooSlow(cursor, waitedMillis, () -> routes.isBehind(route, cursor))) {
                     reportSlow(route, "too slow");
                 }
                 // Leaving now would mean fetching a large epoch all over again, by a route that may be no wider.
@@ -140,7 +171,7 @@ final class Subscription {
                         pieces.isMidEpoch() && !advances && now - advancedMillis < tuning.maxThroughputMillis;
                 if (now - reviewedMillis >= tuning.reviewMillis && !finishesEpoch) {
                     reviewedMillis = now;
-                    if (byReference != mayUseReferences(route) || routes.hasBetterThan(route)) {
+                    if (byReference != mayUseReferences(route) || inBursts != isForAMove(route) || routes.hasBetterThan(route)) {
                         return;
                     }
                 }

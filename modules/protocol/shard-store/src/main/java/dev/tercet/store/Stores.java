@@ -1,5 +1,6 @@
 package dev.tercet.store;
 
+import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.TallyReport;
@@ -85,6 +86,17 @@ public final class Stores {
 
     /** Passes on another replica's pages as they arrive, unchecked, at the rate that copies are allowed. */
     void fetch(String source, Calls.Range range, Consumer<byte[]> sink) {
+        CopyThrottle throttle = membership.copyThrottle();
+        for (int done = 0, count; done < range.count(); done += count) {
+            CopyThrottle.Burst burst = throttle.awaitBurst(throttle.siteOf(source), range.file().part());
+            count = Math.clamp(burst.bytes() / PageReader.PAGE_BYTES, 1, range.count() - done);
+            burst.add((long) count * PageReader.PAGE_BYTES);
+            burst.end();
+            fetchAtOnce(source, new Calls.Range(range.file(), range.firstPage() + done, count), sink);
+        }
+    }
+
+    private void fetchAtOnce(String source, Calls.Range range, Consumer<byte[]> sink) {
         long beganMillis = platform.scheduler().monotonicMillis();
         long bytes = (long) range.count() * PageReader.PAGE_BYTES;
         try (Network.Inbound<Calls.Pages> in = membership.network().open(source, Calls.PAGES, range)) {
@@ -94,7 +106,7 @@ public final class Stores {
                 received += pages.length;
             }
         }
-        membership.copyThrottle().pay(source, bytes, beganMillis);
+        membership.copyThrottle().pay(bytes, beganMillis);
     }
 
     private Collection<Replica> replicas() {

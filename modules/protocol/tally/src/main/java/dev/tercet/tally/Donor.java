@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 final class Donor {
     private final Scheduler scheduler;
     private final Disk disk;
+private final long longestPauseMillis;
     private final Identity identity;
     private final Leftovers leftovers;
     private final Supplier<Optional<Session>> session;
@@ -22,6 +23,7 @@ final class Donor {
     Donor(Platform platform, Identity identity, Leftovers leftovers, Supplier<Optional<Session>> session) {
         this.scheduler = platform.scheduler();
         this.disk = platform.disk();
+this.longestPauseMillis = platform.tuning().tally().callTimeoutMillis / 3;
         this.identity = identity;
         this.leftovers = leftovers;
         this.session = session;
@@ -33,16 +35,25 @@ final class Donor {
                         .toList());
     }
 
-    void sendEntries(long after, Consumer<ReplicaCopy.Tail> out) {
-        ReplicaCopy.Tail tail = tail(after);
-        for (; !tail.entries().isEmpty(); tail = tail(tail.through())) {
+    void sendEntries(ReplicaCopy.AskEntries ask, Consumer<ReplicaCopy.Tail> out) {
+        for (long after = ask.after(), sent = 0; sent < ask.burstBytes(); ) {
+            ReplicaCopy.Tail tail = tail(after);
             out.accept(tail);
+            if (tail.entries().isEmpty()) {
+                return;
+            }
+            after = tail.through();
+            sent += tail.bytes();
         }
-        out.accept(tail);
     }
 
     void sendSection(ReplicaCopy.AskSection ask, Consumer<ReplicaCopy.Piece> out) {
-        Consumer<byte[]> pieces = bytes -> out.accept(new ReplicaCopy.Piece(bytes, 0));
+        Consumer<byte[]> pieces = bytes -> {
+            out.accept(new ReplicaCopy.Piece(bytes, 0));
+            if (ask.bytesPerMilli() > 0) {
+                scheduler.sleep(Math.min(bytes.length / ask.bytesPerMilli(), longestPauseMillis));
+            }
+        };
         long ended = ask.section().ended();
         if (ask.isLive()) {
             ended = session.get()

@@ -118,18 +118,38 @@ final class OtherTallies {
      * @param receiver returns whether it wants more
      */
     void entries(String node, long after, Predicate<ReplicaCopy.Tail> receiver) {
-        stream(
-                node,
-                ReplicaCopy.ENTRIES,
-                new ReplicaCopy.AskEntries(part, after),
-                tail -> tail.entries().stream().mapToLong(entry -> entry.length).sum(),
-                tail -> receiver.test(tail) && !tail.entries().isEmpty());
+        Optional<ReplicaCopy.Tail> last = burstOfEntries(node, after, receiver);
+        while (last.isPresent()) {
+            last = burstOfEntries(node, last.get().through(), receiver);
+        }
+    }
+
+    /** Returns the last tail, if the burst ended before the entries did and the receiver wants more. */
+    private Optional<ReplicaCopy.Tail> burstOfEntries(String node, long after, Predicate<ReplicaCopy.Tail> receiver) {
+        CopyThrottle.Burst burst = isFilling() ? throttle.awaitBurst(throttle.siteOf(node), part) : throttle.unlimited();
+        boolean[] goesOn = {false};
+        try {
+            var ask = new ReplicaCopy.AskEntries(part, after, burst.bytes());
+            return stream(node, ReplicaCopy.ENTRIES, ask, ReplicaCopy.Tail::bytes, tail -> {
+                        burst.add(tail.bytes());
+                        goesOn[0] = receiver.test(tail) && !tail.entries().isEmpty();
+                        return goesOn[0] && !burst.isSpent();
+                    })
+                    .filter(_ -> goesOn[0]);
+        } finally {
+            burst.end();
+        }
     }
 
     /** Returns the epoch at which the section ended, or nothing if not all of it came. */
     OptionalLong section(CopyPlan.Offer offer, Consumer<byte[]> receiver) {
-        var ask = new ReplicaCopy.AskSection(part, offer.section(), offer.isLive());
+        int site = throttle.siteOf(offer.node());
+        long pace = isFilling() && site != state.site() ? throttle.steadyBytesPerMilli(site, part) : 0;
+        var ask = new ReplicaCopy.AskSection(part, offer.section(), offer.isLive(), pace);
         return stream(offer.node(), ReplicaCopy.SECTION, ask, piece -> piece.bytes().length, piece -> {
+                    if (pace > 0) {
+                        throttle.charge(site, part, piece.bytes().length);
+                    }
                     if (piece.bytes().length > 0) {
                         receiver.accept(piece.bytes());
                     }
@@ -146,6 +166,11 @@ final class OtherTallies {
         return call(other.node(), ReplicaCopy.HISTORY, ask)
                 .map(history -> Interval.decodeAll(history.bytes()))
                 .orElse(List.of());
+    }
+
+    /** A move must leave room on the links. A replica that is merely behind is not held up. */
+    private boolean isFilling() {
+        return state.record().isFilling(part, state.self());
     }
 
     private boolean isVerified(String node) {
@@ -171,9 +196,7 @@ final class OtherTallies {
                 if (message.isEmpty() || !receiver.test(message.get())) {
                     return message;
                 }
-                // A move must leave room on the links. A replica that is merely behind is not held up.
-                if (state.record().isFilling(part, state.self())) {
-                    throttle.pay(node, bytes.applyAsLong(message.get()), beganMillis);
+                if (isFilling()) { throttle.pay(bytes.applyAsLong(message.get()), beganMillis);
                 }
             }
         }

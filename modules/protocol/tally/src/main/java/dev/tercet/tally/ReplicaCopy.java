@@ -9,8 +9,11 @@ import java.util.List;
  * same id, so the entries of their logs are the same bytes.
  */
 final class ReplicaCopy {
-    /** @param after the epoch of the caller's last entry */
-    record AskEntries(Part part, long after) {}
+    /**
+     * @param after the epoch of the caller's last entry
+     * @param burstBytes the stream breaks off after the tail that takes it to this size
+     */
+    record AskEntries(Part part, long after, long burstBytes) {}
 
     /**
      * The next entries. A tail without any ends the stream.
@@ -18,12 +21,17 @@ final class ReplicaCopy {
      * @param through there are no other entries through this epoch
      */
     record Tail(List<byte[]> entries, long through) {
+        long bytes() {
+            return entries.stream().mapToLong(entry -> entry.length).sum();
+        }
+
         static Tail of(List<byte[]> entries) {
             return new Tail(entries, Entry.decode(entries.getLast()).epoch());
         }
     }
 
-    record AskSection(Part part, Snapshot.Section section, boolean isLive) {}
+    /** @param bytesPerMilli the sender's pace, or 0 for none. A section cannot be asked for in bursts, since it cannot be resumed. */
+    record AskSection(Part part, Snapshot.Section section, boolean isLive, long bytesPerMilli) {}
 
     /** The next bytes of a section. A piece without any ends the stream, and says at which epoch the section ended. */
     record Piece(byte[] bytes, long ended) {}

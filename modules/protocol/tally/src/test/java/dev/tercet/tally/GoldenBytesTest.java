@@ -53,9 +53,9 @@ class GoldenBytesTest {
                                 new TallyCalls.Surges(List.of(List.of(new Rank(47, 4)))),
                                 new TallyCalls.AskScan(part, 7, 1, 2, 20),
                                 new TallyCalls.Scanned(new long[] {47, 5, 3}, new long[] {1, 3}),
-                                new ReplicaCopy.AskEntries(part, 7),
+                                new ReplicaCopy.AskEntries(part, 7, 8),
                                 new ReplicaCopy.Tail(List.of(bytes), 8),
-                                new ReplicaCopy.AskSection(part, section, true),
+                                new ReplicaCopy.AskSection(part, section, true, 8),
                                 new ReplicaCopy.Piece(bytes, 9),
                                 new ReplicaCopy.Inventories(List.of(
                                         new Inventory(List.of(new Inventory.Range(7, 9)), List.of(section), false))),

@@ -146,6 +146,14 @@ final class ClusterCommand {
                 cluster -> cluster.skew(site, offsetMs), "The clocks at " + site + " are off by " + offsetMs + " ms.");
     }
 
+    @Command(name = "readdress", description = "Restart a node with another host name and other ports.")
+    void readdress(@Mixin Place place, @Parameters(index = "1", paramLabel = "NODE") String node) {
+        Path config = LocalCluster.open(place.directory).readdress(node);
+        place.output.print(
+                Map.of("config", config.toString()),
+                () -> "Restarted " + node + ". To tell the others: tercet replan -c " + place.directory + " --config " + config);
+    }
+
     @Command(name = "add", description = "Add a node to a site while the cluster runs.")
     void add(@Mixin Place place, @Parameters(index = "1", paramLabel = "SITE") String site) {
         String node = LocalCluster.open(place.directory).add(site);

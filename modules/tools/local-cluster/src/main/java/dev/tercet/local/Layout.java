@@ -72,6 +72,14 @@ record Layout(Topology topology, boolean isolatable) {
                 : site.nodes());
     }
 
+    /** The node has a host name and ports that it has not had before. */
+    Layout readdressed(String name) {
+        Topology.Node old = topology.node(name).orElseThrow();
+        int port = old.tunnelPort() + 1;
+        Topology.Node moved = new Topology.Node(name, name + "." + port + ".test", port, old.httpPort());
+        return withNodes(site -> site.nodes().stream().map(node -> node.equals(old) ? moved : node).toList());
+    }
+
     private Layout withNodes(Function<Topology.Site, List<Topology.Node>> nodes) {
         List<Topology.Site> sites = topology.sites().stream()
                 .map(site -> site.withNodes(nodes.apply(site)))

@@ -217,6 +217,14 @@ public final class LocalCluster implements AutoCloseable {
         });
     }
 
+    /** Restarts the node at another address, and returns the configuration file, which the cluster has yet to adopt. */
+    public Path readdress(String node) {
+        kill(node);
+        act(launcher -> launcher.with(launcher.layout().readdressed(node)).writeConfiguration());
+        start(node);
+        return folder.topology();
+    }
+
     /** Starts from the nodes that the cluster means to keep, since another node's removal may be under way. */
     private void replan(Consumer<Set<String>> change) {
         Status status = client().status();
@@ -226,11 +234,8 @@ public final class LocalCluster implements AutoCloseable {
                 .filter(move -> move.part().equals(Status.Move.LANES))
                 .forEach(move -> staying.remove(move.from()));
         change.accept(staying);
-        Topology wanted = topology();
-        for (String node : wanted.nodeNames()) {
-            wanted = staying.contains(node) ? wanted : wanted.withoutNode(node);
-        }
-        client().replan(wanted);
+        Topology all = topology();
+        client().replan(all.withoutNodes(all.nodeNames().stream().filter(node -> !staying.contains(node)).toList()));
     }
 
     private boolean hasLeft(String node) {

@@ -62,6 +62,12 @@ public final class StoreTuning extends DerivedSection {
     /** Copies from another site take at most this share of the link, divided among this site's nodes. */
     public final double copyLinkShare = 0.4;
 
+    /** A copy from another site asks for this long's worth of its share at a time. That is over a round trip. */
+    public final long copyBurstMillis = 500;
+
+    /** A move keeps this fraction of its share when T is late, since it may be what restores redundancy. */
+    public final double leastCopyPace = 0.125;
+
     /** A replica that is silent for this long is left for the next one. */
     public final long silenceMillis = deadlines.refusalMillis;
 
