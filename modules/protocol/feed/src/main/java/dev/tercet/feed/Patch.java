@@ -30,4 +30,8 @@ public record Patch(long after, Chunk chunk) {
     public Patch or(Patch other) {
         return after <= other.after ? this : other;
     }
+
+    public Patch upTo(long maxBytes) {
+        return new Patch(after, chunk.upTo(maxBytes));
+    }
 }

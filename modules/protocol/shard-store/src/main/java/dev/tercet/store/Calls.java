@@ -9,7 +9,7 @@ import dev.tercet.platform.Rpc;
 /** The calls between replicas of a graph. New epochs travel as a feed instead. */
 final class Calls {
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    record Epochs(Part part, Gap gap) {}
+    record Epochs(Part part, Gap gap, long burstBytes) {}
 
     /** The shard's file at the end of the epoch. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)

@@ -1,5 +1,6 @@
 package dev.tercet.store;
 
+import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
 import dev.tercet.feed.Gap;
@@ -77,9 +78,18 @@ final class OtherReplicas {
     }
 
     private Patch patch(String node, Gap gap) {
+        CopyThrottle throttle = membership.copyThrottle();
+        CopyThrottle.Burst burst = state.record().isFilling(part, state.self()) ? throttle.awaitBurst(throttle.siteOf(node), part) : throttle.unlimited();
+        Patch patch = patch(node, new Calls.Epochs(part, gap, burst.bytes()));
+        burst.add(patch.chunk().bytes());
+        burst.end();
+        return patch;
+    }
+
+    private Patch patch(String node, Calls.Epochs ask) {
         long askedMillis = scheduler.monotonicMillis();
         Optional<Patch> patch =
-                await(membership.crossSite().call(node, Calls.PATCH, new Calls.Epochs(part, gap), patchMillis));
+                await(membership.crossSite().call(node, Calls.PATCH, ask, patchMillis));
         if (patch.isPresent()) {
             patchMillis = Math.max(tuning.silenceMillis, 2 * (scheduler.monotonicMillis() - askedMillis));
         } else if (scheduler.monotonicMillis() - askedMillis >= patchMillis

@@ -48,7 +48,7 @@ public final class Stores {
         copies = new Permits(platform.scheduler(), tuning.concurrentCopies);
         Network network = membership.network();
         network.serve(Calls.INVENTORY, part -> serve(part, Replica::inventory));
-        network.serve(Calls.PATCH, epochs -> serve(epochs.part(), replica -> replica.log.patch(epochs.gap())));
+        network.serve(Calls.PATCH, epochs -> serve(epochs.part(), replica -> replica.log.patch(epochs.gap()).upTo(epochs.burstBytes())));
         network.serve(Calls.REWRITE, file -> serve(file.part(), replica -> rewrite(replica, file)));
         network.serve(Calls.COMPARE, other -> opened(other.part()).comparer.differsFrom(other));
         network.serveStream(Calls.PAGES, this::sendPages);

@@ -21,14 +21,14 @@ class GoldenBytesTest {
         Part part = new Part(1, 2);
         Calls.File file = new Calls.File(part, 3, 4);
         assertThat(Stream.of(
-                                new Calls.Epochs(part, new Gap(3, 4)),
+                                new Calls.Epochs(part, new Gap(3, 4), 5),
                                 new Calls.Range(file, 5, 6),
                                 new Calls.Pages(new byte[] {7}),
                                 new Calls.Checksum(part, 3, -4),
                                 new Inventory("a", 1, 2, true, List.of(new Inventory.File(3, 4, 5, false, null))))
                         .map(message -> HexFormat.of().formatHex(Wire.encode(message))))
                 .containsExactly(
-                        "9f9f0102ffbf65616674657203677468726f75676804ffff",
+                        "9f9f0102ffbf65616674657203677468726f75676804ff05ff",
                         "9f9f9f0102ff0304ff0506ff",
                         "9f4107ff",
                         "9f9f0102ff0323ff",
