@@ -110,11 +110,6 @@ return share * mbitS * BYTES_PER_MILLI_IN_MBIT_S / Math.max(1, topology.nodeName
         return topology.node(node).isPresent() ? topology.siteOf(node) : state.site();
     }
 
-    /** Whether a move needs the part's epochs after this one at this site, and they are too old for T to need them. */
-    public boolean isForAMove(Part part, long after) {
-        return after < state.progress().watermark() - state.record().epochs(lateMillis) && isFillingHere(part);
-    }
-
     /**
      * Waits until bytes that have just come fit the node's rate.
      *

@@ -54,7 +54,6 @@ class NarrowMoveTest {
                 oldestMillis = Math.max(oldestMillis, status.now() - status.watermark());
                 cluster.world.runFor(100);
             }
-            System.out.println("MEASURED " + mbitS + ": " + (cluster.world.elapsedMillis() - startMillis) + " ms, oldest " + oldestMillis);
 
             assertThat(oldestMillis).isLessThan(3_000);
             assertThat(edges(cluster)).isEqualTo(edges);

@@ -36,7 +36,8 @@ final class Subscription {
     private final Deadlines deadlines;
     private final FeedTuning tuning;
     private final Counters counters;
-    private final int site;
+    private final ClusterState state;
+private final int site;
     private final FeedId feed;
     private final Want want;
     private final Consumer<Chunk> sink;
@@ -60,7 +61,8 @@ final class Subscription {
         this.deadlines = platform.tuning().deadlines();
         this.tuning = platform.tuning().feed();
         this.counters = platform.counters();
-        this.site = state.site();
+        this.state = state;
+this.site = state.site();
         this.feed = want.feed();
         this.want = want;
         this.cursor = after;
@@ -102,10 +104,10 @@ final class Subscription {
     /** Returns when there is a better way to get the feed, or a move's burst is over. */
     private void follow(Routes.Route route) {
         CopyThrottle throttle = feeds.throttle();
-        boolean inBursts = isForAMove(route);
-        CopyThrottle.Burst burst = inBursts ? throttle.awaitBurst(route.site(), readingPart()) : throttle.unlimited();
+        boolean forAMove = isForAMove();
+        CopyThrottle.Burst burst = forAMove && routes.crossesWan(route) ? throttle.awaitBurst(route.site(), readingPart()) : throttle.unlimited();
         try {
-            follow(route, burst, inBursts);
+            follow(route, burst, forAMove);
         } catch (TercetException ended) {
             if (!burst.isSpent() || ended.code() != ErrorCode.NO_REPLY) {
                 throw ended;
@@ -115,11 +117,11 @@ final class Subscription {
         }
     }
 
-    private boolean isForAMove(Routes.Route route) {
-        return routes.crossesWan(route)
-                && feed.kind() != FeedId.Kind.LANE
-                
-                && feeds.throttle().isForAMove(readingPart(), cursor);
+    /** Whether only a move needs the next epochs, which are too old to matter to T. */
+    private boolean isForAMove() {
+        return feed.kind() != FeedId.Kind.LANE
+                && cursor < state.progress().watermark() - state.record().epochs(deadlines.lateMillis)
+                && (want.servesAs() == null ? state.record().isFilling(readingPart(), state.self()) : want.forAMove());
     }
 
     /** A replica reads all sections of its own part's changes and credits, and a tally its region's section of any duty's. */
@@ -127,7 +129,7 @@ final class Subscription {
         return want.tags() == Sections.ALL ? feed.part() : new Part(Long.numberOfTrailingZeros(want.tags()), feed.index());
     }
 
-    private void follow(Routes.Route route, CopyThrottle.Burst burst, boolean inBursts) {
+    private void follow(Routes.Route route, CopyThrottle.Burst burst, boolean forAMove) {
         boolean byReference = mayUseReferences(route);
         Pull pull = new Pull(
                 feed,
@@ -138,6 +140,7 @@ final class Subscription {
                 route.role() == Pull.Role.RELAY ? route.fromSite() : FeedSource.NO_SITE,
                 byReference ? site : FeedSource.NO_SITE,
                 routes.crossesWan(route) ? tuning.pieceBytes : Integer.MAX_VALUE,
+forAMove,
 burst.bytes());
         long reviewedMillis = scheduler.monotonicMillis();
         long advancedMillis = reviewedMillis;
@@ -163,7 +166,7 @@ burst.add(chunk.bytes());
                     // The other replicas may never get far ahead, if they have stopped too.
                     routes.avoidNode(route, tuning.avoidSilentNodeMillis);
                 }
-                if (routes.crossesWan(route) && !inBursts && throughput.isTooSlow(cursor, waitedMillis, () -> routes.isBehind(route, cursor))) {
+                if (routes.crossesWan(route) && !forAMove && throughput.isTooSlow(cursor, waitedMillis, () -> routes.isBehind(route, cursor))) {
                     reportSlow(route, "too slow");
                 }
                 // Leaving now would mean fetching a large epoch all over again, by a route that may be no wider.
@@ -171,7 +174,7 @@ burst.add(chunk.bytes());
                         pieces.isMidEpoch() && !advances && now - advancedMillis < tuning.maxThroughputMillis;
                 if (now - reviewedMillis >= tuning.reviewMillis && !finishesEpoch) {
                     reviewedMillis = now;
-                    if (byReference != mayUseReferences(route) || inBursts != isForAMove(route) || routes.hasBetterThan(route)) {
+                    if (byReference != mayUseReferences(route) || forAMove != isForAMove() || routes.hasBetterThan(route)) {
                         return;
                     }
                 }
