@@ -70,11 +70,12 @@ public record Status(
             @Nullable Long secondsLeft) {
         public static final String LANES = "lanes";
         public static final String TRIPLES = "triples";
-public static final String PREFIXES = "prefixes";
+        public static final String PREFIXES = "prefixes";
     }
 
     /** @param regions those whose home it is */
-    public record Site(String name, boolean reachable, boolean retired, long sealed, long counted, List<Region> regions) {}
+    public record Site(
+            String name, boolean reachable, boolean retired, long sealed, long counted, List<Region> regions) {}
 
     /**
      * @param name that of the site at which it was founded

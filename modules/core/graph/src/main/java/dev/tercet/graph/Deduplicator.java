@@ -28,7 +28,7 @@ final class Deduplicator {
      */
     void take(Edges records) {
         asked.reserve(records.size());
-        
+
         for (int i = 0; i < records.size(); i++) {
             long smaller = records.first(i);
             long larger = records.second(i);

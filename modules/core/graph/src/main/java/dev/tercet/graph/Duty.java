@@ -1,16 +1,16 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.Regrouping;
 import dev.tercet.model.Assignment;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Regions;
+import dev.tercet.model.Regrouping;
 
 /** What a plan asks one site to count, laid out for lookup by a pair of homes. */
 public final class Duty {
     private final Homes homes;
     private final Assignment assignment;
-    
+
     private final long classes;
     private final long stale;
 
@@ -35,7 +35,7 @@ public final class Duty {
         Plan plan = sites.withOwners(assignment.owners());
         Regrouping regrouping = assignment.regrouping();
         this.assignment = assignment;
-        
+
         homes = assignment.homes(founding);
         classes = assignment.held().get(site);
         stale = assignment.stale().get(site);

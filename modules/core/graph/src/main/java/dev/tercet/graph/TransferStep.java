@@ -20,7 +20,7 @@ public final class TransferStep {
     private static final int SPARED = Ages.MASK;
 
     private final Transfer transfer;
-private final Calendar calendar;
+    private final Calendar calendar;
     private final HalfEpoch half;
     private final List<Pending> erasures;
     private final boolean isFirst;
@@ -31,7 +31,7 @@ private final Calendar calendar;
     public TransferStep(Transfer transfer, Calendar calendar, Agenda agenda, long epoch) {
         long stepEpochs = calendar.stepEpochs();
         this.transfer = transfer;
-this.calendar = calendar;
+        this.calendar = calendar;
         this.half = HalfEpoch.arrivalsOf(epoch);
         this.erasures = agenda.erasures().stream()
                 .filter(pending -> pending.lastEpoch(stepEpochs) > epoch)
@@ -49,8 +49,9 @@ this.calendar = calendar;
         Stretch.Filter byAny = Arrays.stream(wanted).reduce(Stretch.Filter::or).orElseThrow();
         Entries edges = new Stretch(group, from, to).entries((a, b) -> a < b && byAny.keeps(a, b));
         byte[] ages = agesOf(group, edges);
-        return Parcel.encode(
-                Arrays.stream(wanted).map(some -> pack(group, edges, ages, some)).toList());
+        return Parcel.encode(Arrays.stream(wanted)
+                .map(some -> pack(group, edges, ages, some))
+                .toList());
     }
 
     /** Adds a copy's edges. It takes two rounds, so that only the entry at the smaller end has to be looked up. */
@@ -70,8 +71,8 @@ this.calendar = calendar;
 
     /** Both entries of an edge go at once, so an erasure can still take the edges that are left. */
     public void drop(Forgetting.Team team) {
-        Entries edges = team.compute(group ->
-                new Stretch(group, from, to).entries((a, b) -> a < b && !group.duty.holds(a, b)));
+        Entries edges =
+                team.compute(group -> new Stretch(group, from, to).entries((a, b) -> a < b && !group.duty.holds(a, b)));
         List<byte[]> reversed = team.swap(team.compute(group -> reverse(group, edges)));
         team.apply(team.compute(group -> new ChangeList(group, half)
                 .add(Changes.Cause.MOVE_OUT, joined(edges, reversed))
@@ -155,6 +156,4 @@ this.calendar = calendar;
     private static int holder(ShardGroup group, long[] hubs, long subscriber, long neighbour) {
         return group.grouping.groupOf(Arrays.binarySearch(hubs, subscriber) >= 0 ? neighbour : subscriber);
     }
-
-    
 }

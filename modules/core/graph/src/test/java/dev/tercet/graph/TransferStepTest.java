@@ -1,8 +1,8 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.Assignment;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.model.Assignment;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.Plan;
@@ -50,8 +50,7 @@ class TransferStepTest {
                         .isZero();
                 if (hasStep) {
                     TransferStep sending = new TransferStep(TRANSFER, CALENDAR, from.agenda, epoch);
-                    byte[] copy = from.compute(sending::copy)
-                            .getFirst();
+                    byte[] copy = from.compute(sending::copy).getFirst();
                     new TransferStep(TRANSFER, CALENDAR, to.agenda, epoch).adopt(to, copy);
                 }
                 if (epoch >= SINCE + STEPS - 1) {
@@ -91,7 +90,11 @@ class TransferStepTest {
     }
 
     private static Alone duty(Replica replica, int index, long held, long stale) {
-        Duty duty = new Duty(Samples.HOMES, ALL_TO_FIRST, index, Assignment.of(ALL_TO_FIRST).withClasses(List.of(held, held), List.of(stale, stale)));
+        Duty duty = new Duty(
+                Samples.HOMES,
+                ALL_TO_FIRST,
+                index,
+                Assignment.of(ALL_TO_FIRST).withClasses(List.of(held, held), List.of(stale, stale)));
         return new Alone(replica, new ShardGroup(GROUPING, 0, duty, replica.shards), CALENDAR);
     }
 

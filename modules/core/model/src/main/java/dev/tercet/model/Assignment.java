@@ -1,9 +1,9 @@
 package dev.tercet.model;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +40,9 @@ public record Assignment(
 
     /** Whether there is nothing left to do for the plan. */
     public boolean fulfils(Plan plan) {
-        return transfer == null && regrouping == null && owners.equals(plan.owners())
+        return transfer == null
+                && regrouping == null
+                && owners.equals(plan.owners())
                 && IntStream.range(0, duties())
                         .allMatch(duty -> held.get(duty) == plan.counted(duty) && stale.get(duty) == 0);
     }

@@ -1,10 +1,10 @@
 package dev.tercet.model;
 
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -42,7 +42,9 @@ public record Prefixes(@JsonValue Map<String, Integer> regions) {
     }
 
     public List<String> in(int region) {
-        return regions.keySet().stream().filter(prefix -> regions.get(prefix) == region).toList();
+        return regions.keySet().stream()
+                .filter(prefix -> regions.get(prefix) == region)
+                .toList();
     }
 
     /** Longer prefixes that begin with this one keep their regions. */

@@ -1,15 +1,15 @@
 package dev.tercet.model;
 
-import java.util.stream.IntStream;
-import java.util.Comparator;
-import java.util.Collection;
-import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -150,7 +150,8 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
 
     /** The first node of each site that has a region. With two such sites, also the first second node that there is. */
     public List<VoterPlace> voterPlaces() {
-        return Stream.concat(placesAt(0), placesAt(1).limit(regions() == 2 ? 1 : 0)).toList();
+        return Stream.concat(placesAt(0), placesAt(1).limit(regions() == 2 ? 1 : 0))
+                .toList();
     }
 
     public List<String> voters() {
@@ -164,7 +165,8 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
         for (Site site : sites) {
             List<Node> nodes = new ArrayList<>(site.nodes());
             int place = nodes.stream().map(Node::name).toList().indexOf(name);
-            int spare = (int) nodes.stream().filter(node -> voters.contains(node.name())).count();
+            int spare = (int)
+                    nodes.stream().filter(node -> voters.contains(node.name())).count();
             if (place >= 0 && place < spare && spare < nodes.size()) {
                 nodes.set(place, nodes.remove(spare));
             } else if (place >= 0) {
@@ -178,7 +180,10 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
     /** Takes them out in the order in which a cluster lets them go: voters last, and in the order of their list. */
     public Topology withoutNodes(Collection<String> names) {
         Topology rest = this;
-        for (String name : nodeNames().stream().filter(names::contains).sorted(Comparator.comparing(voters()::contains)).toList()) {
+        for (String name : nodeNames().stream()
+                .filter(names::contains)
+                .sorted(Comparator.comparing(voters()::contains))
+                .toList()) {
             rest = rest.withoutNode(name);
         }
         return rest;

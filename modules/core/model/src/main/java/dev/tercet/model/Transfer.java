@@ -1,7 +1,7 @@
 package dev.tercet.model;
 
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * A sweep through the subscribers, in steps at agreed epochs. It either copies classes of edges from one duty to others,

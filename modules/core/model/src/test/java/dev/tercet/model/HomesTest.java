@@ -1,10 +1,10 @@
 package dev.tercet.model;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -92,7 +92,8 @@ class HomesTest {
     void theLongestPrefixDecides() {
         Homes homes = new Homes(new Prefixes(Map.of("4", 0, "47", 1, "479", 2, "47912", 3)), 4, 1);
 
-        assertThat(LongStream.of(4, 47, 479, 4_791, 47_912, 46_000_000, 47_800_000, 47_911_000, 47_912_000).map(homes::of))
+        assertThat(LongStream.of(4, 47, 479, 4_791, 47_912, 46_000_000, 47_800_000, 47_911_000, 47_912_000)
+                        .map(homes::of))
                 .containsExactly(0L, 1L, 2L, 2L, 3L, 0L, 1L, 2L, 3L);
     }
 }

@@ -40,7 +40,8 @@ public final class Planner {
      *
      * @param seats by duty
      */
-    public static Plan atSeats(Plan present, List<Integer> seats, Topology topology, Set<Integer> retired, Traffic traffic) {
+    public static Plan atSeats(
+            Plan present, List<Integer> seats, Topology topology, Set<Integer> retired, Traffic traffic) {
         Search search = new Search(topology, retired, traffic);
         return planOf(search.model, search.mended(seated(present, seats, retired)));
     }
@@ -49,17 +50,20 @@ public final class Planner {
      * The plan with the same triples, every duty back at its seat unless that is retired, and better shadows and
      * partners, if there are any that are worth the copying.
      */
-    public static Plan withBetterSites(Plan present, List<Integer> seats, Topology topology, Set<Integer> retired, Traffic traffic) {
+    public static Plan withBetterSites(
+            Plan present, List<Integer> seats, Topology topology, Set<Integer> retired, Traffic traffic) {
         Search search = new Search(topology, retired, traffic);
         return planOf(search.model, search.improved(search.mended(seated(present, seats, retired))));
     }
 
     /** The same, but triples change their owners too where that is worth the copying. */
-    public static Plan withBetterOwners(Plan present, List<Integer> seats, Topology topology, Set<Integer> retired, Traffic traffic) {
+    public static Plan withBetterOwners(
+            Plan present, List<Integer> seats, Topology topology, Set<Integer> retired, Traffic traffic) {
         if (topology.settings().routing() == Settings.Routing.CENTRAL) {
             return withBetterSites(present, seats, topology, retired, traffic);
         }
-        Search search = new Search(topology, seats, retired, traffic); return planOf(search.model, search.reassigned(search.mended(seated(present, seats, retired))));
+        Search search = new Search(topology, seats, retired, traffic);
+        return planOf(search.model, search.reassigned(search.mended(seated(present, seats, retired))));
     }
 
     /** The plan with one more site, which has no region, and which nothing uses yet. */
@@ -74,7 +78,8 @@ public final class Planner {
         Placement placement = Placement.of(present);
         for (int duty = 0; duty < present.regions(); duty++) {
             int seat = seats.get(duty);
-if (present.home(duty) != seat && !retired.contains(seat)) { placement.homes()[duty] = seat;
+            if (present.home(duty) != seat && !retired.contains(seat)) {
+                placement.homes()[duty] = seat;
                 placement.shadows()[duty] = present.home(duty);
             }
         }

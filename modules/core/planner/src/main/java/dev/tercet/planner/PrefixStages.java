@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * </ol>
  *
  * If the goal changes meanwhile, these stages are finished first. If it is changed back, the copies are dropped at once.
- 
+ *
  */
 public record PrefixStages(Prefixes founding, Prefixes goal, long historyEpochs) {
     /** Some numbers have the first region under one set of prefixes, and the second under another. */
@@ -42,7 +42,9 @@ public record PrefixStages(Prefixes founding, Prefixes goal, long historyEpochs)
         Regrouping regrouping = present.regrouping();
         Transfer transfer = present.transfer();
         if (regrouping == null) {
-            return isDone(present) ? present : present.with(null, new Regrouping(goal, present.held(), none(present), 0));
+            return isDone(present)
+                    ? present
+                    : present.with(null, new Regrouping(goal, present.held(), none(present), 0));
         }
         if (regrouping.takesRecords() && present.prefixesOr(founding).equals(goal)) {
             return dropping(present, regrouping.other());
@@ -67,10 +69,7 @@ public record PrefixStages(Prefixes founding, Prefixes goal, long historyEpochs)
         while (!isDone(stages.getLast())) {
             Assignment last = stages.getLast();
             Transfer transfer = last.transfer();
-            stages.add(
-                    transfer == null
-                            ? next(last, Long.MAX_VALUE)
-                            : next(last.with(transfer.finished()), 0));
+            stages.add(transfer == null ? next(last, Long.MAX_VALUE) : next(last.with(transfer.finished()), 0));
         }
         return stages;
     }
@@ -86,7 +85,8 @@ public record PrefixStages(Prefixes founding, Prefixes goal, long historyEpochs)
         List<Long> stale = gains(present, present.prefixesOr(founding), other, _ -> true);
         return stale.equals(none(present))
                 ? present.with(null, null)
-                : present.with(Transfer.of(Transfer.DROP, none(present)), new Regrouping(other, none(present), stale, 0));
+                : present.with(
+                        Transfer.of(Transfer.DROP, none(present)), new Regrouping(other, none(present), stale, 0));
     }
 
     private List<Long> gains(Assignment present, Prefixes before, Prefixes after, int source) {
@@ -95,12 +95,14 @@ public record PrefixStages(Prefixes founding, Prefixes goal, long historyEpochs)
 
     /** By duty: its classes, under the later prefixes, with edges that it now lacks and that one of the sources counts. */
     private List<Long> gains(Assignment present, Prefixes before, Prefixes after, IntPredicate isSource) {
-        
+
         Set<Shift> shifts = shifts(before, after, present.duties());
         long[] gains = new long[present.duties()];
         for (Shift a : shifts) {
             for (Shift b : shifts) {
-                for (int duty = 0; duty < gains.length && isSource.test(Plan.edgeCounter(present.owners(), a.from, b.from)); duty++) {
+                for (int duty = 0;
+                        duty < gains.length && isSource.test(Plan.edgeCounter(present.owners(), a.from, b.from));
+                        duty++) {
                     long held = present.held().get(duty);
                     boolean lacks = (held >>> Regions.edgeClass(a.from, b.from) & 1) == 0;
                     gains[duty] |= lacks ? held & 1L << Regions.edgeClass(a.to, b.to) : 0;
@@ -115,7 +117,8 @@ public record PrefixStages(Prefixes founding, Prefixes goal, long historyEpochs)
         IntStream.range(0, regions).forEach(region -> shifts.add(new Shift(region, region)));
         Stream.concat(before.regions().keySet().stream(), after.regions().keySet().stream())
                 .forEach(prefix -> regionsOf(before, prefix, regions)
-                        .forEach(from -> regionsOf(after, prefix, regions).forEach(to -> shifts.add(new Shift(from, to)))));
+                        .forEach(from ->
+                                regionsOf(after, prefix, regions).forEach(to -> shifts.add(new Shift(from, to)))));
         return shifts;
     }
 
@@ -124,6 +127,7 @@ public record PrefixStages(Prefixes founding, Prefixes goal, long historyEpochs)
         return prefixes.regionOf(digits).map(IntStream::of).orElseGet(() -> IntStream.range(0, regions));
     }
 
-    private static List<Long> none(Assignment present) { return Collections.nCopies(present.duties(), 0L);
+    private static List<Long> none(Assignment present) {
+        return Collections.nCopies(present.duties(), 0L);
     }
 }

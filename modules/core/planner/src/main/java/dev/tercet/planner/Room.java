@@ -1,6 +1,5 @@
 package dev.tercet.planner;
 
-import java.util.function.IntToLongFunction;
 import dev.tercet.model.Assignment;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
@@ -8,6 +7,7 @@ import dev.tercet.model.Transfer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**

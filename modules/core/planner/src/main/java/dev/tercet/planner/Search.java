@@ -1,10 +1,10 @@
 package dev.tercet.planner;
 
-import java.util.List;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Topology;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
@@ -45,7 +45,9 @@ final class Search {
 
     Search(Topology topology, List<Integer> seats, Set<Integer> retired, Traffic traffic) {
         model = new CostModel(topology, retired, traffic);
-        duties = IntStream.range(0, model.regions).filter(duty -> model.isLive(seats.get(duty))).toArray();
+        duties = IntStream.range(0, model.regions)
+                .filter(duty -> model.isLive(seats.get(duty)))
+                .toArray();
         scattered = new CostModel(topology, retired, Traffic.expected(topology, 0));
     }
 

@@ -93,7 +93,8 @@ public final class Stages {
         Transfer rest = transfer == null
                 ? null
                 : transfer.withGains(byDuty(duty -> transfer.gains().get(duty) & held.get(duty)));
-        return present.withClasses(held, stale).with(rest == null || rest.gains().equals(nothing()) ? null : rest);
+        return present.withClasses(held, stale)
+                .with(rest == null || rest.gains().equals(nothing()) ? null : rest);
     }
 
     /** There is one source at a time, so no two duties ever wait for each other's epochs. */
@@ -103,8 +104,7 @@ public final class Stages {
             if (!held.equals(present.held())) {
                 Transfer transfer = Transfer.of(
                         source, byDuty(duty -> held.get(duty) & ~present.held().get(duty)));
-                return Optional.of(
-                        present.withClasses(held, present.stale()).with(transfer));
+                return Optional.of(present.withClasses(held, present.stale()).with(transfer));
             }
         }
         return Optional.empty();

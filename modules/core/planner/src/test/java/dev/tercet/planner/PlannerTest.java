@@ -74,7 +74,8 @@ class PlannerTest {
     void aReplanKeepsAGoodPlanAndARestoredSiteGetsItsDutyBack() {
         Traffic traffic = Traffic.expected(HALVARD);
         Plan plan = plan(HALVARD);
-        assertThat(Planner.withBetterSites(plan, plan.homes(), HALVARD, Set.of(), traffic).shadows())
+        assertThat(Planner.withBetterSites(plan, plan.homes(), HALVARD, Set.of(), traffic)
+                        .shadows())
                 .isEqualTo(plan.shadows());
         Plan without = Planner.withoutSites(plan, HALVARD, Set.of(OSLO), traffic);
         Plan restored = Planner.withBetterSites(without, plan.homes(), HALVARD, Set.of(), traffic);

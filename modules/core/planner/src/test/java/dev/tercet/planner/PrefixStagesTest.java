@@ -25,10 +25,12 @@ class PrefixStagesTest {
         Random random = new Random(1);
         for (int trial = 0; trial < 200; trial++) {
             List<Integer> sites = List.of(0, 1, 2, 3);
-            Plan plan = new Plan(random.ints(Regions.triples(REGIONS), 0, REGIONS).boxed().toList(), sites, sites, List.of());
+            Plan plan = new Plan(
+                    random.ints(Regions.triples(REGIONS), 0, REGIONS).boxed().toList(), sites, sites, List.of());
             Prefixes before = moved(FOUNDING, random);
             Prefixes after = moved(moved(before, random), random);
-            List<Assignment> stages = new PrefixStages(FOUNDING, after, 10).from(Assignment.of(plan).withPrefixes(before));
+            List<Assignment> stages = new PrefixStages(FOUNDING, after, 10)
+                    .from(Assignment.of(plan).withPrefixes(before));
             Homes was = new Homes(before, REGIONS, trial);
             Homes is = was.with(after);
 
@@ -43,9 +45,11 @@ class PrefixStagesTest {
                 if (had == 0 && has != 0) {
                     int source = plan.edgeCounter(was.of(a), was.of(b));
                     assertThat(stages.stream().map(Assignment::transfer).filter(Objects::nonNull))
-                            .anyMatch(copy -> copy.source() == source && (copy.gains().get(duty) & has) != 0);
+                            .anyMatch(copy ->
+                                    copy.source() == source && (copy.gains().get(duty) & has) != 0);
                 } else if (had != 0 && has == 0) {
-                    Regrouping drop = Objects.requireNonNull(stages.get(stages.size() - 2).regrouping());
+                    Regrouping drop =
+                            Objects.requireNonNull(stages.get(stages.size() - 2).regrouping());
                     assertThat(drop.stale().get(duty) & had).isNotZero();
                 }
             }
@@ -55,9 +59,11 @@ class PrefixStagesTest {
     @Test
     void aPrefixThatIsMovedBackIsDroppedWithoutCounting() {
         List<Integer> sites = List.of(0, 1, 2, 3);
-        Plan plan = new Plan(new Random(1).ints(Regions.triples(REGIONS), 0, REGIONS).boxed().toList(), sites, sites, List.of());
+        Plan plan = new Plan(
+                new Random(1).ints(Regions.triples(REGIONS), 0, REGIONS).boxed().toList(), sites, sites, List.of());
         Prefixes away = FOUNDING.with("12", 3);
-        Assignment copying = new PrefixStages(FOUNDING, away, 10).from(Assignment.of(plan)).get(2);
+        Assignment copying =
+                new PrefixStages(FOUNDING, away, 10).from(Assignment.of(plan)).get(2);
 
         List<Assignment> back = new PrefixStages(FOUNDING, away.with("12", 0), 10).from(copying);
 

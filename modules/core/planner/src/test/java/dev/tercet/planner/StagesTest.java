@@ -84,7 +84,8 @@ class StagesTest {
         Topology topology = Topology.halvard();
         Traffic traffic = Traffic.expected(topology);
         Plan best = Planner.plan(topology, traffic);
-        assertThat(Planner.withBetterOwners(best, best.homes(), topology, Set.of(), traffic).owners())
+        assertThat(Planner.withBetterOwners(best, best.homes(), topology, Set.of(), traffic)
+                        .owners())
                 .isEqualTo(best.owners());
 
         Plan scattered = best.withOwners(anyPlan(new Random(3)).owners());

@@ -1,13 +1,12 @@
 package dev.tercet.bookkeeper;
 
-import dev.tercet.model.Topology.VoterPlace;
 import dev.tercet.model.Topology;
+import dev.tercet.model.Topology.VoterPlace;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
  * another address and with an empty disk, which {@link Voter} must cope with anyway.
  */
 final class Voters {
-    
 
     /** By id, from 1. */
     private final List<VoterPlace> seats = new ArrayList<>();
@@ -36,8 +34,6 @@ final class Voters {
                 .mapToDouble(other -> configured.roundTripMs(seat.site(), other.site()))
                 .sum()));
     }
-
-    
 
     /**
      * Takes the names from the registry's topology. Its addresses count only once they change there, since after a

@@ -41,7 +41,7 @@ public record ClusterRecord(
         Pending pending,
         List<Revocation> revocations,
         List<Rules> rules,
-Territory territory) {
+        Territory territory) {
     public static final String KEY = "cluster";
     public static final int FORMAT = Build.FORMAT;
 
@@ -97,7 +97,7 @@ Territory territory) {
                         RetentionPolicy.first(fixed.retentionS(), firstEpoch == 0 ? 0 : firstEpoch + 1),
                         Assignment.of(layout.plan()),
                         topology.sites().size())),
-Territory.founding(topology));
+                Territory.founding(topology));
     }
 
     /** The next version, like the other changes below. So one write takes one of these calls. */
@@ -117,7 +117,10 @@ Territory.founding(topology));
                 nowRetired,
                 newLayout,
                 nowPending,
-                revocations, rules, territory); }
+                revocations,
+                rules,
+                territory);
+    }
 
     public ClusterRecord with(Layout newLayout) {
         return with(topology, retired, newLayout, pending);
@@ -134,14 +137,38 @@ Territory.founding(topology));
     /** The same version, for a write that has already made another change. */
     public ClusterRecord and(Territory other) {
         return new ClusterRecord(
-                format, version, seed, origin, firstEpoch, topology, lives, retired, layout, pending, revocations, rules, other);
+                format,
+                version,
+                seed,
+                origin,
+                firstEpoch,
+                topology,
+                lives,
+                retired,
+                layout,
+                pending,
+                revocations,
+                rules,
+                other);
     }
 
     public ClusterRecord revoking(List<Revocation> more) {
         List<Revocation> all =
                 Stream.concat(revocations.stream(), more.stream()).distinct().toList();
         return new ClusterRecord(
-                format, version + 1, seed, origin, firstEpoch, topology, lives, retired, layout, pending, all, rules, territory);
+                format,
+                version + 1,
+                seed,
+                origin,
+                firstEpoch,
+                topology,
+                lives,
+                retired,
+                layout,
+                pending,
+                all,
+                rules,
+                territory);
     }
 
     /**
@@ -166,7 +193,9 @@ Territory.founding(topology));
                 retired,
                 layout,
                 pending,
-                revocations, all, territory);
+                revocations,
+                all,
+                territory);
     }
 
     /** Fails with NOT_READY if they begin something, and have no epoch yet. That lasts for a moment. */

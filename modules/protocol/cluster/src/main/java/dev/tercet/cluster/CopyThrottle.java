@@ -14,7 +14,7 @@ import dev.tercet.platform.tuning.StoreTuning;
  */
 public final class CopyThrottle {
     private static final double BYTES_PER_MILLI_IN_MBIT_S = 125;
-private static final double STEADY_SHARE = 0.5;
+    private static final double STEADY_SHARE = 0.5;
 
     private final Scheduler scheduler;
     private final StoreTuning tuning;
@@ -88,7 +88,8 @@ private static final double STEADY_SHARE = 0.5;
 
     /** Makes the bursts wait for bytes that have come in a steady stream. */
     public void charge(int site, Part part, long bytes) {
-        linkBusyUntilMillis = Math.max(linkBusyUntilMillis, scheduler.monotonicMillis()) + bytes / linkBytesPerMilli(site, part);
+        linkBusyUntilMillis =
+                Math.max(linkBusyUntilMillis, scheduler.monotonicMillis()) + bytes / linkBytesPerMilli(site, part);
     }
 
     /** For a stream that its sender paces. A node fills two replicas at a time, so each gets half. */
@@ -101,7 +102,10 @@ private static final double STEADY_SHARE = 0.5;
         Topology topology = state.record().topology();
         double mbitS = topology.link(state.site(), site).mbitS();
         double share = tuning.copyLinkShare * (isFillingHere(part) ? yielded() : 1);
-return share * mbitS * BYTES_PER_MILLI_IN_MBIT_S / Math.max(1, topology.nodeNames(state.site()).size());
+        return share
+                * mbitS
+                * BYTES_PER_MILLI_IN_MBIT_S
+                / Math.max(1, topology.nodeNames(state.site()).size());
     }
 
     /** This node's own for one that has left. */

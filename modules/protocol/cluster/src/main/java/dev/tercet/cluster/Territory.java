@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
 public record Territory(Prefixes prefixes, List<Integer> seats, List<Prefixes> packing, int packingNumber) {
     static Territory founding(Topology topology) {
         Prefixes prefixes = Prefixes.of(topology);
-        return new Territory(prefixes, IntStream.range(0, topology.regions()).boxed().toList(), List.of(prefixes), 0);
+        return new Territory(
+                prefixes, IntStream.range(0, topology.regions()).boxed().toList(), List.of(prefixes), 0);
     }
 
     public IntStream regionsOf(int site) {

@@ -1,19 +1,19 @@
 package dev.tercet.cluster;
 
-import dev.tercet.model.Regrouping;
-import dev.tercet.model.Prefixes;
-import dev.tercet.model.Assignment;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Assignment;
 import dev.tercet.model.Json;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
+import dev.tercet.model.Prefixes;
+import dev.tercet.model.Regrouping;
 import dev.tercet.model.Transfer;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The registry's documents outlive every release, so a renamed field must not go unnoticed. */
@@ -69,7 +69,16 @@ class DocumentFormatTest {
     @Test
     void anAssignmentWhileAPrefixMoves() {
         Regrouping regrouping = new Regrouping(new Prefixes(Map.of("1", 1)), List.of(3L, 6L), List.of(0L, 0L), 1);
-        assertFormat(new Assignment(List.of(0), List.of(3L, 6L), List.of(0L, 0L), 9, null, new Prefixes(Map.of("1", 0)), regrouping), """
+        assertFormat(
+                new Assignment(
+                        List.of(0),
+                        List.of(3L, 6L),
+                        List.of(0L, 0L),
+                        9,
+                        null,
+                        new Prefixes(Map.of("1", 0)),
+                        regrouping),
+                """
                 {"owners":[0],"held":[3,6],"stale":[0,0],"settled_at":9,"prefixes":{"1":0},
                  "regrouping":{"other":{"1":1},"held":[3,6],"stale":[0,0],"copied":1}}""");
     }

@@ -1,16 +1,16 @@
 package dev.tercet.engine;
 
-import dev.tercet.model.Prefixes;
-import dev.tercet.model.Homes;
-import java.util.ArrayList;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.Assignment;
+import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
+import dev.tercet.model.Prefixes;
 import dev.tercet.model.Regions;
 import dev.tercet.planner.Room;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphClient;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -36,11 +36,13 @@ record ClassSizes(ClusterState state, GraphClient graphs, Disks disks) {
         Homes before = present.homes(state.homes());
         Homes after = before.with(prefixes);
         Room room = room(record, sample);
-        double bytesPerEdge = room.classBytes().stream().mapToLong(bytes -> bytes).sum()
-                / (1 + sample.stream().mapToDouble(Sampled::weight).sum());
+        double bytesPerEdge =
+                room.classBytes().stream().mapToLong(bytes -> bytes).sum()
+                        / (1 + sample.stream().mapToDouble(Sampled::weight).sum());
         long[] growth = present.held().stream()
                 .mapToLong(held -> (long) sample.stream()
-                        .filter(edge -> (held >>> before.edgeClass(edge.a, edge.b) & 1) < (held >>> after.edgeClass(edge.a, edge.b) & 1))
+                        .filter(edge -> (held >>> before.edgeClass(edge.a, edge.b) & 1)
+                                < (held >>> after.edgeClass(edge.a, edge.b) & 1))
                         .mapToDouble(edge -> edge.weight * bytesPerEdge)
                         .sum())
                 .toArray();

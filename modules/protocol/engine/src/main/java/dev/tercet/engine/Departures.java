@@ -1,8 +1,8 @@
 package dev.tercet.engine;
 
-import dev.tercet.model.Topology;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Peers;
+import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -47,8 +47,12 @@ record Departures(String self, Peers peers) {
         }
         int site = topology.siteOf(node);
         // Which node gets which place depends on the order, and the operator's file has the outcome of this one.
-        boolean isNext = topology.nodeNames(site).stream().takeWhile(other -> !other.equals(node)).noneMatch(record::isLeaving);
-        long otherVoters = voters.stream().filter(other -> !other.equals(node) && isVoting(record, other)).count();
+        boolean isNext = topology.nodeNames(site).stream()
+                .takeWhile(other -> !other.equals(node))
+                .noneMatch(record::isLeaving);
+        long otherVoters = voters.stream()
+                .filter(other -> !other.equals(node) && isVoting(record, other))
+                .count();
         String successor = topology.withoutNode(node).voters().get(voters.indexOf(node));
         return isNext
                 && 2 * otherVoters > voters.size()

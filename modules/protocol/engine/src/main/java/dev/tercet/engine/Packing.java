@@ -25,7 +25,10 @@ record Packing(ClusterState state, Lanes lanes) {
         Territory territory = record.territory();
         Prefixes founding = Prefixes.of(record.topology());
         Assignment newest = record.newestRules().assignment();
-        int atWatermark = state.progress().schedule().numberAt(state.progress().watermark()).orElse(0);
+        int atWatermark = state.progress()
+                .schedule()
+                .numberAt(state.progress().watermark())
+                .orElse(0);
         List<Prefixes> stillUsed = record.rules().stream()
                 .filter(rules -> rules.number() >= atWatermark)
                 .map(Rules::assignment)

@@ -1,15 +1,15 @@
 package dev.tercet.engine;
 
-import dev.tercet.cluster.Territory;
-import dev.tercet.model.Assignment;
-import dev.tercet.model.Prefixes;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterRecord.Pending;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Copies;
+import dev.tercet.cluster.Territory;
+import dev.tercet.model.Assignment;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Plan;
+import dev.tercet.model.Prefixes;
 import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -100,7 +100,9 @@ final class PlanChanges {
     /** The same, and chooses the triples' owners too. */
     ClusterRecord reassign(long[][] measured) {
         return editor.change(record -> {
-            Plan plan = scheduler.offload(() -> Planner.withBetterOwners(record.layout().plan(), record.territory().seats(),
+            Plan plan = scheduler.offload(() -> Planner.withBetterOwners(
+                    record.layout().plan(),
+                    record.territory().seats(),
                     record.topology(),
                     Set.copyOf(record.retired()),
                     traffic(record, measured)));
@@ -143,7 +145,8 @@ final class PlanChanges {
             }
             if (!sizes.haveRoomFor(record, after)) {
                 throw new TercetException(
-                        ErrorCode.CONFLICT, "the disks have no room to copy the edges of that prefix; add nodes, or move it in smaller pieces");
+                        ErrorCode.CONFLICT,
+                        "the disks have no room to copy the edges of that prefix; add nodes, or move it in smaller pieces");
             }
             return record.with(record.territory().with(after));
         });
@@ -153,13 +156,19 @@ final class PlanChanges {
     ClusterRecord moveRegion(String regionName, String siteName) {
         return editor.change(record -> {
             Topology topology = record.topology();
-            Territory territory = record.territory().withSeat(regionOf(topology, regionName), liveSite(record, siteName));
+            Territory territory =
+                    record.territory().withSeat(regionOf(topology, regionName), liveSite(record, siteName));
             if (territory.equals(record.territory())) {
                 return record;
             }
             Plan plan = scheduler.offload(() -> Planner.atSeats(
-                    record.layout().plan(), territory.seats(), topology, Set.copyOf(record.retired()), Traffic.expected(topology)));
-            return fitting(goals.revised(record, topology, record.retired(), record.layout().with(plan), record.pending()))
+                    record.layout().plan(),
+                    territory.seats(),
+                    topology,
+                    Set.copyOf(record.retired()),
+                    Traffic.expected(topology)));
+            return fitting(goals.revised(
+                            record, topology, record.retired(), record.layout().with(plan), record.pending()))
                     .and(territory);
         });
     }
@@ -202,8 +211,8 @@ final class PlanChanges {
     }
 
     private ClusterRecord withBetterSites(ClusterRecord record, List<Integer> retired, Traffic traffic) {
-        Plan plan = scheduler.offload(
-                () -> Planner.withBetterSites(record.layout().plan(), record.territory().seats(), record.topology(), Set.copyOf(retired), traffic));
+        Plan plan = scheduler.offload(() -> Planner.withBetterSites(
+                record.layout().plan(), record.territory().seats(), record.topology(), Set.copyOf(retired), traffic));
         return goals.revised(record, record.topology(), retired, record.layout().with(plan), record.pending());
     }
 
@@ -219,7 +228,9 @@ final class PlanChanges {
     private ClusterRecord reachable(ClusterRecord next) {
         Plan goal = next.layout().plan();
         Stages stages = new Stages(goal, next.historyEpochs(), sizes.room(next)::fits);
-        if (!stages.from(next.newestRules().assignment().afterRegrouping()).getLast().fulfils(goal)) {
+        if (!stages.from(next.newestRules().assignment().afterRegrouping())
+                .getLast()
+                .fulfils(goal)) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "the disks have no room to copy the edges for those triples, even a few at a time; add nodes first");
@@ -229,18 +240,25 @@ final class PlanChanges {
 
     /** Of a site's several regions, the one that has the prefix already, or else the first. */
     private static int regionFor(ClusterRecord record, String prefix, String siteName) {
-        List<Integer> regions = record.territory().regionsOf(liveSite(record, siteName)).boxed().toList();
+        List<Integer> regions =
+                record.territory().regionsOf(liveSite(record, siteName)).boxed().toList();
         if (regions.isEmpty()) {
             throw new TercetException(
-                    ErrorCode.CONFLICT, "site " + siteName + " has no region; first give it one with `tercet site take-region`");
+                    ErrorCode.CONFLICT,
+                    "site " + siteName + " has no region; first give it one with `tercet site take-region`");
         }
-        return record.territory().prefixes().regionOf(prefix).filter(regions::contains).orElse(regions.getFirst());
+        return record.territory()
+                .prefixes()
+                .regionOf(prefix)
+                .filter(regions::contains)
+                .orElse(regions.getFirst());
     }
 
     private static int liveSite(ClusterRecord record, String name) {
         int site = record.topology().site(name);
         if (record.isRetired(site)) {
-            throw new TercetException(ErrorCode.CONFLICT, "site " + name + " is retired, or has not joined yet; restore it first");
+            throw new TercetException(
+                    ErrorCode.CONFLICT, "site " + name + " is retired, or has not joined yet; restore it first");
         }
         return site;
     }

@@ -1,10 +1,5 @@
 package dev.tercet.engine;
 
-import dev.tercet.planner.PrefixStages;
-import dev.tercet.model.Prefixes;
-import dev.tercet.model.Plan;
-import java.util.Objects;
-import java.util.Optional;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Diagnosis;
@@ -12,14 +7,19 @@ import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Schedule;
 import dev.tercet.model.Assignment;
+import dev.tercet.model.Plan;
+import dev.tercet.model.Prefixes;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Transfer;
+import dev.tercet.planner.PrefixStages;
 import dev.tercet.planner.Room;
 import dev.tercet.planner.Stages;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.EngineTuning;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,12 +45,18 @@ final class Reassigner {
     private final RecordEditor editor;
     private final ClassSizes sizes;
     private final Pace pace;
-private final Packing packing;
+    private final Packing packing;
 
     private @Nullable Room room;
     private long sampledMillis;
 
-    Reassigner(Platform platform, Membership membership, RecordEditor editor, ClassSizes sizes, Pace pace, Packing packing) {
+    Reassigner(
+            Platform platform,
+            Membership membership,
+            RecordEditor editor,
+            ClassSizes sizes,
+            Pace pace,
+            Packing packing) {
         this.platform = platform;
         this.tuning = platform.tuning().engine();
         this.state = membership.state();
@@ -59,7 +65,7 @@ private final Packing packing;
         this.editor = editor;
         this.sizes = sizes;
         this.pace = pace;
-this.packing = packing;
+        this.packing = packing;
     }
 
     void run() {
@@ -103,7 +109,8 @@ this.packing = packing;
     }
 
     static PrefixStages prefixStages(ClusterRecord record) {
-        return new PrefixStages(Prefixes.of(record.topology()), record.territory().prefixes(), record.historyEpochs());
+        return new PrefixStages(
+                Prefixes.of(record.topology()), record.territory().prefixes(), record.historyEpochs());
     }
 
     private Assignment stageAfter(ClusterRecord record, Assignment present, long epoch) {

@@ -1,19 +1,17 @@
 package dev.tercet.engine;
 
-import dev.tercet.cluster.RulesInForce;
-import dev.tercet.planner.PrefixStages;
-import dev.tercet.model.Plan;
-import java.util.ArrayList;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.RulesInForce;
 import dev.tercet.model.Assignment;
+import dev.tercet.model.Plan;
 import dev.tercet.model.Transfer;
+import dev.tercet.planner.PrefixStages;
 import dev.tercet.planner.Stages;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Shows the way to a new plan's triples as one move, and that to new prefixes as another. Their bytes are those that are
@@ -29,8 +27,8 @@ record ReassignmentReport(ClusterState state, Pace pace) {
                 .orElseGet(record::newestRules)
                 .assignment();
         List<Assignment> ends = List.of(present, record.newestRules().assignment());
-        boolean triplesChange = ends.stream().anyMatch(stage -> !stage.afterRegrouping().fulfils(plan))
-                ;
+        boolean triplesChange =
+                ends.stream().anyMatch(stage -> !stage.afterRegrouping().fulfils(plan));
         boolean prefixesGoFirst = present.regrouping() != null || !triplesChange;
         List<Status.Move> moves = new ArrayList<>();
         if (triplesChange) {
@@ -38,7 +36,10 @@ record ReassignmentReport(ClusterState state, Pace pace) {
             moves.add(along(record, Status.Move.TRIPLES, stages, prefixesGoFirst));
         }
         if (!ends.stream().allMatch(prefixStages::isDone)) {
-            List<Assignment> stages = prefixStages.from(prefixesGoFirst ? present : Assignment.of(plan).withPrefixes(present.prefixesOr(prefixStages.founding())));
+            List<Assignment> stages = prefixStages.from(
+                    prefixesGoFirst
+                            ? present
+                            : Assignment.of(plan).withPrefixes(present.prefixesOr(prefixStages.founding())));
             moves.add(along(record, Status.Move.PREFIXES, stages, !prefixesGoFirst));
         }
         return moves;
@@ -68,18 +69,21 @@ record ReassignmentReport(ClusterState state, Pace pace) {
                 millis += epochs * record.settings().epochMs();
             }
         }
-        return waits ? new Status.Move(name, null, null, false, bytes, bytesLeft, null) : move(record, name, atWatermark, bytes, bytesLeft, Math.ceilDiv(millis, 1_000));
+        return waits
+                ? new Status.Move(name, null, null, false, bytes, bytesLeft, null)
+                : move(record, name, atWatermark, bytes, bytesLeft, Math.ceilDiv(millis, 1_000));
     }
 
-    private static Status.Move move(ClusterRecord record, String name, Assignment stage, long bytes, long bytesLeft, long seconds) {
+    private static Status.Move move(
+            ClusterRecord record, String name, Assignment stage, long bytes, long bytesLeft, long seconds) {
         Transfer transfer = stage.transfer();
         boolean isPaused = transfer != null && transfer.stride() == 0;
         Long secondsLeft = isPaused ? null : seconds;
         if (transfer == null || transfer.drops()) {
             return new Status.Move(name, null, null, !isPaused, bytes, bytesLeft, secondsLeft);
         }
-        String gaining = transfer.gaining().stream().map(record.topology()::siteName)
-                .collect(Collectors.joining(","));
+        String gaining =
+                transfer.gaining().stream().map(record.topology()::siteName).collect(Collectors.joining(","));
         String source = record.topology().siteName(transfer.source());
         return new Status.Move(name, source, gaining, !isPaused, bytes, bytesLeft, secondsLeft);
     }

@@ -1,7 +1,5 @@
 package dev.tercet.engine;
 
-import dev.tercet.cluster.RulesInForce;
-import dev.tercet.model.Prefixes;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterRecord;
@@ -13,6 +11,8 @@ import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
+import dev.tercet.cluster.RulesInForce;
+import dev.tercet.model.Prefixes;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Scrubber;
@@ -113,7 +113,8 @@ final class StatusPage {
                         .orElse(0L))
                 .min()
                 .orElseThrow();
-        long counted = record.territory().regionsOf(site)
+        long counted = record.territory()
+                .regionsOf(site)
                 .mapToLong(new Frontier(state, peers)::closed)
                 .min()
                 .orElse(state.progress().watermark());

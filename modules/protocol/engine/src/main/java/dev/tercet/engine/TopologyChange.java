@@ -28,7 +28,7 @@ record TopologyChange(Topology topology, List<String> leaving) {
         refuseIf(
                 wanted.regions() != present.regions(),
                 "the regions are fixed for the cluster's life; give a new site the prefix \"none\", and then use `tercet site take-region`");
-        
+
         List<Topology.Site> sites = new ArrayList<>();
         for (int site = 0; site < present.sites().size(); site++) {
             sites.add(merged(present.sites().get(site), wanted.sites().get(site)));
@@ -43,15 +43,19 @@ record TopologyChange(Topology topology, List<String> leaving) {
                         < topology.nodeNames().size(),
                 "a node cannot change its site; give it another name");
         refuseIf(
-                !wanted.voterPlaces().equals(present.voterPlaces()) || !topology.voterPlaces().equals(present.voterPlaces()),
+                !wanted.voterPlaces().equals(present.voterPlaces())
+                        || !topology.voterPlaces().equals(present.voterPlaces()),
                 "with only two sites, one has a second voter if it was founded with two nodes; this change would add, drop or move that voter");
-        List<String> leaving = present.nodeNames().stream().filter(node -> wanted.node(node).isEmpty()).toList();
+        List<String> leaving = present.nodeNames().stream()
+                .filter(node -> wanted.node(node).isEmpty())
+                .toList();
         // The order says who the voters are, and a node goes by its own file until it has joined.
         Topology outcome = topology.withoutNodes(leaving);
         for (int site = 0; site < sites.size(); site++) {
             refuseIf(
                     !outcome.nodeNames(site).equals(wanted.nodeNames(site)),
-                    "a site's nodes must keep their order, and new ones go at the end or in the place of a voter that leaves; list them as " + String.join(", ", outcome.nodeNames(site)));
+                    "a site's nodes must keep their order, and new ones go at the end or in the place of a voter that leaves; list them as "
+                            + String.join(", ", outcome.nodeNames(site)));
         }
         return new TopologyChange(topology, leaving);
     }
@@ -65,7 +69,6 @@ record TopologyChange(Topology topology, List<String> leaving) {
         return settings;
     }
 
-    
     private static Topology.Site merged(Topology.Site present, Topology.Site wanted) {
         refuseIf(
                 !present.name().equals(wanted.name())

@@ -1,13 +1,10 @@
 package dev.tercet.engine;
 
-import java.util.stream.LongStream;
-import java.util.Set;
-import dev.tercet.api.ExportTable;
-import dev.tercet.model.Assignment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
@@ -16,6 +13,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
+import dev.tercet.model.Assignment;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -33,12 +31,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Whole engines on the simulated runtime: by default four sites of two nodes, and a random graph whose counts are known. */
@@ -395,7 +395,8 @@ final class Cluster implements AutoCloseable {
 
     /** Forgets the batches so far too, since sending them again would bring the edges back. */
     void erase(int subscriber) {
-        lastStamp = call("a-1", engine -> engine.privacy().erase(List.of(number(subscriber)))).end();
+        lastStamp = call("a-1", engine -> engine.privacy().erase(List.of(number(subscriber))))
+                .end();
         triangles -= trianglesOf(subscriber);
         edges -= neighbours.get(subscriber).cardinality();
         neighbours.forEach(row -> row.clear(subscriber));

@@ -7,7 +7,6 @@ import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
-import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.Random;
@@ -61,11 +60,14 @@ class NarrowMoveTest {
     }
 
     private static long edges(Cluster cluster) {
-        return cluster.call("a-1", engine -> engine.answers().count(Moment.atLeast(0))).edges();
+        return cluster.call("a-1", engine -> engine.answers().count(Moment.atLeast(0)))
+                .edges();
     }
 
     /** All in the first region. */
     private Edges sparseEdges() {
-        return Edges.wrap(random.longs(2 * BATCH_EDGES, 0, NUMBERS).map(index -> 100_000_000_000L + 499_979 * index).toArray());
+        return Edges.wrap(random.longs(2 * BATCH_EDGES, 0, NUMBERS)
+                .map(index -> 100_000_000_000L + 499_979 * index)
+                .toArray());
     }
 }

@@ -17,8 +17,8 @@ import dev.tercet.model.Settings;
 import dev.tercet.platform.Counter;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -67,7 +67,8 @@ class PrefixTest {
         assertThat(prefixesAt(2)).containsExactly("1", "3");
         assertThat(first.part()).isEqualTo(Status.Move.PREFIXES);
         assertThat(first.bytesLeft()).isPositive();
-        assertThat((world.elapsedMillis() - startMillis) / 1_000).isBetween(first.secondsLeft() / 2, 2 * first.secondsLeft());
+        assertThat((world.elapsedMillis() - startMillis) / 1_000)
+                .isBetween(first.secondsLeft() / 2, 2 * first.secondsLeft());
         assertThat(cluster.record().territory().packing()).hasSize(1);
         assertNothingIsLost();
     }
@@ -130,7 +131,8 @@ class PrefixTest {
         cluster.await(_ -> prefixesAt(0).isEmpty(), 20_000);
         Moment after = Moment.asOf(cluster.status().watermark());
 
-        assertThatThrownBy(() -> cluster.call("a-2", engine -> engine.answers().export(ExportTable.EDGES, 10, before.next(), after)))
+        assertThatThrownBy(() -> cluster.call(
+                        "a-2", engine -> engine.answers().export(ExportTable.EDGES, 10, before.next(), after)))
                 .hasMessageContaining("changed duties");
     }
 
@@ -138,14 +140,17 @@ class PrefixTest {
     void aMoveIsRefusedWithoutRoomOrWithoutARegionToGoTo() {
         world.machines().forEach(machine -> machine.fillDisk(800 << 20));
         world.runFor(3_000);
-        assertThatThrownBy(() -> cluster.operate(operations -> operations.movePrefix("4", "b"))).hasMessageContaining("no room");
-        assertThatThrownBy(() -> cluster.operate(operations -> operations.movePrefix("04", "b"))).hasMessageContaining("digits");
+        assertThatThrownBy(() -> cluster.operate(operations -> operations.movePrefix("4", "b")))
+                .hasMessageContaining("no room");
+        assertThatThrownBy(() -> cluster.operate(operations -> operations.movePrefix("04", "b")))
+                .hasMessageContaining("digits");
         assertThat(cluster.status().moves()).isEmpty();
 
         world.machines().forEach(machine -> machine.fillDisk(8L << 30));
         world.runFor(3_000);
         cluster.operate(operations -> operations.moveRegion("b", "c"));
-        assertThatThrownBy(() -> cluster.operate(operations -> operations.movePrefix("4", "b"))).hasMessageContaining("take-region");
+        assertThatThrownBy(() -> cluster.operate(operations -> operations.movePrefix("4", "b")))
+                .hasMessageContaining("take-region");
     }
 
     @Test
@@ -202,7 +207,11 @@ class PrefixTest {
     /** An export lists each duty's two parts as shares of their own. */
     private List<Integer> dutiesWithEdgesAmongFours() {
         return IntStream.range(0, 3)
-                .filter(duty -> Arrays.stream(cluster.call("a-2", engine -> engine.answers().export(ExportTable.EDGES, 100_000, 2 * duty + "/6", Moment.atLeast(0))).rows())
+                .filter(duty -> Arrays.stream(cluster.call(
+                                        "a-2",
+                                        engine -> engine.answers()
+                                                .export(ExportTable.EDGES, 100_000, 2 * duty + "/6", Moment.atLeast(0)))
+                                .rows())
                         .anyMatch(edge -> edge[0] >= 4_000_000))
                 .boxed()
                 .toList();

@@ -3,8 +3,6 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tercet.api.Answers;
-import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
@@ -17,15 +15,12 @@ import dev.tercet.model.Transfer;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -134,7 +129,8 @@ class ReassignTest {
         cluster.awaitInForce(stage -> stage.transfer() != null);
         cluster.grow(2);
         giveAllTo("b");
-        cluster.awaitInForce(stage -> stage.transfer() != null && stage.transfer().copiesTo(1));
+        cluster.awaitInForce(
+                stage -> stage.transfer() != null && stage.transfer().copiesTo(1));
         cluster.grow(2);
         cluster.operate(Operations::cancelReassignment);
         cluster.awaitWhole();

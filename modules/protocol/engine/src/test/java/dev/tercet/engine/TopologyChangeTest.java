@@ -26,20 +26,29 @@ class TopologyChangeTest {
 
     @Test
     void bothVotersMayLeaveInOneChange() {
-        assertThat(TopologyChange.of(present, withFirstSite(present, 3, 4)).leaving()).containsExactly("a-1", "a-2");
+        assertThat(TopologyChange.of(present, withFirstSite(present, 3, 4)).leaving())
+                .containsExactly("a-1", "a-2");
     }
 
     @Test
     void theSecondVoterStaysAtItsSite() {
         Topology small = Topologies.of(List.of(1, 2), Settings.DEFAULT);
 
-        assertThatThrownBy(() -> TopologyChange.of(present, withFirstSite(present, 1))).hasMessageContaining("second voter");
-        assertThatThrownBy(() -> TopologyChange.of(small, withFirstSite(small, 2))).hasMessageContaining("second voter");
+        assertThatThrownBy(() -> TopologyChange.of(present, withFirstSite(present, 1)))
+                .hasMessageContaining("second voter");
+        assertThatThrownBy(() -> TopologyChange.of(small, withFirstSite(small, 2)))
+                .hasMessageContaining("second voter");
     }
 
     private static Topology withFirstSite(Topology topology, int... numbers) {
-        List<Topology.Node> nodes = IntStream.of(numbers).mapToObj(number -> Topologies.node(0, number - 1)).toList();
+        List<Topology.Node> nodes = IntStream.of(numbers)
+                .mapToObj(number -> Topologies.node(0, number - 1))
+                .toList();
         return new Topology(
-                List.of(topology.sites().getFirst().withNodes(nodes), topology.sites().getLast()), topology.links(), topology.settings());
+                List.of(
+                        topology.sites().getFirst().withNodes(nodes),
+                        topology.sites().getLast()),
+                topology.links(),
+                topology.settings());
     }
 }

@@ -1,7 +1,7 @@
 package dev.tercet.feed;
 
-import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
@@ -23,7 +23,7 @@ public final class Feeds {
     private final LinkHealth links;
     private final Network network;
     private final Gateway gateway;
-private final CopyThrottle throttle;
+    private final CopyThrottle throttle;
     private final Map<FeedId, FeedSource> sources = new ConcurrentHashMap<>();
     private References references = (chunk, _) -> chunk;
     private Share.Dealer dealer = (lane, _, _) -> {
@@ -37,10 +37,15 @@ private final CopyThrottle throttle;
         this.links = membership.links();
         this.network = membership.network();
         this.throttle = membership.copyThrottle();
-this.gateway = new Gateway(platform, state, this);
+        this.gateway = new Gateway(platform, state, this);
         network.serveStream(Pull.RPC, (pull, out) -> {
             try (LocalStream local = new LocalStream(pull)) {
-                for (long sent = 0; sent < pull.burstBytes(); ) { long after = local.cursor; Chunk chunk = local.next(Scheduler.FOREVER).upTo(pull.burstBytes() - sent); Pieces.split(chunk, after, pull.pieceBytes()).forEach(out); sent += chunk.bytes(); }
+                for (long sent = 0; sent < pull.burstBytes(); ) {
+                    long after = local.cursor;
+                    Chunk chunk = local.next(Scheduler.FOREVER).upTo(pull.burstBytes() - sent);
+                    Pieces.split(chunk, after, pull.pieceBytes()).forEach(out);
+                    sent += chunk.bytes();
+                }
             }
         });
     }
@@ -76,10 +81,10 @@ this.gateway = new Gateway(platform, state, this);
     }
 
     CopyThrottle throttle() {
-return throttle;
-}
+        return throttle;
+    }
 
-References references() {
+    References references() {
         return references;
     }
 

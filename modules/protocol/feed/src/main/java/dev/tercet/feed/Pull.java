@@ -16,8 +16,8 @@ record Pull(
         int fromSite,
         int referencesFor,
         int pieceBytes,
-boolean forAMove,
-long burstBytes) {
+        boolean forAMove,
+        long burstBytes) {
     static final Rpc<Pull, Chunk> RPC = new Rpc<>("pull", Pull.class, Chunk.class);
 
     /** What the asked node is to the feed. */

@@ -1,11 +1,11 @@
 package dev.tercet.feed;
 
-import dev.tercet.model.Part;
-import dev.tercet.model.Sections;
-import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Part;
 import dev.tercet.model.Regions;
+import dev.tercet.model.Sections;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
@@ -37,7 +37,7 @@ final class Subscription {
     private final FeedTuning tuning;
     private final Counters counters;
     private final ClusterState state;
-private final int site;
+    private final int site;
     private final FeedId feed;
     private final Want want;
     private final Consumer<Chunk> sink;
@@ -62,7 +62,7 @@ private final int site;
         this.tuning = platform.tuning().feed();
         this.counters = platform.counters();
         this.state = state;
-this.site = state.site();
+        this.site = state.site();
         this.feed = want.feed();
         this.want = want;
         this.cursor = after;
@@ -105,7 +105,9 @@ this.site = state.site();
     private void follow(Routes.Route route) {
         CopyThrottle throttle = feeds.throttle();
         boolean forAMove = isForAMove();
-        CopyThrottle.Burst burst = forAMove && routes.crossesWan(route) ? throttle.awaitBurst(route.site(), readingPart()) : throttle.unlimited();
+        CopyThrottle.Burst burst = forAMove && routes.crossesWan(route)
+                ? throttle.awaitBurst(route.site(), readingPart())
+                : throttle.unlimited();
         try {
             follow(route, burst, forAMove);
         } catch (TercetException ended) {
@@ -126,7 +128,9 @@ this.site = state.site();
 
     /** A replica reads all sections of its own part's changes and credits, and a tally its region's section of any duty's. */
     private Part readingPart() {
-        return want.tags() == Sections.ALL ? feed.part() : new Part(Long.numberOfTrailingZeros(want.tags()), feed.index());
+        return want.tags() == Sections.ALL
+                ? feed.part()
+                : new Part(Long.numberOfTrailingZeros(want.tags()), feed.index());
     }
 
     private void follow(Routes.Route route, CopyThrottle.Burst burst, boolean forAMove) {
@@ -140,8 +144,8 @@ this.site = state.site();
                 route.role() == Pull.Role.RELAY ? route.fromSite() : FeedSource.NO_SITE,
                 byReference ? site : FeedSource.NO_SITE,
                 routes.crossesWan(route) ? tuning.pieceBytes : Integer.MAX_VALUE,
-forAMove,
-burst.bytes());
+                forAMove,
+                burst.bytes());
         long reviewedMillis = scheduler.monotonicMillis();
         long advancedMillis = reviewedMillis;
         Pieces pieces = new Pieces();
@@ -152,7 +156,7 @@ burst.bytes());
                 Chunk chunk = pieces.join(next(stream, route));
                 long waitedMillis = scheduler.monotonicMillis() - askedMillis;
                 boolean advances = chunk.through() > cursor;
-burst.add(chunk.bytes());
+                burst.add(chunk.bytes());
                 if (advances) {
                     sink.accept(byReference ? resolve(chunk) : chunk);
                     cursor = chunk.through();
@@ -166,7 +170,9 @@ burst.add(chunk.bytes());
                     // The other replicas may never get far ahead, if they have stopped too.
                     routes.avoidNode(route, tuning.avoidSilentNodeMillis);
                 }
-                if (routes.crossesWan(route) && !forAMove && throughput.isTooSlow(cursor, waitedMillis, () -> routes.isBehind(route, cursor))) {
+                if (routes.crossesWan(route)
+                        && !forAMove
+                        && throughput.isTooSlow(cursor, waitedMillis, () -> routes.isBehind(route, cursor))) {
                     reportSlow(route, "too slow");
                 }
                 // Leaving now would mean fetching a large epoch all over again, by a route that may be no wider.
@@ -174,7 +180,9 @@ burst.add(chunk.bytes());
                         pieces.isMidEpoch() && !advances && now - advancedMillis < tuning.maxThroughputMillis;
                 if (now - reviewedMillis >= tuning.reviewMillis && !finishesEpoch) {
                     reviewedMillis = now;
-                    if (byReference != mayUseReferences(route) || forAMove != isForAMove() || routes.hasBetterThan(route)) {
+                    if (byReference != mayUseReferences(route)
+                            || forAMove != isForAMove()
+                            || routes.hasBetterThan(route)) {
                         return;
                     }
                 }

@@ -12,8 +12,14 @@ import org.jspecify.annotations.Nullable;
  * @param forAMove whether it serves a replica that is being filled, which may know that before this node does
  */
 record Want(
-        FeedId feed, long tags, @Nullable Share share, Pull.@Nullable Role servesAs, int fromSite, boolean fromOthers, boolean forAMove) {
-static Want toConsume(FeedId feed, long tags, @Nullable Share share, boolean fromOthers) {
+        FeedId feed,
+        long tags,
+        @Nullable Share share,
+        Pull.@Nullable Role servesAs,
+        int fromSite,
+        boolean fromOthers,
+        boolean forAMove) {
+    static Want toConsume(FeedId feed, long tags, @Nullable Share share, boolean fromOthers) {
         return new Want(feed, tags, share, null, FeedSource.NO_SITE, fromOthers, false);
     }
 

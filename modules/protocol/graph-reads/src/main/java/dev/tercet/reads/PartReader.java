@@ -1,7 +1,5 @@
 package dev.tercet.reads;
 
-import dev.tercet.model.Assignment;
-import java.util.Objects;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.graph.Shard;
@@ -100,9 +98,10 @@ final class PartReader {
     /** Ends with the stretch of epochs that takes it past the limit. */
     GraphCalls.ChangedEdges changes(GraphCalls.ScanChanges ask) {
         long epoch = ask.upTo().epoch();
-requireSameCounters(ask.since(), epoch);
+        requireSameCounters(ask.since(), epoch);
         return admit(epoch, store -> {
-            EdgeReads reads = new EdgeReads(store.grouping(), state.homesAt(epoch), state.planAt(epoch), ask.upTo(), epoch);
+            EdgeReads reads =
+                    new EdgeReads(store.grouping(), state.homesAt(epoch), state.planAt(epoch), ask.upTo(), epoch);
             Edges changed = new Edges(0);
             long stretch = Math.ceilDiv(epoch - ask.since(), STRETCHES);
             long through = ask.since();

@@ -1,15 +1,12 @@
 package dev.tercet.ingest;
 
-import dev.tercet.model.Prefixes;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.function.Supplier;
 import dev.tercet.api.Ingest;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Prefixes;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Network;
@@ -17,9 +14,12 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.IngestTuning;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a batch, and hands it to the leader of its lane, which is this node or another of the same site. */
@@ -44,9 +44,9 @@ final class BatchRouter {
     private final Network network;
     private final ClusterHealth health;
     private final Leadership leadership;
-    
+
     private final Map<List<Prefixes>, EdgeCodec> codecs = new HashMap<>();
-private int nextLane;
+    private int nextLane;
 
     BatchRouter(
             Platform platform,
@@ -64,7 +64,6 @@ private int nextLane;
         this.network = network;
         this.health = health;
         this.leadership = leadership;
-        
     }
 
     void serve() {
@@ -138,8 +137,8 @@ private int nextLane;
 
     private StoredBatch encode(Ingest.Batch batch, Deadline deadline) {
         long seed = state.record().seed();
-EdgeCodec codec = codec();
-CompletableFuture<StoredBatch> encoded =
+        EdgeCodec codec = codec();
+        CompletableFuture<StoredBatch> encoded =
                 platform.scope().async(() -> scheduler.offload(() -> StoredBatch.encode(batch, codec, seed)));
         try {
             return scheduler.await(encoded, deadline.remainingMillis());
@@ -151,7 +150,8 @@ CompletableFuture<StoredBatch> encoded =
     private EdgeCodec codec() {
         return codecs.computeIfAbsent(
                 state.record().territory().packing(),
-                packing -> new EdgeCodec(packing.stream().map(state.homes()::with).toList()));
+                packing ->
+                        new EdgeCodec(packing.stream().map(state.homes()::with).toList()));
     }
 
     /** A batch without a producer may use any lane, so it avoids those that have no leader or have stopped sealing. */
@@ -212,7 +212,9 @@ CompletableFuture<StoredBatch> encoded =
 
     private Saved receive(Delivery delivery) {
         Deadline deadline = Deadline.after(scheduler, delivery.remainingMillis);
-        return new Saved(leadership.lane(delivery.lane).save(StoredBatch.decode(delivery.batch), delivery.packingNumber, deadline));
+        return new Saved(leadership
+                .lane(delivery.lane)
+                .save(StoredBatch.decode(delivery.batch), delivery.packingNumber, deadline));
     }
 
     private boolean wouldRefuse(LaneId id, @Nullable BatchId batch) {

@@ -1,7 +1,5 @@
 package dev.tercet.ingest;
 
-import dev.tercet.model.ErrorCode;
-import dev.tercet.model.TercetException;
 import dev.tercet.api.Ingest;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
@@ -11,7 +9,9 @@ import dev.tercet.cluster.Peers;
 import dev.tercet.feed.Feeds;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.Erasure;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Regions;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
@@ -102,7 +102,14 @@ public final class Lanes implements Ingest {
         router.serve();
         lookup.serve(network);
         network.serve(TRIMMED, id -> leadership.lane(id).trimmedThrough());
-        network.serve(PACKING, ask -> leadership.lane(ask.lane).packsAnewAfter(ask.packingNumber, Deadline.after(platform.scheduler(), platform.tuning().ingest().confirmMillis)));
+        network.serve(
+                PACKING,
+                ask -> leadership
+                        .lane(ask.lane)
+                        .packsAnewAfter(
+                                ask.packingNumber,
+                                Deadline.after(
+                                        platform.scheduler(), platform.tuning().ingest().confirmMillis)));
         network.serve(TRAFFIC, id -> leadership.lane(id).traffic().perHour());
         platform.scope().spawn("lane leadership", () -> {
             Deadlines deadlines = platform.tuning().deadlines();
@@ -187,6 +194,7 @@ public final class Lanes implements Ingest {
     }
 
     private String leaderOf(LaneId id) {
-        return id.leader(peers).orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, "lane " + id + " has no leader"));
+        return id.leader(peers)
+                .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, "lane " + id + " has no leader"));
     }
 }

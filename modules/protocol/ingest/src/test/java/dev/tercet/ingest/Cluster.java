@@ -171,7 +171,8 @@ final class Cluster implements AutoCloseable {
                 record.layout(),
                 record.pending(),
                 List.of(),
-                record.rules(), record.territory()));
+                record.rules(),
+                record.territory()));
         nodes.forEach((name, node) -> {
             if (!retired.contains(world.machine(name).site())) {
                 node.membership.state().learn(record);

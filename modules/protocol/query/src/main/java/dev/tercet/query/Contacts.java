@@ -1,8 +1,8 @@
 package dev.tercet.query;
 
-import dev.tercet.model.Homes;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
+import dev.tercet.model.Homes;
 import dev.tercet.model.Plan;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
@@ -63,7 +63,7 @@ public final class Contacts {
     /** A subscriber's contacts in each region are counted by one duty. */
     private Map<Integer, List<Integer>> indexesByDuty(long[] numbers, long epoch) {
         Plan plan = state.planAt(epoch);
-Homes homes = state.homesAt(epoch);
+        Homes homes = state.homesAt(epoch);
         Map<Integer, List<Integer>> byDuty = new TreeMap<>();
         for (int i = 0; i < numbers.length; i++) {
             int home = homes.of(numbers[i]);

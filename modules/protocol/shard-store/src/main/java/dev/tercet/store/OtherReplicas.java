@@ -1,7 +1,7 @@
 package dev.tercet.store;
 
-import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.CopyThrottle;
 import dev.tercet.cluster.Membership;
 import dev.tercet.feed.Gap;
 import dev.tercet.feed.Patch;
@@ -79,7 +79,9 @@ final class OtherReplicas {
 
     private Patch patch(String node, Gap gap) {
         CopyThrottle throttle = membership.copyThrottle();
-        CopyThrottle.Burst burst = state.record().isFilling(part, state.self()) ? throttle.awaitBurst(throttle.siteOf(node), part) : throttle.unlimited();
+        CopyThrottle.Burst burst = state.record().isFilling(part, state.self())
+                ? throttle.awaitBurst(throttle.siteOf(node), part)
+                : throttle.unlimited();
         Patch patch = patch(node, new Calls.Epochs(part, gap, burst.bytes()));
         burst.add(patch.chunk().bytes());
         burst.end();
@@ -88,8 +90,7 @@ final class OtherReplicas {
 
     private Patch patch(String node, Calls.Epochs ask) {
         long askedMillis = scheduler.monotonicMillis();
-        Optional<Patch> patch =
-                await(membership.crossSite().call(node, Calls.PATCH, ask, patchMillis));
+        Optional<Patch> patch = await(membership.crossSite().call(node, Calls.PATCH, ask, patchMillis));
         if (patch.isPresent()) {
             patchMillis = Math.max(tuning.silenceMillis, 2 * (scheduler.monotonicMillis() - askedMillis));
         } else if (scheduler.monotonicMillis() - askedMillis >= patchMillis

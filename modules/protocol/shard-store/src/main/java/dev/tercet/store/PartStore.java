@@ -12,7 +12,6 @@ import dev.tercet.graph.ShardGroup;
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.Assignment;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Scheduler;
@@ -386,7 +385,8 @@ public final class PartStore implements AutoCloseable {
         ClusterState state = node.membership.state();
         Assignment counted =
                 assignment == null ? state.record().rules().getFirst().assignment() : assignment;
-        Duty duty = new Duty(state.homes(), state.record().layout().plan(), shape.part().duty(), counted);
+        Duty duty = new Duty(
+                state.homes(), state.record().layout().plan(), shape.part().duty(), counted);
         List<Shard> shards =
                 replica.shards.all().stream().map(loaded -> loaded.shard).toList();
         return new ShardGroup(shape.grouping(), shape.part().index(), duty, shards);

@@ -48,7 +48,11 @@ public final class Stores {
         copies = new Permits(platform.scheduler(), tuning.concurrentCopies);
         Network network = membership.network();
         network.serve(Calls.INVENTORY, part -> serve(part, Replica::inventory));
-        network.serve(Calls.PATCH, epochs -> serve(epochs.part(), replica -> replica.log.patch(epochs.gap()).upTo(epochs.burstBytes())));
+        network.serve(
+                Calls.PATCH,
+                epochs -> serve(
+                        epochs.part(),
+                        replica -> replica.log.patch(epochs.gap()).upTo(epochs.burstBytes())));
         network.serve(Calls.REWRITE, file -> serve(file.part(), replica -> rewrite(replica, file)));
         network.serve(Calls.COMPARE, other -> opened(other.part()).comparer.differsFrom(other));
         network.serveStream(Calls.PAGES, this::sendPages);
@@ -88,7 +92,8 @@ public final class Stores {
     void fetch(String source, Calls.Range range, Consumer<byte[]> sink) {
         CopyThrottle throttle = membership.copyThrottle();
         for (int done = 0, count; done < range.count(); done += count) {
-            CopyThrottle.Burst burst = throttle.awaitBurst(throttle.siteOf(source), range.file().part());
+            CopyThrottle.Burst burst =
+                    throttle.awaitBurst(throttle.siteOf(source), range.file().part());
             count = Math.clamp(burst.bytes() / PageReader.PAGE_BYTES, 1, range.count() - done);
             burst.add((long) count * PageReader.PAGE_BYTES);
             burst.end();

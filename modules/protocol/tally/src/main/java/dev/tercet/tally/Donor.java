@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 final class Donor {
     private final Scheduler scheduler;
     private final Disk disk;
-private final long longestPauseMillis;
+    private final long longestPauseMillis;
     private final Identity identity;
     private final Leftovers leftovers;
     private final Supplier<Optional<Session>> session;
@@ -23,7 +23,7 @@ private final long longestPauseMillis;
     Donor(Platform platform, Identity identity, Leftovers leftovers, Supplier<Optional<Session>> session) {
         this.scheduler = platform.scheduler();
         this.disk = platform.disk();
-this.longestPauseMillis = platform.tuning().tally().callTimeoutMillis / 3;
+        this.longestPauseMillis = platform.tuning().tally().callTimeoutMillis / 3;
         this.identity = identity;
         this.leftovers = leftovers;
         this.session = session;

@@ -126,7 +126,8 @@ final class OtherTallies {
 
     /** Returns the last tail, if the burst ended before the entries did and the receiver wants more. */
     private Optional<ReplicaCopy.Tail> burstOfEntries(String node, long after, Predicate<ReplicaCopy.Tail> receiver) {
-        CopyThrottle.Burst burst = isFilling() ? throttle.awaitBurst(throttle.siteOf(node), part) : throttle.unlimited();
+        CopyThrottle.Burst burst =
+                isFilling() ? throttle.awaitBurst(throttle.siteOf(node), part) : throttle.unlimited();
         boolean[] goesOn = {false};
         try {
             var ask = new ReplicaCopy.AskEntries(part, after, burst.bytes());
@@ -196,7 +197,8 @@ final class OtherTallies {
                 if (message.isEmpty() || !receiver.test(message.get())) {
                     return message;
                 }
-                if (isFilling()) { throttle.pay(bytes.applyAsLong(message.get()), beganMillis);
+                if (isFilling()) {
+                    throttle.pay(bytes.applyAsLong(message.get()), beganMillis);
                 }
             }
         }

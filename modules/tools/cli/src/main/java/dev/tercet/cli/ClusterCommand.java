@@ -151,7 +151,8 @@ final class ClusterCommand {
         Path config = LocalCluster.open(place.directory).readdress(node);
         place.output.print(
                 Map.of("config", config.toString()),
-                () -> "Restarted " + node + ". To tell the others: tercet replan -c " + place.directory + " --config " + config);
+                () -> "Restarted " + node + ". To tell the others: tercet replan -c " + place.directory + " --config "
+                        + config);
     }
 
     @Command(name = "add", description = "Add a node to a site while the cluster runs.")

@@ -33,7 +33,9 @@ final class ReplanCommand implements Runnable {
                 description = "Let that duty count the triangles between those three regions. It may be repeated.")
         private Map<String, String> owners = new TreeMap<>();
 
-        @Option(names = "--cancel", description = "Leave each triple with its present owner, and each prefix in its present region.")
+        @Option(
+                names = "--cancel",
+                description = "Leave each triple with its present owner, and each prefix in its present region.")
         private boolean cancels;
     }
 
@@ -49,9 +51,9 @@ final class ReplanCommand implements Runnable {
     @Override
     public void run() {
         report(order(target.client()), output);
-}
+    }
 
-static void report(int moves, Output output) {
+    static void report(int moves, Output output) {
         output.print(
                 Map.of("moves", moves),
                 () -> moves == 0

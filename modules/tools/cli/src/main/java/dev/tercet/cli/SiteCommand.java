@@ -36,7 +36,8 @@ final class SiteCommand {
 
     @Command(
             name = "take-prefix",
-            description = "Store and count the edges of numbers with this prefix in the site's region. It may be new, or another site's.")
+            description =
+                    "Store and count the edges of numbers with this prefix in the site's region. It may be new, or another site's.")
     void takePrefix(
             @Parameters(paramLabel = "SITE") String site,
             @Parameters(paramLabel = "PREFIX", description = "Leading digits, such as 358.") String prefix,
@@ -45,10 +46,13 @@ final class SiteCommand {
         ReplanCommand.report(target.client().movePrefix(prefix.replaceFirst("^\\+", ""), site), output);
     }
 
-    @Command(name = "take-region", description = "Make the site the home of a whole region, with all its prefixes and counts.")
+    @Command(
+            name = "take-region",
+            description = "Make the site the home of a whole region, with all its prefixes and counts.")
     void takeRegion(
             @Parameters(paramLabel = "SITE") String site,
-            @Parameters(paramLabel = "REGION", description = "The name of the site at which it was founded.") String region,
+            @Parameters(paramLabel = "REGION", description = "The name of the site at which it was founded.")
+                    String region,
             @Mixin Target target,
             @Mixin Output output) {
         ReplanCommand.report(target.client().moveRegion(region, site), output);

@@ -126,7 +126,12 @@ final class StatusCommand implements Callable<Integer> {
 
     private static long secondsLeftOfPlan(List<Status.Move> moves) {
         return moves.stream()
-                .filter(move -> move.part().equals(Status.Move.TRIPLES) || move.part().equals(Status.Move.PREFIXES)).map(Status.Move::secondsLeft).filter(Objects::nonNull).findFirst().orElse(Long.MAX_VALUE);
+                .filter(move ->
+                        move.part().equals(Status.Move.TRIPLES) || move.part().equals(Status.Move.PREFIXES))
+                .map(Status.Move::secondsLeft)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse(Long.MAX_VALUE);
     }
 
     private static long bytesLeft(List<Status.Move> moves) {
@@ -178,7 +183,9 @@ final class StatusCommand implements Callable<Integer> {
                     age(status, site.counted()),
                     nodes.size() - down.size() + " of " + nodes.size(),
                     String.join(" ", down),
-                    site.regions().stream().map(region -> region.name() + " (" + String.join(" ", region.prefixes()) + ")").collect(Collectors.joining(", ")));
+                    site.regions().stream()
+                            .map(region -> region.name() + " (" + String.join(" ", region.prefixes()) + ")")
+                            .collect(Collectors.joining(", ")));
         }
         return table;
     }

@@ -77,7 +77,9 @@ record Layout(Topology topology, boolean isolatable) {
         Topology.Node old = topology.node(name).orElseThrow();
         int port = old.tunnelPort() + 1;
         Topology.Node moved = new Topology.Node(name, name + "." + port + ".test", port, old.httpPort());
-        return withNodes(site -> site.nodes().stream().map(node -> node.equals(old) ? moved : node).toList());
+        return withNodes(site -> site.nodes().stream()
+                .map(node -> node.equals(old) ? moved : node)
+                .toList());
     }
 
     private Layout withNodes(Function<Topology.Site, List<Topology.Node>> nodes) {

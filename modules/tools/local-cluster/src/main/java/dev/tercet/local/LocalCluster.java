@@ -235,7 +235,8 @@ public final class LocalCluster implements AutoCloseable {
                 .forEach(move -> staying.remove(move.from()));
         change.accept(staying);
         Topology all = topology();
-        client().replan(all.withoutNodes(all.nodeNames().stream().filter(node -> !staying.contains(node)).toList()));
+        client().replan(all.withoutNodes(
+                all.nodeNames().stream().filter(node -> !staying.contains(node)).toList()));
     }
 
     private boolean hasLeft(String node) {

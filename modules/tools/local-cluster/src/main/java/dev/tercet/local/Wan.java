@@ -63,7 +63,8 @@ final class Wan implements AutoCloseable {
         List<ChannelFuture> binding = new ArrayList<>();
         for (Topology.Node from : layout.nodes()) {
             for (Topology.Node to : layout.nodes()) {
-                if (layout.isEmulated(from, to) && routes.add(List.of(from.name(), to.name(), Integer.toString(to.port())))) {
+                if (layout.isEmulated(from, to)
+                        && routes.add(List.of(from.name(), to.name(), Integer.toString(to.port())))) {
                     for (int port = to.port(); port <= to.tunnelPort(); port++) {
                         binding.add(listen(layout, from, to, port));
                     }

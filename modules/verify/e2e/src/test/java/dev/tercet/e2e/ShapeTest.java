@@ -2,7 +2,6 @@ package dev.tercet.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.api.Status;
 import dev.tercet.checker.Fault.Kind;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
@@ -33,11 +32,20 @@ class ShapeTest {
                 tercet(scenario, "site", "take-prefix", spare, "47");
                 tercet(scenario, "site", "take-prefix", "oslo", "9");
                 assertThat(tercet(scenario, "status")).contains("prefixes");
-                scenario.awaitStatus("edges are being copied", status -> status.moves().stream().anyMatch(move -> move.from() != null));
+                scenario.awaitStatus(
+                        "edges are being copied",
+                        status -> status.moves().stream().anyMatch(move -> move.from() != null));
                 scenario.cluster.kill("oslo-2");
                 scenario.hold(5, 60);
                 scenario.cluster.start("oslo-2");
-                scenario.awaitStatus("47 has moved", status -> status.sites().get(3).regions().getFirst().prefixes().contains("47"));
+                scenario.awaitStatus(
+                        "47 has moved",
+                        status -> status.sites()
+                                .get(3)
+                                .regions()
+                                .getFirst()
+                                .prefixes()
+                                .contains("47"));
                 scenario.awaitWhole();
             });
             assertThat(tercet(scenario, "status")).contains("oslo (9)", "madrid (34 47)");
@@ -88,7 +96,8 @@ class ShapeTest {
     }
 
     private String tercet(Scenario scenario, Object... words) throws Exception {
-        Object[] all = Stream.concat(Stream.of(words), Stream.of("-c", scenario.cluster.directory())).toArray();
+        Object[] all = Stream.concat(Stream.of(words), Stream.of("-c", scenario.cluster.directory()))
+                .toArray();
         try (Program program = Program.tercet(output, all)) {
             return program.exitsWith(0).out();
         }
@@ -103,7 +112,9 @@ class ShapeTest {
         List<String> names = sites.stream().map(Topology.Site::name).toList();
         return new Topology(
                 sites,
-                all.links().stream().filter(link -> names.containsAll(link.between())).toList(),
+                all.links().stream()
+                        .filter(link -> names.containsAll(link.between()))
+                        .toList(),
                 new Settings(null, null, null, HISTORY_S, null));
     }
 }

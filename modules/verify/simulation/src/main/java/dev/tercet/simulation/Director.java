@@ -27,7 +27,7 @@ final class Director {
     private final MoveActs moves;
     private final PlanActs plans;
     private final PrefixActs prefixes;
-private final Analysts analysts;
+    private final Analysts analysts;
 
     Director(Cluster cluster, History history, Analysts analysts) {
         this.cluster = cluster;
@@ -38,7 +38,7 @@ private final Analysts analysts;
         this.moves = new MoveActs(cluster, faults);
         this.plans = new PlanActs(cluster);
         this.prefixes = new PrefixActs(cluster, faults);
-this.analysts = analysts;
+        this.analysts = analysts;
     }
 
     /** Starts the cluster. In one run in ten, faults begin before it has been founded. */
@@ -238,7 +238,9 @@ this.analysts = analysts;
     }
 
     /** T must stay fresh through the change. */
-    private void mildly(String what, Runnable change) { long fromMillis = cluster.now(); change.run();
+    private void mildly(String what, Runnable change) {
+        long fromMillis = cluster.now();
+        change.run();
         recovery.healAndAwait();
         history.mildFaults.add(new History.Span(what, fromMillis, cluster.now(), cluster.liveSites()));
     }

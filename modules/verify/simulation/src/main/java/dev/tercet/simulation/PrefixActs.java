@@ -27,14 +27,16 @@ final class PrefixActs {
 
     /** A site's prefix, or the one that no site has, or a stretch of either that splits the traffic's numbers. */
     void movePrefix() {
-        String prefix = (1 + cluster.random.nextInt(cluster.sites() + 1)) + cluster.pick(List.of("", "", "", "1", "2", "10", "1000"));
+        String prefix = (1 + cluster.random.nextInt(cluster.sites() + 1))
+                + cluster.pick(List.of("", "", "", "1", "2", "10", "1000"));
         String site = cluster.topology().siteName(cluster.pick(cluster.liveSites()));
         announce("the prefix " + prefix + " goes to " + site);
         cluster.order(PROMISE, operations -> {
             try {
                 operations.movePrefix(prefix, site);
             } catch (TercetException refused) {
-                if (refused.code() != ErrorCode.CONFLICT || !refused.getMessage().contains("has no region")) {
+                if (refused.code() != ErrorCode.CONFLICT
+                        || !refused.getMessage().contains("has no region")) {
                     throw refused;
                 }
                 operations.moveRegion(cluster.topology().siteName(0), site);

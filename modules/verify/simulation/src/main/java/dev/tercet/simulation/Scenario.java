@@ -104,7 +104,8 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
         }
         Settings settings = drawn.topology.settings();
         long retentionS = forgets(seed) ? Shapes.pick(random, RetentionOperator.WINDOWS_S) : 0;
-        return new Scenario(seed, drawn.topology.with(settings.withForgetting(retentionS, settings.erasureS())), drawn.acts);
+        return new Scenario(
+                seed, drawn.topology.with(settings.withForgetting(retentionS, settings.erasureS())), drawn.acts);
     }
 
     private Scenario tuned(RandomGenerator random) {
