@@ -42,8 +42,9 @@ public record Prefixes(@JsonValue Map<String, Integer> regions) {
     }
 
     public List<String> in(int region) {
-        return regions.keySet().stream()
-                .filter(prefix -> regions.get(prefix) == region)
+        return regions.entrySet().stream()
+                .filter(entry -> entry.getValue() == region)
+                .map(Map.Entry::getKey)
                 .toList();
     }
 

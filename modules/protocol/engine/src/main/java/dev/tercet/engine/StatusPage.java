@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 final class StatusPage {
     private final long lateMillis;
     private final Topology configured;
+    private final Topology atJoining;
     private final ClusterState state;
     private final Peers peers;
     private final LinkHealth links;
@@ -45,6 +46,7 @@ final class StatusPage {
             Supplier<List<String>> ingestShortages) {
         this.lateMillis = lateMillis;
         this.configured = configured;
+        this.atJoining = membership.state().record().topology();
         this.state = membership.state();
         this.peers = membership.peers();
         this.links = membership.links();
@@ -77,7 +79,7 @@ final class StatusPage {
                 freshness,
                 state.self(),
                 record.topology().siteName(state.site()),
-                freshness == Status.State.FRESH ? List.of() : diagnosis.causes(configured),
+                freshness == Status.State.FRESH ? List.of() : diagnosis.causes(comparable()),
                 repairs.isEmpty(),
                 repairs,
                 shortages(),
@@ -103,6 +105,13 @@ final class StatusPage {
                         diagnosis.stuckLanes().stream()
                                 .map(cause -> cause.name() + " is " + cause.detail() + "; " + cause.remedy()))
                 .toList();
+    }
+
+    /** An address that the cluster has changed since this node read its file is no sign of a mistake. */
+    private Topology comparable() {
+        return configured.withoutNodes(atJoining.nodesMovedIn(state.record().topology()).stream()
+                .map(Topology.Node::name)
+                .toList());
     }
 
     private Status.Site site(int site) {

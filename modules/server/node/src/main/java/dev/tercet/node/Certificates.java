@@ -17,6 +17,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,11 +27,13 @@ import org.bouncycastle.asn1.x500.style.BCStyle;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.Extensions;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateHolder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -53,7 +56,8 @@ public final class Certificates {
     }
 
     /**
-     * Makes whatever the folder lacks and keeps whatever it has, so it also serves to add nodes.
+     * Makes whatever the folder lacks and keeps whatever it has, so it also serves to add nodes. A node whose
+     * host has changed gets a new certificate, which has the old one's names too.
      *
      * @param aliases further names or addresses by which clients reach the nodes, such as a load balancer's
      * @return the nodes that got a certificate
@@ -65,22 +69,40 @@ public final class Certificates {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST, "a node named ca or token would clash with the files of those names");
         }
-        List<Topology.Node> lacking = nodes.stream()
-                .filter(node -> !Files.exists(Pem.certificateFile(folder, node.name())))
-                .toList();
+        List<String> made = new ArrayList<>();
         TokenIssuer.loadOrCreate(folder);
         Certificates maker = new Certificates(folder);
         try {
             if (!Files.exists(Pem.certificateFile(folder, Secrets.AUTHORITY))) {
                 maker.makeAuthority();
             }
-            for (Topology.Node node : lacking) {
-                maker.makeNode(node, aliases);
+            for (Topology.Node node : nodes) {
+                List<GeneralName> had = maker.namesOf(node);
+                if (!had.contains(hostName(node.host()))) {
+                    maker.makeNode(node, had, aliases);
+                    made.add(node.name());
+                }
             }
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot make certificates in " + folder + ": " + e.getMessage(), e);
         }
-        return lacking.stream().map(Topology.Node::name).toList();
+        return made;
+    }
+
+    /** None if the node has no certificate. */
+    private List<GeneralName> namesOf(Topology.Node node) throws IOException, GeneralSecurityException {
+        if (!Files.exists(Pem.certificateFile(folder, node.name()))) {
+            return List.of();
+        }
+        Extensions extensions = new JcaX509CertificateHolder(
+                        Pem.certificates(folder, node.name()).getFirst())
+                .getExtensions();
+        GeneralNames names = GeneralNames.fromExtensions(extensions, Extension.subjectAlternativeName);
+        return names == null ? List.of() : List.of(names.getNames());
+    }
+
+    private static GeneralName hostName(String host) {
+        return new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
     }
 
     private void makeAuthority() throws IOException, GeneralSecurityException, OperatorCreationException {
@@ -92,14 +114,13 @@ public final class Certificates {
         save(Secrets.AUTHORITY, certificate, keys, keys.getPrivate());
     }
 
-    private void makeNode(Topology.Node node, List<String> aliases)
+    private void makeNode(Topology.Node node, List<GeneralName> had, List<String> aliases)
             throws IOException, GeneralSecurityException, OperatorCreationException {
         X509Certificate authority = Pem.certificates(folder, Secrets.AUTHORITY).getFirst();
         KeyPair keys = newKeys();
-        GeneralName[] hosts = Stream.concat(Stream.of(node.host(), "localhost", "127.0.0.1"), aliases.stream())
+        Stream<String> wanted = Stream.concat(Stream.of(node.host(), "localhost", "127.0.0.1"), aliases.stream());
+        GeneralName[] hosts = Stream.concat(wanted.map(Certificates::hostName), had.stream())
                 .distinct()
-                .map(host ->
-                        new GeneralName(IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host))
                 .toArray(GeneralName[]::new);
         KeyPurposeId[] purposes = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
         X500Name issuer =

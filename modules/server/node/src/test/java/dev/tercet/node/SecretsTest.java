@@ -54,6 +54,25 @@ class SecretsTest {
     }
 
     @Test
+    void aNodeWithANewHostGetsANewCertificateThatKeepsItsAliases() throws Exception {
+        Topology before = topology("a", "b");
+        Certificates.make(before, folder, List.of("tercet.example"));
+        Topology.Site site = before.sites().getFirst();
+        Topology after = new Topology(
+                List.of(site.withNodes(List.of(
+                        new Topology.Node("a", ELSEWHERE, 7000, 7100),
+                        site.nodes().getLast()))),
+                before.links(),
+                null);
+
+        assertThat(Certificates.make(after, folder, List.of())).containsExactly("a");
+        assertThat(Pem.certificates(folder, "a").getFirst().getSubjectAlternativeNames())
+                .map(name -> (String) name.get(1))
+                .contains(ELSEWHERE, "tercet.example");
+        assertThat(Certificates.make(after, folder, List.of())).isEmpty();
+    }
+
+    @Test
     void servesHttpsThatOnlyItsOwnAuthorityVouchesFor() throws Exception {
         Certificates.make(topology("a"), folder, List.of());
         Certificates.make(topology("a"), folder.resolve("other"), List.of());

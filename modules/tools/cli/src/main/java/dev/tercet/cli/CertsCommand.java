@@ -11,7 +11,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "certs", description = "Make a cluster's certificates and token keys, or add those of new nodes.")
+@Command(
+        name = "certs",
+        description =
+                "Make a cluster's certificates and token keys, or add those of new nodes and of nodes with new hosts.")
 final class CertsCommand implements Callable<Void> {
     private record Result(String secrets, List<String> made) {}
 

@@ -29,7 +29,7 @@ class ShapeTest {
                 scenario.awaitWhole();
             });
             scenario.during(Kind.CHANGE, "take-prefix-and-kill:oslo-2", () -> {
-                tercet(scenario, "site", "take-prefix", spare, "47");
+                tercet(scenario, "site", "take-prefix", spare, "12");
                 tercet(scenario, "site", "take-prefix", "oslo", "9");
                 assertThat(tercet(scenario, "status")).contains("prefixes");
                 scenario.awaitStatus(
@@ -39,16 +39,16 @@ class ShapeTest {
                 scenario.hold(5, 60);
                 scenario.cluster.start("oslo-2");
                 scenario.awaitStatus(
-                        "47 has moved",
+                        "12 has moved",
                         status -> status.sites()
                                 .get(3)
                                 .regions()
                                 .getFirst()
                                 .prefixes()
-                                .contains("47"));
+                                .contains("12"));
                 scenario.awaitWhole();
             });
-            assertThat(tercet(scenario, "status")).contains("oslo (9)", "madrid (34 47)");
+            assertThat(tercet(scenario, "status")).contains("oslo (47 9)", "madrid (12 34)");
         });
     }
 
