@@ -7,4 +7,4 @@ file is newer than that, the undone entries pile up in its delta, and no rewrite
 their full half of the budget.
 
 **Fix.** The caches give way to such deltas. That is enough while the rewind fits in the budget at all. One that spans a long
-outage of a site may not, and that is still open.
+outage of a site may not, and that is still open. This fix also [starved the caches](rewind-starved-the-caches.md).

@@ -15,6 +15,7 @@ public final class DiskFaults {
     private Set<DiskOperation> failing = Set.of();
     private int failingPercent;
     private long errors;
+    private long reads;
     private long syncMillis;
     private long journalSyncMillis;
 
@@ -49,6 +50,11 @@ public final class DiskFaults {
     /** How many calls have been made to fail so far. */
     public long errors() {
         return errors;
+    }
+
+    /** How many reads there have been so far. They take no time here, so this is what shows a cache that is too small. */
+    public long reads() {
+        return reads;
     }
 
     /** The paths of all files, sorted. */
@@ -109,6 +115,7 @@ public final class DiskFaults {
     boolean fails(DiskOperation operation) {
         boolean fails = failing.contains(operation) && loop.random.nextInt(100) < failingPercent;
         errors += fails ? 1 : 0;
+        reads += operation == DiskOperation.READ ? 1 : 0;
         return fails;
     }
 

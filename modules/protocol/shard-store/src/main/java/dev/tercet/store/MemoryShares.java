@@ -8,8 +8,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Divides a node's memory among its replicas. The tallies and any rewound shards take what they need. Other deltas are kept within their share by
- * rewriting the largest, and the page caches get the rest, so a graph that outgrows the memory only gets slower.
+ * Divides a node's memory among its replicas. The tallies and any rewound shards take what they need. Other deltas
+ * are kept within their share by rewriting the largest, and the page caches get the rest, so a graph that outgrows the
+ * memory only gets slower.
  */
 final class MemoryShares {
     private final StoreTuning tuning;

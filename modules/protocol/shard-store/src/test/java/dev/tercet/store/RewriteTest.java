@@ -3,6 +3,7 @@ package dev.tercet.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.fakes.Machine;
 import dev.tercet.graph.Changes;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -98,6 +99,30 @@ class RewriteTest {
             rig.resume("a-1");
             rig.assertAllExact();
             assertThat(rig.machine("a-1").haltReason()).isEmpty();
+        }
+    }
+
+    /** With the least cache, nearly every row is read from disk, and these epochs take 14,000 reads. */
+    @Test
+    void aLongRewindLeavesRoomForTheCache() {
+        try (Rig rig = new Rig(9, false)) {
+            Machine machine = rig.machine("a-1");
+            machine.setMemoryBytes(500_000);
+            rig.setArchiving(false);
+            rig.start();
+            rig.world.runFor(100_000);
+            rig.setFlowing(false);
+            rig.world.runFor(3_000);
+            PartStore store = rig.store("a-1");
+            machine.run(() -> {
+                rig.pause("a-1");
+                store.seek(rig.archived());
+            });
+            long before = machine.disk().reads();
+            rig.resume("a-1");
+            rig.await("a-1 has computed 200 epochs again", () -> store.position() >= rig.archived() + 200);
+            assertThat(machine.disk().reads() - before).isLessThan(5_000);
+            rig.assertAllExact();
         }
     }
 
