@@ -24,7 +24,7 @@ groups:
           summary: "Most nodes cannot reach {{ $labels.name }}. T stays frozen until it is back or retired."
 
       - alert: TercetIngestRefused
-        expr: sum by (code) (rate(tercet_ingest_failures_total{code=~"buffers_full|falling_behind|memory_full|disk_full|no_second_site|no_quorum"}[1m])) > 0
+        expr: sum by (code) (rate(tercet_ingest_failures_total{code=~"buffers_full|falling_behind|disk_full|no_second_site|no_quorum"}[1m])) > 0
         for: 2m
         labels: {severity: page}
         annotations:

@@ -14,6 +14,7 @@ public enum ErrorCode {
     TOO_LARGE(413),
     BUFFERS_FULL(429),
     FALLING_BEHIND(429),
+    /** No longer sent, since the graph spills to disk. It stays because codes are never withdrawn. */
     MEMORY_FULL(429),
     DISK_FULL(429),
     INTERNAL(500),

@@ -213,8 +213,7 @@ final class BatchRouter {
                 platform.counters().increment(Counter.BACKLOG_REFUSALS);
             }
             case NOT_READY -> platform.counters().increment(Counter.NOT_READY_REFUSALS);
-            case BUFFERS_FULL, MEMORY_FULL, DISK_FULL, NO_SECOND_SITE ->
-                platform.counters().increment(Counter.CAPACITY_REFUSALS);
+            case BUFFERS_FULL, DISK_FULL, NO_SECOND_SITE -> platform.counters().increment(Counter.CAPACITY_REFUSALS);
             default -> {}
         }
         return failure;
