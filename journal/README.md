@@ -101,6 +101,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A lane that moved during an overload was taken for idle](bugs/moved-lane-taken-for-idle.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
 - [A new site's lane seemed to have lost the end of its log](bugs/new-site-seems-to-have-lost-its-log.md)
+- [An added site gave no local answers while it was cut off](bugs/new-site-without-answers.md)
 - [A node deleted every folder that the registry did not name](bugs/old-generation-deleted-on-sight.md)
 - [One bad record cost a whole log, and nobody looked for it](bugs/one-bad-record-cost-a-whole-log.md)
 - [`cluster up` sometimes took its own new process for a stranger](bugs/one-byte-command-line.md)
@@ -120,6 +121,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A replan froze T on idle machines](bugs/replan-waits-for-a-dead-generation.md)
 - [A site could be retired while it had the last copy of a part](bugs/retiring-the-last-copy.md)
 - [A rewind took a node past its memory budget](bugs/rewind-past-the-budget.md)
+- [A rewind left no memory for the caches, and T stood for minutes](bugs/rewind-starved-the-caches.md)
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
 - [The scrubber vouched for shard files that a restart would not find](bugs/scrub-through-an-open-handle.md)

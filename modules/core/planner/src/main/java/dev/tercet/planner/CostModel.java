@@ -26,6 +26,8 @@ final class CostModel {
     private static final double MACHINE_WEIGHT = 1;
 
     private static final double EXCESS_PENALTY = 100;
+    /** A site without replicas cannot answer while it is cut off. That outweighs the traffic of a shadow. */
+    private static final double EMPTY_SITE_PENALTY = 5;
 
     final int sites;
     final int regions;
@@ -102,7 +104,7 @@ final class CostModel {
                 .toList();
     }
 
-    /** What the search minimises: priced WAN copies, plus machines, plus a steep charge for exceeding a capacity. */
+    /** What the search minimises: priced WAN copies, plus machines, plus steep charges for excesses and empty sites. */
     double objective(Placement placement) {
         measure(placement);
         double wan = 0;
@@ -114,7 +116,24 @@ final class CostModel {
             excess += Math.max(0, siteLoad[from] - maxShare[from]);
         }
         double machines = (crowding(siteLoad) + crowding(siteWork)) / 2;
-        return wan / (meanBytePrice * EDGE_BYTES) + MACHINE_WEIGHT * machines + EXCESS_PENALTY * excess;
+        return wan / (meanBytePrice * EDGE_BYTES)
+                + MACHINE_WEIGHT * machines
+                + EXCESS_PENALTY * excess
+                + EMPTY_SITE_PENALTY * emptySites(placement);
+    }
+
+    /** Only a site without a region can be empty. Filling one beyond its {@code max_share} earns nothing. */
+    private int emptySites(Placement placement) {
+        int used = 0;
+        for (int duty = 0; duty < regions; duty++) {
+            used |= 1 << placement.homes()[duty] | 1 << placement.shadows()[duty];
+        }
+        int empty = 0;
+        for (int site : live) {
+            boolean isWellUsed = (used & 1 << site) != 0 && siteLoad[site] <= maxShare[site];
+            empty += site < regions || isWellUsed ? 0 : 1;
+        }
+        return empty;
     }
 
     /** The eighth-power mean is close to the fullest machine's load, but also rewards relieving the second fullest. */

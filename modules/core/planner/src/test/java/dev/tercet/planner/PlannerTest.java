@@ -82,6 +82,13 @@ class PlannerTest {
         assertThat(restored.owners()).isEqualTo(plan.owners());
     }
 
+    /** Without a replica it could answer nothing while it is cut off. */
+    @Test
+    void aDistantSiteWithoutARegionGetsAShadowWithinItsShare() {
+        assertThat(shareOfADistantSite(null)).isPositive();
+        assertThat(shareOfADistantSite(0.0001)).isLessThanOrEqualTo(0.0001);
+    }
+
     @Test
     void theSameInputGivesTheSamePlan() {
         assertThat(plan(HALVARD)).isEqualTo(plan(Topology.halvard()));
@@ -139,6 +146,18 @@ class PlannerTest {
 
     private static Plan plan(Topology topology) {
         return Planner.plan(topology, Traffic.expected(topology));
+    }
+
+    private static double shareOfADistantSite(Double maxShare) {
+        List<Topology.Site> sites = new ArrayList<>(HALVARD.sites());
+        List<Topology.Link> links = new ArrayList<>(HALVARD.links());
+        sites.forEach(site -> links.add(new Topology.Link(List.of(site.name(), "perth"), 300, 1_000)));
+        sites.add(new Topology.Site("perth", Topology.Site.NO_REGION, 0, 1_000, null, maxShare));
+        Topology larger = new Topology(sites, links, null);
+        Plan added = Planner.withNewSite(plan(HALVARD), larger, Set.of(sites.size() - 1));
+        Traffic traffic = Traffic.expected(larger);
+        Plan plan = Planner.withBetterSites(added, larger, Set.of(), traffic);
+        return Forecast.of(larger, Set.of(), traffic, plan).shares().getLast();
     }
 
     private static Forecast forecast(Topology topology, double locality) {

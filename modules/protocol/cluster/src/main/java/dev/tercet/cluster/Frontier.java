@@ -2,6 +2,7 @@ package dev.tercet.cluster;
 
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
+import dev.tercet.model.Plan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -11,22 +12,31 @@ import java.util.stream.IntStream;
 public record Frontier(ClusterState state, Peers peers) {
     /**
      * Every part has a tally that can answer at this epoch. Its home site is waited for, so that a slow link there shows
-     * in T and slows ingest down. But a home is waited for only until it trails its shadow by twice
-     * {@code lateMillis}, and not at all if it has no replica within {@code lateMillis} of T.
+     * in T and slows ingest down, and so that the site can answer at T if it is cut off. A shadow site that is no duty's
+     * home is waited for too, since it has no other tally. But a site is waited for only until it trails the part's
+     * other site by twice {@code lateMillis}, and not at all if it has no replica within {@code lateMillis} of T.
      */
     public long finished(long lateMillis) {
         Layout layout = state.record().layout();
-        long lateEpochs = state.record().epochs(lateMillis);
-        long recent = state.progress().watermark() - lateEpochs;
+        Plan plan = layout.plan();
         long finished = Long.MAX_VALUE;
         for (Part part : layout.allParts()) {
-            long[] bySite = bySite(peers.tallies(part), TallyReport::applied);
-            long atHome = bySite[layout.plan().home(part.duty())];
-            long best = ranked(bySite, 1);
-            finished =
-                    Math.min(finished, atHome > 0 && atHome >= recent ? Math.max(atHome, best - 2 * lateEpochs) : best);
+            finished = Math.min(finished, waitingFor(plan.home(part.duty()), part, lateMillis));
+            int shadow = plan.shadow(part.duty());
+            if (!plan.homes().contains(shadow)) {
+                finished = Math.min(finished, waitingFor(shadow, part, lateMillis));
+            }
         }
         return finished;
+    }
+
+    private long waitingFor(int site, Part part, long lateMillis) {
+        long lateEpochs = state.record().epochs(lateMillis);
+        long[] bySite = bySite(peers.tallies(part), TallyReport::applied);
+        long there = bySite[site];
+        long best = ranked(bySite, 1);
+        boolean isRecent = there > 0 && there >= state.progress().watermark() - lateEpochs;
+        return isRecent ? Math.max(there, best - 2 * lateEpochs) : best;
     }
 
     /**

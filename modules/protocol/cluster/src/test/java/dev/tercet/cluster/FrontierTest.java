@@ -7,9 +7,11 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
+import dev.tercet.model.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lanes are trimmed on the strength of {@link Frontier#durable}. */
@@ -29,7 +31,7 @@ class FrontierTest {
             for (String name : REPLICAS) {
                 long graph = name.equals("b-1") && role.equals(HostedParts.GRAPHS) ? BEHIND : AHEAD;
                 long tally = name.equals("b-1") && role.equals(HostedParts.TALLIES) ? BEHIND : AHEAD;
-                nodes.add(start(world.machine(name), record, graph, tally));
+                nodes.add(start(world.machine(name), record, graph, tally, AHEAD));
             }
             Frontier frontier =
                     new Frontier(nodes.getFirst().state(), nodes.getFirst().peers());
@@ -43,7 +45,25 @@ class FrontierTest {
         }
     }
 
-    private static Membership start(Machine machine, ClusterRecord record, long graph, long tally) {
+    /** Site c has no region, so it answers from its shadow's tally while it is cut off. Site b has its own duty's. */
+    @ParameterizedTest
+    @CsvSource({"b-1, 1, 90", "c-1, 2, 50"})
+    void aShadowIsWaitedForOnlyAtASiteThatIsNoHome(String shadow, int site, long finished) {
+        try (World world = new World(1, Topologies.withoutLastRegion(Topologies.of(3, 2))).bootAll()) {
+            Layout usual = Topologies.layout(List.of(List.of(List.of("a-1", shadow)), List.of(List.of("b-2"))));
+            Plan plan = usual.plan();
+            Layout layout = usual.with(new Plan(plan.owners(), plan.homes(), List.of(site, 0), plan.partners()));
+            ClusterRecord record = ClusterRecord.first(1, 0, world.topology(), layout);
+            Membership node = start(world.machine("a-1"), record, AHEAD, AHEAD, AHEAD);
+            start(world.machine("b-2"), record, AHEAD, AHEAD, AHEAD);
+            start(world.machine(shadow), record, AHEAD, BEHIND, BEHIND);
+
+            world.runFor(5_000);
+            assertThat(new Frontier(node.state(), node.peers()).finished(3_000)).isEqualTo(finished);
+        }
+    }
+
+    private static Membership start(Machine machine, ClusterRecord record, long graph, long tally, long applied) {
         Membership node = new Membership(machine.platform(), machine.name(), 1, record, Progress.initial(record));
         machine.run(() -> {
             node.reporter()
@@ -53,7 +73,7 @@ class FrontierTest {
                             .toList());
             node.reporter()
                     .tallies(() -> PARTS.stream()
-                            .map(part -> new TallyReport(part, AHEAD, tally, false, 0, new byte[0]))
+                            .map(part -> new TallyReport(part, applied, tally, false, 0, new byte[0]))
                             .toList());
             node.start();
         });
