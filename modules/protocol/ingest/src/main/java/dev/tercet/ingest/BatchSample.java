@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /**
@@ -38,15 +37,15 @@ final class BatchSample {
         batchRecords = records.size();
         // It spares nearly all records a look into the maps.
         boolean[] filter = new boolean[1 << FILTER_BITS];
-        new SplittableRandom(seed).ints(RECORDS, 0, batchRecords).forEach(index -> {
-            Pair pair = Pair.of(records, index);
+        for (int draw = 0; draw < RECORDS; draw++) {
+            Pair pair = Pair.of(records, Math.floorMod(Numbers.hash(draw, seed), batchRecords));
             sampled.add(pair);
             recordsOfEdge.put(pair, 0);
             for (long end : new long[] {pair.low, pair.high}) {
                 recordsOfEnd.put(end, 0);
                 filter[place(end, seed)] = true;
             }
-        });
+        }
         for (int i = 0; i < batchRecords; i++) {
             boolean first = filter[place(records.first(i), seed)] && count(recordsOfEnd, records.first(i));
             boolean second = filter[place(records.second(i), seed)] && count(recordsOfEnd, records.second(i));
