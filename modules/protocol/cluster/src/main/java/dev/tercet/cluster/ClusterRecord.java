@@ -49,20 +49,33 @@ public record ClusterRecord(
      *
      * @param leaving nodes that an operator has removed. Each stays in the topology until it has handed everything over.
      * @param givenUp nodes that have been down for so long that their replicas are made again elsewhere
+     * @param invited sites that have been restored, and none of whose nodes has joined since
      */
-    public record Pending(List<Move> moves, List<String> leaving, List<String> givenUp) {
-        public static final Pending NONE = new Pending(List.of(), List.of(), List.of());
+    public record Pending(
+            List<Move> moves,
+            List<String> leaving,
+            List<String> givenUp,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> invited) {
+        public static final Pending NONE = new Pending(List.of(), List.of(), List.of(), List.of());
+
+        public Pending {
+            invited = Objects.requireNonNullElse(invited, List.of());
+        }
 
         public Pending withMoves(List<Move> others) {
-            return new Pending(others, leaving, givenUp);
+            return new Pending(others, leaving, givenUp, invited);
         }
 
         public Pending withLeaving(List<String> others) {
-            return new Pending(moves, others, givenUp);
+            return new Pending(moves, others, givenUp, invited);
         }
 
         public Pending withGivenUp(List<String> others) {
-            return new Pending(moves, leaving, others);
+            return new Pending(moves, leaving, others, invited);
+        }
+
+        private Pending withInvited(List<Integer> others) {
+            return new Pending(moves, leaving, givenUp, others);
         }
     }
 
@@ -104,6 +117,9 @@ public record ClusterRecord(
                 .mapToObj(site ->
                         site >= sites() ? 0 : lives.get(site) + (nowRetired.contains(site) && !isRetired(site) ? 1 : 0))
                 .toList();
+        List<Integer> invited = Stream.concat(nowPending.invited.stream(), retired.stream())
+                .filter(site -> !nowRetired.contains(site) && site < newLives.size())
+                .toList();
         return new ClusterRecord(
                 format,
                 version + 1,
@@ -114,7 +130,7 @@ public record ClusterRecord(
                 newLives,
                 nowRetired,
                 newLayout,
-                nowPending,
+                nowPending.withInvited(invited),
                 revocations,
                 rules);
     }
@@ -125,6 +141,12 @@ public record ClusterRecord(
 
     public ClusterRecord with(Topology newTopology) {
         return with(newTopology, retired, layout, pending);
+    }
+
+    public ClusterRecord joinedBy(int site) {
+        List<Integer> others =
+                pending.invited.stream().filter(other -> other != site).toList();
+        return with(topology, retired, layout, pending.withInvited(others));
     }
 
     public ClusterRecord revoking(List<Revocation> more) {
@@ -187,6 +209,11 @@ public record ClusterRecord(
 
     public boolean isRetired(int site) {
         return retired.contains(site);
+    }
+
+    /** Whether T stands still without the site. A restored site can have no records before one of its nodes has joined. */
+    public boolean isAwaited(int site) {
+        return !isRetired(site) && !pending.invited.contains(site);
     }
 
     /** Whether the node has been removed, or its site retired. Nothing waits for such a node. */

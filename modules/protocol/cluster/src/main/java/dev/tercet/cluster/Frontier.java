@@ -40,12 +40,12 @@ public record Frontier(ClusterState state, Peers peers) {
     }
 
     /**
-     * Every site that is not retired has shown that it was running after this epoch. A site's loss takes seconds to
+     * Every site that T waits for has shown that it was running after this epoch. A site's loss takes seconds to
      * notice, and if its shadows were standing in for it, nothing else would stop T meanwhile.
      */
     public long witnessed() {
         long[] bySite = new long[state.record().sites()];
-        state.record().retired().forEach(site -> bySite[site] = Long.MAX_VALUE);
+        Arrays.setAll(bySite, site -> state.record().isAwaited(site) ? 0 : Long.MAX_VALUE);
         for (Report report : peers.liveReports()) {
             int site = peers.siteOf(report.node());
             report.lanes().forEach(lane -> bySite[site] = Math.max(bySite[site], lane.sealed()));

@@ -96,10 +96,10 @@ public final class Peers {
         return site == state.site() || summary(site).isPresent();
     }
 
-    /** The sites that are out of reach, and not retired. */
+    /** The sites that are out of reach, and that T waits for. */
     public List<Integer> missingSites() {
         return IntStream.range(0, state.record().sites())
-                .filter(site -> !state.record().isRetired(site) && !isReachable(site))
+                .filter(site -> state.record().isAwaited(site) && !isReachable(site))
                 .boxed()
                 .toList();
     }

@@ -31,7 +31,7 @@ class DocumentFormatTest {
                         first.topology(),
                         List.of(),
                         layout,
-                        new ClusterRecord.Pending(List.of(move), List.of("a-2"), List.of("b-2")))
+                        new ClusterRecord.Pending(List.of(move), List.of("a-2"), List.of("b-2"), List.of()))
                 .revoking(List.of(new Revocation("id", null), new Revocation("nils", 5L)));
         assertFormat(record, """
                 {"format":2,"version":2,"seed":42,"first_epoch":0,

@@ -74,6 +74,11 @@ final class Joiner {
         checkFormat(document.bytes());
         ClusterRecord record = Json.read(document.bytes(), ClusterRecord.class);
         check(record, onDisk);
+        int site = record.topology().siteOf(name);
+        if (!record.isAwaited(site)) {
+            scheduler.await(registry.write(ClusterRecord.KEY, Json.write(record.joinedBy(site)), document.version()));
+            return tryToJoin(onDisk);
+        }
         Platform labelled = platform.withDisk(new LabelledDisk(platform, Founding.owner(record, name)));
         scheduler.offload(() -> claim(labelled.disk()));
         Progress progress = Progress.of(scheduler.await(reads.get(1)), record);

@@ -159,6 +159,37 @@ class EngineTest {
     }
 
     @Test
+    void theWatermarkWaitsForARestoredSiteOnlyOnceItHasJoined() {
+        growClique(10, "a-1", "b-1", "c-1", "d-1");
+        world.machines(2).forEach(Machine::wipe);
+        world.runFor(10_000);
+        world.machine("a-1").run(() -> engines.get("a-1").operations().retire("c"));
+        awaitWhole();
+
+        world.machine("a-1").run(() -> engines.get("a-1").operations().restore("c"));
+        world.runFor(30_000);
+        assertThat(watermark()).isGreaterThan(world.nowMillis() - 3_000);
+        assertExact(growClique(5, "d-3"));
+
+        for (String name : topology.nodeNames(2)) {
+            world.machine(name).boot();
+            startEngine(name);
+        }
+        awaitWhole();
+        assertExact(growClique(5, "c-2"));
+        world.machines(2).forEach(Machine::losePower);
+        long lostMillis = world.nowMillis();
+        world.runFor(30_000);
+        assertThat(watermark()).isLessThan(lostMillis + 2_000);
+    }
+
+    private long watermark() {
+        return world.machine("a-1")
+                .call(engines.get("a-1").operations()::status)
+                .watermark();
+    }
+
+    @Test
     void totalsSurviveWhenOneReplicaIsDownAndTheOtherHasLostItsDisk() {
         growClique(20, "a-1", "b-1", "c-1", "d-1");
         world.runFor(40_000);
