@@ -66,6 +66,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [An analyst could erase the audit log in seconds](bugs/audit-log-pushed-out.md)
 - [Batches hung at a stuck lane and at a paused node](bugs/batches-that-hung.md)
 - [A bookie took passing I/O errors for damage](bugs/bookie-took-io-errors-for-damage.md)
+- [A node halted when it called one that had just been removed](bugs/call-to-a-removed-node.md)
 - [New machines made the quorum of clocks too small](bugs/clock-quorum-after-growth.md)
 - [Idle connections could lock a node's clients out for ten minutes](bugs/crowd-that-never-left.md)
 - [One bad bit cost a whole tally, with all its history](bugs/damage-cost-a-whole-tally.md)

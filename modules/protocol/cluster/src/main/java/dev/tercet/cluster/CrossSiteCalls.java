@@ -29,6 +29,11 @@ public final class CrossSiteCalls {
     /** Like {@link Network#call}, but fails at once with SITE_UNREACHABLE if no way there is known to work. */
     public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
         Topology topology = state.record().topology();
+        if (topology.node(node).isEmpty()) {
+            // A caller that asks several nodes in turn may have listed this one before it was removed.
+            return CompletableFuture.failedFuture(
+                    new TercetException(ErrorCode.NOT_READY, node + " has left the cluster"));
+        }
         int site = topology.siteOf(node);
         List<String> relays = site == state.site() ? List.of() : relaysTo(site);
         if (!relays.isEmpty()) {

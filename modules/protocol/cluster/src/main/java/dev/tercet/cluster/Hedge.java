@@ -65,7 +65,7 @@ public final class Hedge {
                 if (!next.equals(targets.getFirst())) {
                     counters.increment(Counter.QUERY_FAILOVERS);
                 }
-                pending.put(next, send(next, rpc, request.apply(next.part), patience.timeoutMillis));
+                pending.put(next, crossSite.call(next.node, rpc, request.apply(next.part), patience.timeoutMillis));
                 waitMillis += roundTripMillis(next);
                 nextMillis = scheduler.monotonicMillis() + waitMillis - checkMillis + patience.slowMillis;
             }
@@ -82,13 +82,6 @@ public final class Hedge {
             }
         }
         throw explain(targets, failures, scheduler.monotonicMillis() - startMillis >= patience.timeoutMillis);
-    }
-
-    private <Q, R> CompletableFuture<R> send(Target target, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
-        return state.record().topology().node(target.node).isPresent()
-                ? crossSite.call(target.node, rpc, request, timeoutMillis)
-                : CompletableFuture.failedFuture(
-                        new TercetException(ErrorCode.NOT_READY, target.node + " has left the cluster"));
     }
 
     private boolean isAnyAlive(Set<Target> targets) {

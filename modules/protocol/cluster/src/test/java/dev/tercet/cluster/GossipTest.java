@@ -42,6 +42,16 @@ class GossipTest {
     }
 
     @Test
+    void aCallToANodeThatHasLeftFailsLikeAnyOtherCall() {
+        boolean hasFailed = world.machine("a-1")
+                .call(() -> cluster.at("a-1")
+                        .crossSite()
+                        .call("b-4", Gossipers.GREET, "a-1", 1_000)
+                        .isCompletedExceptionally());
+        assertThat(hasFailed).isTrue();
+    }
+
+    @Test
     void aNodeThatWakesDoesNotTrustItsFailureDetectorAtFirst() {
         world.machine("a-3").pause();
         world.runFor(5_000);
