@@ -19,6 +19,8 @@ final class MemoryShares {
     private final LongSupplier tallyBytes;
     private final Supplier<Collection<Replica>> replicas;
     private final Signal freed;
+    private final Signal rewound;
+    private long rewinds;
 
     MemoryShares(Platform platform, LongSupplier tallyBytes, Supplier<Collection<Replica>> replicas) {
         this.tuning = platform.tuning().store();
@@ -26,6 +28,7 @@ final class MemoryShares {
         this.pollMillis = platform.tuning().deadlines().pollMillis;
         this.tallyBytes = tallyBytes;
         this.replicas = replicas;
+        this.rewound = new Signal(platform.scheduler());
         this.freed = new Signal(platform.scheduler());
     }
 
@@ -52,6 +55,17 @@ final class MemoryShares {
 
     void freed() {
         freed.fire();
+    }
+
+    /** A rewind takes memory from the caches of all replicas, and cannot wait for their next upkeep. */
+    void rewound() {
+        rewinds++;
+        rewound.fire();
+    }
+
+    void sleepUnlessRewound(long millis) {
+        long seen = rewinds;
+        rewound.await(() -> rewinds > seen, millis);
     }
 
     /** Resizing empties a cache, so its size changes only in large steps. */

@@ -61,6 +61,7 @@ final class Replayer {
                         .toList()));
                 shards.all().forEach(loaded -> loaded.epoch = after);
             });
+            memory.rewound();
             memory.resizeCache(replica);
         }
     }

@@ -168,7 +168,7 @@ final class Replica {
 
     private void keepUp() {
         while (true) {
-            node.platform.scheduler().sleep(node.tuning.syncMillis);
+            node.memory.sleepUnlessRewound(node.tuning.syncMillis);
             mender.wake();
             files.closeUnused();
             node.memory.resizeCache(this);
