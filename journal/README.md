@@ -88,6 +88,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [T waited for a home that its shadow had long passed](bugs/home-behind-narrow-links.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [Ingest stopped while T was catching up](bugs/ingest-stopped-while-catching-up.md)
+- [An overload after an outage kept T stale](bugs/overload-kept-t-stale.md)
 - [Four seconds without a file descriptor deleted the graph](bugs/io-error-taken-for-damage.md)
 - [One large epoch looked like a dead link](bugs/large-epoch-looks-like-silence.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](bugs/leaps-of-t.md)

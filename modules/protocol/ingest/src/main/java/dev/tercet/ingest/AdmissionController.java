@@ -46,7 +46,7 @@ final class AdmissionController {
         /** T is still young enough for a failover to explain it. */
         YOUNG,
         CAUGHT_UP,
-        /** T grew older over the last period, and no fault explains it. */
+        /** T grew older over the last period, or is catching up too slowly, and no fault explains it. */
         LOSING_GROUND,
         /** A batch was refused within the last period. */
         REFUSING,
@@ -90,6 +90,8 @@ final class AdmissionController {
     private long periodStartMillis;
     private long periodStartLagMillis = Long.MAX_VALUE;
     private int losingPeriods;
+    private long enteredMillis;
+    private long worstLagMillis;
 
     AdmissionController(Platform platform) {
         scheduler = platform.scheduler();
@@ -102,6 +104,7 @@ final class AdmissionController {
     /** To be called several times a second, with T's age and the reason why it is standing still, if it is. */
     void observe(long newLagMillis, Stall stall) {
         lagMillis = newLagMillis;
+        worstLagMillis = Math.max(worstLagMillis, lagMillis);
         boolean stale = lagMillis >= staleMillis;
         boolean young = lagMillis < tuning.failoverMillis;
         boolean outage = stall == Stall.SITE || (stall == Stall.ROLE && stale);
@@ -123,6 +126,8 @@ final class AdmissionController {
             if (transition.from == state && transition.when.stream().allMatch(holds)) {
                 LOG.info("Admission goes from {} to {}; T is {} ms old", state, transition.to, lagMillis);
                 state = transition.to;
+                enteredMillis = scheduler.monotonicMillis();
+                worstLagMillis = lagMillis;
                 counters.increment(state.entered);
                 return;
             }
@@ -174,10 +179,17 @@ final class AdmissionController {
     /** Counts the periods in a row over which T grew older. One starts afresh whenever T's age is accounted for. */
     private boolean isLosingGround(boolean accountedFor) {
         if (accountedFor || scheduler.monotonicMillis() - periodStartMillis >= tuning.periodMillis) {
-            losingPeriods = accountedFor || lagMillis < periodStartLagMillis ? 0 : losingPeriods + 1;
+            losingPeriods = accountedFor || (lagMillis < periodStartLagMillis && !isOverdue()) ? 0 : losingPeriods + 1;
             periodStartMillis = scheduler.monotonicMillis();
             periodStartLagMillis = lagMillis;
         }
         return losingPeriods > 0;
+    }
+
+    /** If any gain restored the full rate, an overload would keep T at about the same age for as long as it lasted. */
+    private boolean isOverdue() {
+        double leftMillis = enteredMillis + tuning.catchUpMillis - scheduler.monotonicMillis();
+        return state == State.CATCHING_UP
+                && lagMillis > worstLagMillis * leftMillis / (tuning.catchUpMillis - tuning.restartMillis);
     }
 }

@@ -49,6 +49,27 @@ class CatchingUpTest {
         }
     }
 
+    /** A slight overload is the hardest: T gains now and then, but not enough. */
+    @ParameterizedTest(name = "counting takes {0} ms a batch, and the outage {1} s")
+    @CsvSource({"35, 90", "40, 150", "100, 30"})
+    void theWatermarkCatchesUpThoughTooMuchIsOfferedThroughout(long millisPerBatch, int outageSeconds) {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            cluster.millisPerBatch = millisPerBatch;
+            offer(cluster, 15);
+            cluster.world.machines(2).forEach(Machine::losePower);
+            offer(cluster, outageSeconds);
+            cluster.world.machines(2).forEach(cluster::boot);
+            acknowledgedMillis.put("c", cluster.world.nowMillis());
+            longestGapMillis = 0;
+            offer(cluster, 300);
+
+            cluster.worstLagMillis = 0;
+            offer(cluster, 60);
+            assertThat(cluster.worstLagMillis).isLessThan(PROMISED_MILLIS);
+            assertThat(longestGapMillis).isLessThan(PROMISED_MILLIS);
+        }
+    }
+
     /** Ten batches a second from one producer at each site that has a running node. */
     private void offer(Cluster cluster, int seconds) {
         for (int tick = 0; tick < 10 * seconds; tick++) {
