@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -169,19 +170,21 @@ final class ExactnessChecks {
                 Promise.ASKED_MOMENT_IS_HONOURED,
                 Math.abs(answer.watermark() - windowMs - since) <= Math.max(1000, windowMs / 50),
                 answer::toString);
-        Map<Integer, Long> closed = recount.closedSince(since);
+        long[] closed = recount.closedSince(since);
         List<JsonNode> rows = body.path("subscribers").valueStream().toList();
         List<Long> given = rows.stream().map(row -> row.path("closed").asLong()).toList();
         long least = given.size() < answer.question().limit() ? 0 : given.getLast();
-        List<Long> top = closed.values().stream()
-                .filter(count -> count >= least)
+        List<Long> top = LongStream.of(closed)
+                .filter(count -> count > 0 && count >= least)
+                .boxed()
                 .sorted(Comparator.reverseOrder())
                 .limit(answer.question().limit())
                 .toList();
         List<Long> own = rows.stream()
                 .map(row -> row.path("subscriber").asLong())
                 .distinct()
-                .map(number -> closed.getOrDefault(traffic.vertexOf(number), 0L))
+                .map(traffic::vertexOf)
+                .map(vertex -> vertex >= 0 && vertex < closed.length ? closed[vertex] : 0)
                 .toList();
         expect(answer, top, given);
         expect(answer, own, given);

@@ -53,8 +53,10 @@ final class IntSet {
         }
     }
 
+    /** A hub's contacts are erased in the order of a multiplicative hash. With a like one here, the rest would pile up. */
     private int slotOf(int value) {
-        int slot = value * 0x9E3779B9 >>> Integer.numberOfLeadingZeros(slots.length - 1);
+        int mixed = value * 0x85EBCA6B;
+        int slot = (mixed ^ mixed >>> 15) * 0xC2B2AE35 >>> Integer.numberOfLeadingZeros(slots.length - 1);
         while (slots[slot] != 0 && slots[slot] != value + 1) {
             slot = (slot + 1) % slots.length;
         }

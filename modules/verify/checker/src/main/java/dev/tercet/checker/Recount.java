@@ -3,9 +3,7 @@ package dev.tercet.checker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -129,11 +127,11 @@ final class Recount {
     }
 
     /** How many triangles each vertex has closed after the stamp. */
-    Map<Integer, Long> closedSince(long since) {
-        Map<Integer, Long> sums = new HashMap<>();
+    long[] closedSince(long since) {
+        long[] sums = new long[vertices.size()];
         for (Closed closed : recent) {
             for (int i = 0; closed.stamp() > since && i < closed.vertices().length; i++) {
-                sums.merge(closed.vertices()[i], closed.triangles()[i], Long::sum);
+                sums[closed.vertices()[i]] += closed.triangles()[i];
             }
         }
         return sums;
