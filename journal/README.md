@@ -66,6 +66,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [An analyst could erase the audit log in seconds](bugs/audit-log-pushed-out.md)
 - [Batches hung at a stuck lane and at a paused node](bugs/batches-that-hung.md)
 - [A bookie took passing I/O errors for damage](bugs/bookie-took-io-errors-for-damage.md)
+- [A node halted when it called one that had just been removed](bugs/call-to-a-removed-node.md)
 - [New machines made the quorum of clocks too small](bugs/clock-quorum-after-growth.md)
 - [Idle connections could lock a node's clients out for ten minutes](bugs/crowd-that-never-left.md)
 - [One bad bit cost a whole tally, with all its history](bugs/damage-cost-a-whole-tally.md)
@@ -87,6 +88,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [T waited for a home that its shadow had long passed](bugs/home-behind-narrow-links.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [Ingest stopped while T was catching up](bugs/ingest-stopped-while-catching-up.md)
+- [An overload after an outage kept T stale](bugs/overload-kept-t-stale.md)
 - [Four seconds without a file descriptor deleted the graph](bugs/io-error-taken-for-damage.md)
 - [One large epoch looked like a dead link](bugs/large-epoch-looks-like-silence.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](bugs/leaps-of-t.md)
@@ -101,6 +103,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A lane that moved during an overload was taken for idle](bugs/moved-lane-taken-for-idle.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
 - [A new site's lane seemed to have lost the end of its log](bugs/new-site-seems-to-have-lost-its-log.md)
+- [An added site gave no local answers while it was cut off](bugs/new-site-without-answers.md)
 - [A node deleted every folder that the registry did not name](bugs/old-generation-deleted-on-sight.md)
 - [One bad record cost a whole log, and nobody looked for it](bugs/one-bad-record-cost-a-whole-log.md)
 - [`cluster up` sometimes took its own new process for a stranger](bugs/one-byte-command-line.md)
@@ -118,8 +121,10 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A shard that was loaded again during its rewrite was never rewritten again](bugs/reloaded-during-a-rewrite.md)
 - [A repair made a reader believe that receipts were lost](bugs/repair-under-a-reader.md)
 - [A replan froze T on idle machines](bugs/replan-waits-for-a-dead-generation.md)
+- [Restoring a site stopped T until its nodes had started](bugs/restored-before-it-ran.md)
 - [A site could be retired while it had the last copy of a part](bugs/retiring-the-last-copy.md)
 - [A rewind took a node past its memory budget](bugs/rewind-past-the-budget.md)
+- [A rewind left no memory for the caches, and T stood for minutes](bugs/rewind-starved-the-caches.md)
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
 - [The scrubber vouched for shard files that a restart would not find](bugs/scrub-through-an-open-handle.md)
