@@ -43,7 +43,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [catching-up](catching-up.md): what the other sites do while one is down, and how it replays.
 - [moves](moves.md): adding, removing and replacing nodes without a recount; shadow sites; and the generations that came before.
 - [new-triples](new-triples.md): copying classes between duties inside the epochs, so that a new plan needs no recount and races with nothing.
-- [sites-and-prefixes](sites-and-prefixes.md): adding a site as a retired one, and why prefixes cannot move yet.
+- [sites-and-prefixes](sites-and-prefixes.md): adding a site as a retired one; moving a region; moving a prefix's edges, and why its totals stay.
 - [sizing](sizing.md): the unit costs behind `tercet plan`.
 
 ## Evidence
@@ -66,6 +66,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [An analyst could erase the audit log in seconds](bugs/audit-log-pushed-out.md)
 - [Batches hung at a stuck lane and at a paused node](bugs/batches-that-hung.md)
 - [A bookie took passing I/O errors for damage](bugs/bookie-took-io-errors-for-damage.md)
+- [A node with a new host kept its old certificate](bugs/certificate-for-the-old-host.md)
 - [A node halted when it called one that had just been removed](bugs/call-to-a-removed-node.md)
 - [New machines made the quorum of clocks too small](bugs/clock-quorum-after-growth.md)
 - [Idle connections could lock a node's clients out for ten minutes](bugs/crowd-that-never-left.md)

@@ -47,8 +47,25 @@ Each row is one run, and a full recount agreed with every answer in each.
 | 300 Mbit/s | Credits too | 0 | 2.2 s | 2.9 s |
 
 In the first run, four fifths of a replica's bytes were its change log and its tally, which came as fast as the link allowed. Now `CopyThrottle` paces all that a move copies.
-**That did not cure the narrow links, and the second run was worse.** The likely cause is that a feed still arrives in bursts of several megabytes, which at 30 Mbit/s make the live feeds beside it look silent, and
-their rerouting adds more traffic. The third run has the narrowest link of the reference sites; it does not show what the throttle is worth, and 30 Mbit/s was not tried again.
+**That did not cure the narrow links, and the second run was worse.** The third run has the narrowest link of the reference sites, and does not show what the throttle is worth.
+
+### Bursts
+
+The throttle slowed the reader, and that does not slow a sender until HTTP/2's window is full. The window is 32 MB, or nine seconds of such a link, and live feeds queued behind it.
+Now a copy from another site asks for half a second's worth of its share, and waits before it asks again. Pacing the sender instead would have made a feed look silent or slow, and be rerouted.
+Only a tally's snapshot is paced by its sender, since it cannot be resumed. The share shrinks as T grows late, which covers a link that is busy, or narrower than the configuration says.
+
+`NarrowMoveTest` copies a duty of 1.2 million edges over simulated links that are configured as 30 Mbit/s, with no ingest meanwhile. Each cell is the oldest T, and the time that the move took.
+
+| | Links of 30 Mbit/s | Links that really carry 10 |
+|---|--:|--:|
+| The reader is slowed | 6.1 s; 52 s | 26.6 s; 77 s |
+| Bursts of whole chunks | 2.9 s; 34 s | 5.4 s; 68 s |
+| Bursts that end at an epoch | 2.2 s; 30 s | 3.6 s; 38 s |
+| A new tally's credits, and patches of a log, in bursts too | 1.7 s; 39 s | 3.4 s; 44 s |
+| **The reader tells its gateway that it is a move** | 1.2 s; 38 s | 2.1 s; 42 s |
+
+The last step closed a race: the gateway had gone by its own copy of the record, and fetched megabytes before it heard of the move.
 
 ## Shadow sites
 
@@ -71,6 +88,7 @@ Traffic without locality costs more than before: 2.5 copies under a plan made fo
 | **The next node of the site takes over the voter's id** | Nothing new: it is the same voter with an empty disk, at another address | Yes |
 
 Two nodes must never vote under one id. A voter therefore starts only after another voter has answered it, and they answer only the node that they know by that id.
+Two sites have a third voter, so one site has two. If its list simply closed up, both would change holders at once; so the successor takes the leaver's place in the list.
 The case that is left is a voter that is paused, replaced and then woken: it votes until it reads the record, about a second later. The runbook says to switch such a machine off.
 
 ## When replicas disagree

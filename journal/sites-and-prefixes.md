@@ -6,7 +6,7 @@
 
 | Question | Chosen | Instead of | Why |
 |---|---|---|---|
-| Its region | None | A new one | Numbers without a prefix get their home by a hash over the regions, so one more region moves most of them. That is the problem below |
+| Its region | None | A new one | A new duty would need its own origin in every log and tally, and the hash would move most numbers that have no prefix. The site can [take over a region](#moving-a-region) instead |
 | How it joins | As a retired site, which is then restored | A joining state of its own | Another site already seals a retired site's lanes, nothing waits for its nodes, and restoring is tested |
 | When its lanes count | From new rules, ordered once those lanes have leaders | At once | All holders of a class must read the same lanes in each epoch, and a lane without a leader would hold T back |
 | Its voter | None | ZooKeeper's dynamic reconfiguration | The checks for [old disks](old-disks.md) rely on a fixed set of voters, and a fourth or sixth voter survives no more failures |
@@ -16,15 +16,45 @@ Restoring is refused until T has passed the first epoch of those rules. Its lane
 On a real cluster with TLS, a fourth site was added to three. It took batches, one of the first three was then killed and retired, and the new site took over shadows of two duties. All 20,197 counts agreed with a full recount.
 No load ran during the two commands, which took 22 s; the simulation covers that.
 
-## Moving a prefix: designed, not built
+## Moving a region
 
-A region may have several prefixes, but they are fixed at founding, and a configuration that changes them is refused. Moving one changes the home of some subscribers, and three things follow from a home.
+A duty could already have its home at another site, while its own was retired. So the record now names a *seat* for each region, and `Planner` takes a duty back to its seat where it took it back to its founding site.
+The rest is ordinary [moves](moves.md), which carry the graph and the tallies as files. This is how an added site comes to own subscribers.
 
-1. **The class of an edge**, which lanes write into each batch and route by. For a while, each record with a moving end would have to be stored under both its old and its new class.
-   A batch is encoded before it is stamped, so the lane's leader would have to encode it again if the rules changed in between.
-2. **Which duties hold the edge.** This is the [copy](new-triples.md) that a new plan makes, filtered by both old and new class. The owners of the affected triangles then switch at one epoch.
-3. **The tally that has the subscriber's row.** The old tally would debit the totals and the new one credit them, by a sweep with the same steps. But a tally also keeps `history_s` of changes and the surge windows,
-   and would rank the handover as a surge. So credits would have to go to both tallies for `history_s`, with each answering only for the subscribers that are its own at the epoch asked about.
+## Moving a prefix
 
-The second exists. The first and third make `Homes` depend on the epoch in the lanes, the tallies and every query, and an error there gives wrong counts and not just delay.
-What is gained is only locality: a number with an unknown prefix is counted exactly, at a home chosen by hash. Until that is worth the risk, a backup can be restored into a cluster with other prefixes.
+A number's region decided three things. The first design moved all three, and was never built. It became simple once we saw that the third is independent of the other two.
+
+| A region decides | What happens to it |
+|---|---|
+| The class under which a lane files a record | Both classes, while the prefix moves |
+| Which duties hold an edge, and which counts a triangle | They are copied as for [a new plan](new-triples.md), and switch at one epoch |
+| Which tally has a subscriber | Nothing. That goes by the founding prefixes for ever |
+
+**Why it is exact.** A duty may hold any edges besides those that it needs, since it credits only its own triples. So during the move it holds an edge if it holds its class under either set of prefixes.
+Each duty in turn copies the edges that it counts to those that will need them. Then the rules switch the prefixes, and every triangle has exactly one duty before that epoch and one after. Credits are only changes, so no tally notices the switch.
+Listings use the prefixes of the epoch that they ask about. `PrefixStages` works out from the two sets alone which duties must be read, and skips the others.
+
+### The lanes
+
+A batch is packed before it is stamped, and a lane does not know the rules of the epoch that it stamps: two sites in a minority go on acknowledging batches while the others order new rules.
+
+| Option | Why not |
+|---|---|
+| A lane that is beyond the horizon sends its batches to every duty | Every split would leave a backlog of three times the traffic, also in clusters that never move a prefix |
+| The lane packs again when it is read | It could serve nothing beyond the horizon, and references to the partner's copy would not work |
+| **Ask every lane first** (chosen) | A move cannot start while a site is cut off, but it could not have gone on either |
+
+The record says which sets of prefixes the lanes pack by, and a leader refuses a batch that was packed by an older record; the node that received it packs it again. Before the first rules of a move, every leader must answer that it knows the new record,
+and confirm an append to show that it still leads. Its successor reads the record before it stamps, as it already did for retirements. The old classes are given up once T has passed the switch.
+
+### Why the totals stay
+
+A total cannot be counted again from the graph, so the new tally would have to take it from the old one. That makes one permanent record depend on another's history at an exact epoch, also during recovery, and needs both to keep the subscriber
+for `history_s` while only one ranks it. An error there loses counts for good. A subscriber takes 40 bytes in a tally, and about 1,400 in a graph at degree 200, so nearly all storage and work moves without it. The price is that credits cross the links.
+
+## What is left
+
+- The number of regions is fixed, so no more sites can own subscribers than did at founding.
+- A duty that may have edges of the prefix is read whole, and a prefix that had no region may have edges at every duty.
+- The planner prices credits as if every subscriber's tally were at its region's site.
