@@ -104,6 +104,8 @@ class PrivacyTest {
                     .map(numbers -> privacy(cluster, privacy -> privacy.erase(numbers)))
                     .toList();
             long since = receipts.getFirst().stamp();
+            // The lanes' leaders must find each of them listed, also on a page that is full by now.
+            cluster.world.runFor(10_000);
             List<Privacy.OrderPage> pages = new ArrayList<>();
             do {
                 pages.add(privacy(

@@ -85,6 +85,25 @@ class PurgeTest {
                 .isEqualTo(OTHERS);
     }
 
+    /** By then the leader has had time to save the erasure's receipt, from which on a successor would not read it. */
+    @Test
+    void theLanesLeaderDiesTooBeforeItHasListedTheErasure() {
+        String leader = cluster.status().buffers().stream()
+                .filter(lane -> lane.lane().equals("b/0"))
+                .findFirst()
+                .orElseThrow()
+                .node();
+        long began = world.nowMillis();
+        long stamp = eraseAndDieOnceSaved(world.machine(leader.equals("b-1") ? "b-2" : "b-1"));
+        world.runFor(began + 4_500 - world.nowMillis());
+        assertThat(listed()).isEmpty();
+        world.machine(leader).losePower();
+        world.runFor(20_000);
+        world.machines(1).forEach(this::restart);
+
+        assertPurgedInTime(stamp);
+    }
+
     @Test
     void noNodeHasThePagesOfAlertsForAWhile() {
         Map<Machine, Map<String, byte[]>> pages = world.machines().stream()
