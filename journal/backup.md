@@ -41,6 +41,11 @@ So the ages are read after everything else, as they stand, and joined to the sor
 An age is stored as one more byte of the edge's pair: a time, and not the cluster's own byte, which depends on its seed. A table of its own would have repeated every edge.
 An edge that is seen again is in the next increment twice, going and coming. So increments are larger with retention, by an amount that has not been measured.
 
+## Alerts
+
+Analysts' verdicts and notes are the only data that no stream of records could bring back. The command reads them through the ordinary API, and stores all of them every time, since even a full store has only about 250 MB.
+A restore writes their pages into the data folders, and the first node to start puts the manifest into the registry. An import through the API would have raced with the first scan for ids, and with erasures.
+
 ## Measured
 
 One run each, on six nodes at three emulated sites. They shared one machine with the command and with other work, at a load of 100 to 180 on 32 cores, so the times say little about a real deployment. The graph was `aged`, with 200 contacts each.
@@ -57,4 +62,4 @@ One run each, on six nodes at three emulated sites. They shared one machine with
 Without the pauses there were 23,063 refusals, and T was at most 7.6 s old. With them there were none, and it was at most 5.5 s old. Both runs began on JVMs that had just started, and neither was compared with a run without a backup.
 Most of the increment is counts, since each new edge changed those of 38 subscribers.
 
-**Not done.** Alerts and their notes, and the history of the global count, are not in a backup.
+**Not done.** The history of the global count is not in a backup. The times and sizes above are from before ages and alerts were.

@@ -37,7 +37,7 @@ final class AlertStore {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().alerts();
         this.files = files;
-        this.manifest = new Document<>(platform, "alerts", Manifest.class, Manifest.EMPTY);
+        this.manifest = new Document<>(platform, Manifest.KEY, Manifest.class, Manifest.EMPTY);
         this.loading = new Turns(platform);
         this.writing = new Turns(platform);
     }

@@ -24,7 +24,9 @@ public final class Alerting {
     private final Scanner scanner;
     private final Inbox inbox;
 
+    /** On the first start after a restore, it waits for the registry. */
     public Alerting(Platform platform, Membership membership, Answerer answerer) {
+        FirstAlerts.propose(platform);
         this.platform = platform;
         this.membership = membership;
         store = new AlertStore(platform, new PageFiles(platform, membership));

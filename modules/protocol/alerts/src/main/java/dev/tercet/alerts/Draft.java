@@ -123,10 +123,10 @@ final class Draft {
     }
 
     private long pageOf(long id) {
-        return PageName.LISTS + 1 + (id - 1) / alertsPerPage;
+        return PageName.pageOf(id, alertsPerPage);
     }
 
-    private static PageFiles.Copy encode(long page, int version, Object content) {
+    static PageFiles.Copy encode(long page, int version, Object content) {
         byte[] bytes = Wire.encode(content);
         return new PageFiles.Copy(PageName.of(page, version, bytes), bytes);
     }

@@ -1,10 +1,8 @@
 package dev.tercet.alerts;
 
-import dev.tercet.api.Alerts;
-import dev.tercet.model.Numbers;
+import dev.tercet.api.AlertArchive;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -34,28 +32,15 @@ record Index(
         return manifest.value().lastId();
     }
 
-    /** Every number that the store may name, some more than once. Any run of a note's digits may be one. */
+    /** Every number that the store may name, some more than once. */
     LongStream mentions() {
-        List<Alerts.Listed> listed =
-                Stream.concat(lists.allow().stream(), lists.watch().stream()).toList();
-        Stream<String> digits = Stream.concat(
-                pages.values().stream().map(Page.Outline::noteDigits),
-                listed.stream().map(entry -> entry.note().replaceAll("\\D", "")));
         return Stream.of(
+                        new AlertArchive(List.of(), lists.allow(), lists.watch()).mentions(),
                         ranked.stream()
                                 .flatMap(alert -> alert.members().stream())
                                 .mapToLong(member -> member),
-                        listed.stream().mapToLong(Alerts.Listed::subscriber),
-                        digits.flatMapToLong(Index::runsIn))
+                        pages.values().stream().map(Page.Outline::noteDigits).flatMapToLong(AlertArchive::numbersIn))
                 .flatMapToLong(numbers -> numbers);
-    }
-
-    private static LongStream runsIn(String digits) {
-        int longest = Long.toString(Numbers.MAX).length();
-        return IntStream.range(0, digits.length())
-                .boxed()
-                .flatMapToLong(from -> IntStream.rangeClosed(from + 1, Math.min(digits.length(), from + longest))
-                        .mapToLong(to -> Long.parseLong(digits, from, to, 10)));
     }
 
     /** In the order in which they were raised. */

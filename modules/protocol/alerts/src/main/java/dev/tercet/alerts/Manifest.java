@@ -11,6 +11,7 @@ import java.util.List;
  * @param pages in ascending order
  */
 record Manifest(int format, long lastId, long erasedThrough, List<PageName> pages) {
+    static final String KEY = "alerts";
     static final int FORMAT = 1;
     static final Manifest EMPTY = new Manifest(FORMAT, 0, 0, List.of());
 }

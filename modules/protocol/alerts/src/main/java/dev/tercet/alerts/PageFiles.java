@@ -167,7 +167,7 @@ final class PageFiles {
         return outcomes.stream().filter(saved -> saved).count();
     }
 
-    private static String path(PageName name) {
+    static String path(PageName name) {
         return FOLDER + "/" + name.text();
     }
 }

@@ -27,6 +27,10 @@ record PageName(long page, int version, String hash) {
         }
     }
 
+    static long pageOf(long alert, int alertsPerPage) {
+        return LISTS + 1 + (alert - 1) / alertsPerPage;
+    }
+
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     static PageName parse(String text) {
         String[] fields = text.split("-", -1);

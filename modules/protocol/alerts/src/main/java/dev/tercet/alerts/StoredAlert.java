@@ -27,6 +27,27 @@ record StoredAlert(Summary summary, List<Link> links, List<Alerts.Note> notes, L
                 List.of());
     }
 
+    static StoredAlert of(Alerts.Details details) {
+        Alerts.Alert alert = details.alert();
+        return new StoredAlert(
+                new Summary(
+                        Long.parseLong(alert.id()),
+                        alert.members(),
+                        alert.formed(),
+                        alert.updated(),
+                        alert.score(),
+                        alert.closed(),
+                        alert.reason(),
+                        alert.state(),
+                        alert.owner()),
+                details.edges().stream()
+                        .map(edge -> new Link(
+                                edge.members().getFirst(), edge.members().getLast(), edge.stamp()))
+                        .toList(),
+                details.notes(),
+                details.history());
+    }
+
     /** Adds what a later scan saw of the same ring. The alert is unchanged if that was nothing new. */
     StoredAlert grownBy(Ring ring) {
         Set<Long> members = new TreeSet<>(summary.members());

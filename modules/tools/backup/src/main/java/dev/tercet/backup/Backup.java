@@ -1,9 +1,12 @@
 package dev.tercet.backup;
 
+import dev.tercet.api.AlertArchive;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -61,13 +64,21 @@ public final class Backup {
     }
 
     void read(Progress progress, PairSink edges, PairSink counts) {
-        progress.begin("reading the backup", bytes());
+        progress.begin("reading the backup", tableBytes());
         read(Manifest::edgeTable, progress, edges);
         read(Manifest::countTable, progress, counts);
+        readAlerts(_ -> {});
     }
 
-    long bytes() {
-        return chain.stream().mapToLong(Manifest::bytes).sum();
+    void readAlerts(Consumer<AlertArchive> pieces) {
+        for (Manifest.File file : manifest().alertFiles()) {
+            byte[] json = fetch(manifest().watermark() + "/" + file.name(), file, new Progress());
+            pieces.accept(Json.read(json, AlertArchive.class));
+        }
+    }
+
+    long tableBytes() {
+        return chain.stream().mapToLong(Manifest::tableBytes).sum();
     }
 
     /** The table's pairs, ascending. The caller must pass them to {@link #requireAll} at their end. */

@@ -1,6 +1,8 @@
 package dev.tercet.backup;
 
+import dev.tercet.api.AlertArchive;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import java.nio.file.Path;
@@ -26,6 +28,7 @@ public final class BackupWriter implements AutoCloseable {
     private final Sorter edges;
     private final Sorter counts;
     private final Sorter ages;
+    private final List<byte[]> alerts = new ArrayList<>();
     private AgeCode ageCode = new AgeCode(0, 0);
     private long subscribers;
     private long corners;
@@ -63,6 +66,11 @@ public final class BackupWriter implements AutoCloseable {
         corners += triangles;
         ends += contacts;
         endHashes += contacts * hash(number);
+    }
+
+    /** They are held in memory, and take about 2 kB each. */
+    public void addAlerts(AlertArchive piece) {
+        alerts.add(Json.write(piece));
     }
 
     void requireTotals(long triangles, long edgeCount) {
@@ -138,20 +146,21 @@ public final class BackupWriter implements AutoCloseable {
                 .map(earlier -> Backup.open(location, earlier))
                 .filter(base -> base.manifest().retentionS() == ageCode.retentionS()
                         && base.chain().size() < MAX_CHAIN
-                        && base.bytes() <= 2 * base.chain().getFirst().bytes());
+                        && base.tableBytes() <= 2 * base.chain().getFirst().tableBytes());
     }
 
     private Manifest store(long watermark, Optional<Backup> base) {
         progress.begin("storing the backup", ends / 2 + 2 * subscribers);
         Manifest manifest = new Manifest(
-                ageCode.retentionS() == 0 ? Manifest.FORMAT : Manifest.FORMAT_WITH_AGES,
+                ageCode.retentionS() == 0 && alerts.isEmpty() ? Manifest.FORMAT : Manifest.RICH_FORMAT,
                 watermark,
                 corners / 3,
                 ends / 2,
                 base.map(earlier -> earlier.manifest().watermark()).orElse(null),
                 ageCode.retentionS(),
                 store(watermark, "edges", ageCode.join(edges.sorted(), ages.sorted()), Manifest::edgeTable, base),
-                store(watermark, "counts", counts.sorted(), Manifest::countTable, base));
+                store(watermark, "counts", counts.sorted(), Manifest::countTable, base),
+                storeAlerts(watermark));
         location.write(Manifest.name(watermark), manifest.encode());
         return manifest;
     }
@@ -159,10 +168,7 @@ public final class BackupWriter implements AutoCloseable {
     private Manifest.Table store(
             long watermark, String name, Pairs pairs, Function<Manifest, Manifest.Table> table, Optional<Backup> base) {
         List<Manifest.File> files = new ArrayList<>();
-        PairCodec.Writer writer = new PairCodec.Writer(FILE_BYTES, bytes -> {
-            files.add(new Manifest.File(name + "-" + files.size(), bytes.length, Manifest.sha256(bytes)));
-            location.write(watermark + "/" + files.getLast().name(), bytes);
-        });
+        PairCodec.Writer writer = new PairCodec.Writer(FILE_BYTES, bytes -> storeFile(watermark, name, bytes, files));
         Checksummed now = new Checksummed(counting(pairs));
         if (base.isPresent()) {
             Checksummed then = base.get().pairs(table, new Progress());
@@ -173,6 +179,17 @@ public final class BackupWriter implements AutoCloseable {
         }
         writer.flush();
         return new Manifest.Table(now.checksum(), files);
+    }
+
+    private List<Manifest.File> storeAlerts(long watermark) {
+        List<Manifest.File> files = new ArrayList<>();
+        alerts.forEach(bytes -> storeFile(watermark, "alerts", bytes, files));
+        return files;
+    }
+
+    private void storeFile(long watermark, String kind, byte[] bytes, List<Manifest.File> files) {
+        files.add(new Manifest.File(kind + "-" + files.size(), bytes.length, Manifest.sha256(bytes)));
+        location.write(watermark + "/" + files.getLast().name(), bytes);
     }
 
     private Pairs counting(Pairs source) {

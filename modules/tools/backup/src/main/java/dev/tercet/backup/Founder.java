@@ -1,5 +1,6 @@
 package dev.tercet.backup;
 
+import dev.tercet.alerts.FirstAlerts;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.engine.Founding;
 import dev.tercet.graph.Sharding;
@@ -65,6 +66,11 @@ public final class Founder {
         return partsWith(shard).stream()
                 .mapToLong(part -> record.layout().plan().counted(part.duty()))
                 .reduce(0, (some, more) -> some | more);
+    }
+
+    /** Must come before {@link #fill}. */
+    FirstAlerts alerts() {
+        return new FirstAlerts(disks.values());
     }
 
     /** Uses all cores. Only once it has returned can the nodes found the cluster. */

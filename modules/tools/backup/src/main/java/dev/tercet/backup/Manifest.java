@@ -1,6 +1,7 @@
 package dev.tercet.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tercet.api.AlertArchive;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -10,6 +11,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param retentionS the cluster's setting. Unless it is 0, the edges have an {@link AgeCode}.
  * @param edgeTable pairs of the smaller and the larger number
  * @param countTable for each subscriber n, the pairs (2n, contacts) and (2n + 1, triangles)
+ * @param alertFiles each an {@link AlertArchive} as JSON. They are whole in every backup.
  */
 public record Manifest(
         int format,
@@ -29,11 +32,12 @@ public record Manifest(
         @Nullable Long previous,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long retentionS,
         Table edgeTable,
-        Table countTable) {
+        Table countTable,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<File> alertFiles) {
     static final int FORMAT = 1;
 
-    /** A release that knows no ages would take them for parts of the numbers. */
-    static final int FORMAT_WITH_AGES = 2;
+    /** For a backup with ages or alerts. An earlier release would take the ages for parts of the numbers. */
+    static final int RICH_FORMAT = 2;
 
     /** @param checksum of all the pairs at this watermark, not only of those in these files */
     public record Table(long checksum, List<File> files) {}
@@ -42,8 +46,16 @@ public record Manifest(
 
     private record Sealed(String sha256, Manifest backup) {}
 
+    public Manifest {
+        alertFiles = Objects.requireNonNullElse(alertFiles, List.of());
+    }
+
     /** Of its own files, without those of earlier backups. */
     public long bytes() {
+        return tableBytes() + alertFiles.stream().mapToLong(File::bytes).sum();
+    }
+
+    long tableBytes() {
         return Stream.concat(edgeTable.files.stream(), countTable.files.stream())
                 .mapToLong(File::bytes)
                 .sum();
@@ -61,7 +73,7 @@ public record Manifest(
         String name = name(watermark);
         byte[] bytes = location.read(name).orElseThrow(() -> refusal(location, name, "is missing"));
         Manifest manifest = parse(bytes);
-        if (manifest != null && manifest.format != FORMAT && manifest.format != FORMAT_WITH_AGES) {
+        if (manifest != null && manifest.format != FORMAT && manifest.format != RICH_FORMAT) {
             throw refusal(location, name, "is damaged, or has a format that this release cannot read");
         }
         if (manifest == null || manifest.watermark != watermark || !Arrays.equals(manifest.encode(), bytes)) {

@@ -1,5 +1,6 @@
 package dev.tercet.backup;
 
+import dev.tercet.alerts.FirstAlerts;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Disk;
@@ -20,6 +21,9 @@ public record Restore(Backup backup, Topology topology, long seed, Path scratch)
         // other.
         Founder founder = new Founder(topology, Numbers.hash(watermark, seed), watermark, emptyDisks, scheduler);
         try (BackedUpGraph graph = new BackedUpGraph(backup, founder.sharding(), founder.shards(), scratch, progress)) {
+            FirstAlerts alerts = founder.alerts();
+            backup.readAlerts(alerts::add);
+            alerts.finish();
             founder.fill(graph, progress);
         }
     }

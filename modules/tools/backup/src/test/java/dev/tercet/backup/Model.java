@@ -1,5 +1,6 @@
 package dev.tercet.backup;
 
+import dev.tercet.api.AlertArchive;
 import dev.tercet.model.Edges;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ final class Model {
     private static final int PEOPLE = 300;
 
     final Map<Long, Set<Long>> rows = new TreeMap<>();
+    final List<AlertArchive> alerts = new ArrayList<>();
     final List<String> warnings = new ArrayList<>();
     private final Random random = new Random(1);
 
@@ -60,6 +62,7 @@ final class Model {
         try (BackupWriter writer = new BackupWriter(location, scratch, new Progress())) {
             edges().reversed().forEach(edge -> writer.toggleEdge(edge.getFirst(), edge.getLast()));
             rows.forEach((number, row) -> writer.addSubscriber(number, triangles(number), row.size()));
+            alerts.forEach(writer::addAlerts);
             return writer.finish(watermark, false, warnings::add);
         }
     }

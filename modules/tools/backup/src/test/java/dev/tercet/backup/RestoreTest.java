@@ -3,6 +3,8 @@ package dev.tercet.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.AlertArchive;
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -202,6 +205,57 @@ class RestoreTest {
         world.runFor(Math.max(0, stamp + 2_000 - world.nowMillis()));
         moment = Moment.asOf(stamp);
         assertExact();
+    }
+
+    @Test
+    void alertsAndListsAreRestoredAndLaterChangesSurviveALateNode() throws IOException {
+        List<Alerts.Listed> watch = List.of(new Alerts.Listed(7, "kari", 5, "a note"));
+        List<Alerts.Details> saved =
+                LongStream.rangeClosed(20, 70).mapToObj(RestoreTest::alert).toList();
+        graph.alerts.add(new AlertArchive(List.of(), List.of(), watch));
+        graph.alerts.add(new AlertArchive(saved.subList(0, 20), List.of(), List.of()));
+        graph.alerts.add(new AlertArchive(saved.subList(20, 51), List.of(), List.of()));
+        graph.backUp(location, watermark + 100, folder);
+        world.machines().forEach(machine -> restore(machine, 7));
+        world.machines().stream()
+                .filter(machine -> !machine.name().equals("c-2"))
+                .forEach(this::start);
+        world.runFor(10_000);
+
+        for (Alerts.Details alert : saved) {
+            Alerts.Details restored = askAlerts(
+                    "a-1", alerts -> alerts.get(Long.parseLong(alert.alert().id())));
+            assertThat(restored)
+                    .usingRecursiveComparison()
+                    .ignoringFields("watermark")
+                    .isEqualTo(alert);
+        }
+        askAlerts("a-1", alerts -> alerts.edit(40, new Alerts.Edit(Alerts.State.BENIGN, null, null, null), "ola"));
+        start(world.machine("c-2"));
+        world.runFor(8_000);
+
+        assertThat(askAlerts("c-2", alerts -> alerts.get(40)).alert().state()).isEqualTo(Alerts.State.BENIGN);
+        assertThat(askAlerts("c-2", alerts -> alerts.feed(0, 100)).alerts()).hasSameSizeAs(saved);
+        assertThat(askAlerts("c-2", alerts -> alerts.numbers(Alerts.ListName.WATCH))
+                        .numbers())
+                .isEqualTo(watch);
+        Files.write(folder.resolve("backups/" + (watermark + 100) + "/alerts-2"), new byte[1]);
+        assertThatThrownBy(() -> restore(world.machine("a-1"), 8)).hasMessageContaining("/alerts-2 is cut short");
+    }
+
+    private static Alerts.Details alert(long id) {
+        List<Long> members = List.of(1_000 + id, 2_000 + id);
+        return new Alerts.Details(
+                0,
+                new Alerts.Alert(
+                        Long.toString(id), members, 1, 2, 3.5, 4, "why", Alerts.State.FRAUD, "kari", List.of()),
+                List.of(new Alerts.Edge(members, 1)),
+                List.of(new Alerts.Note("kari", 2, "a note")),
+                List.of(new Alerts.Note("kari", 2, "Marked as fraud")));
+    }
+
+    private <T> T askAlerts(String node, Function<Alerts, T> request) {
+        return world.machine(node).call(() -> request.apply(engines.get(node).alerts()));
     }
 
     @Test

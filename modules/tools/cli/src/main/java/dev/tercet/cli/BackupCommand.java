@@ -25,7 +25,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "backup", description = "Save every edge and every count at one T, to a folder or to S3.")
+@Command(
+        name = "backup",
+        description = "Save every edge and every count at one T, and the alerts, to a folder or to S3.")
 final class BackupCommand implements Callable<Void> {
     static final String LOCATION = "FOLDER|s3://BUCKET/PREFIX";
 
@@ -62,6 +64,9 @@ final class BackupCommand implements Callable<Void> {
 
     @Option(names = "--full", description = "Store everything, so that earlier backups may be deleted.")
     private boolean full;
+
+    @Option(names = "--without-alerts", description = "Leave out the alerts, their notes and the lists of numbers.")
+    private boolean withoutAlerts;
 
     @Option(names = "--streams", paramLabel = "N", description = "How many shares are read at once. Default: 12.")
     private int streams = 12;
@@ -141,6 +146,10 @@ final class BackupCommand implements Callable<Void> {
             long watermark = new ClusterReader(
                             clients, threads, Answers.MAX_EXPORT_ROWS, () -> giveWay(watcher), progress)
                     .into(writer, start, watcher.retention().retentionS());
+            if (!withoutAlerts) {
+                // Any earlier, and they could name somebody who was erased before the watermark.
+                new AlertCopy(watcher).into(writer::addAlerts);
+            }
             return writer.finish(watermark, full, output::note).watermark();
         }
     }

@@ -6,18 +6,17 @@ import dev.tercet.api.Moment;
 import dev.tercet.api.Privacy;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -80,8 +79,7 @@ final class EraseCommand implements Callable<Integer> {
             numbers.addAll(read(new InputFile(file)));
         }
         if (again != null) {
-            numbers.addAll(
-                    find(client, Json.read(Files.readAllBytes(again.list), Privacy.OrderPage.class), again.since));
+            numbers.addAll(find(client, new ErasureFile(again.list).read(), again.since));
         }
         Result result = erase(client, numbers.stream().distinct().toList());
         output.print(
@@ -147,17 +145,22 @@ final class EraseCommand implements Callable<Integer> {
                 .flatMap(order -> order.fingerprints().stream())
                 .collect(Collectors.toSet());
         List<Long> found = new ArrayList<>();
+        LongConsumer look = number -> {
+            if (wanted.contains(Privacy.fingerprint(list.salt(), number))) {
+                found.add(number);
+            }
+        };
         String cursor = null;
         do {
             Answers.ExportPage page =
                     client.export(ExportTable.SUBSCRIBERS, Answers.MAX_EXPORT_ROWS, cursor, Moment.LATEST);
             for (long[] row : page.rows()) {
-                if (wanted.contains(Privacy.fingerprint(list.salt(), row[0]))) {
-                    found.add(row[0]);
-                }
+                look.accept(row[0]);
             }
             cursor = page.next();
         } while (cursor != null);
+        // An alert outlasts its members' edges.
+        new AlertCopy(client).into(piece -> piece.mentions().forEach(look));
         return found;
     }
 }

@@ -3,10 +3,8 @@ package dev.tercet.cli;
 import dev.tercet.api.Privacy;
 import dev.tercet.client.TercetClient;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -35,7 +33,7 @@ final class ErasuresCommand implements Callable<Integer> {
             names = "--out",
             paramLabel = "FILE",
             description =
-                    "Write the list, for 'tercet erase --again' after a restore. It has fingerprints, not numbers.")
+                    "Add the list to this file, for 'tercet erase --again' after a restore. It has fingerprints, not numbers.")
     private @Nullable Path out;
 
     @Mixin
@@ -49,7 +47,7 @@ final class ErasuresCommand implements Callable<Integer> {
         TercetClient client = target.client();
         Privacy.OrderPage list = client.allErasures();
         if (out != null) {
-            Files.write(out, Json.write(list));
+            new ErasureFile(out).add(list);
             output.note("The list is in " + out + ".");
         }
         List<Privacy.Order> orders = subscriber == null ? list.erasures() : ordersOf(subscriber, list);

@@ -16,6 +16,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.ToLongFunction;
@@ -115,6 +116,10 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
 
     public Alerts.Details editAlert(String id, Alerts.Edit edit) {
         return Json.read(change("PATCH", "/v1/alerts/" + encoded(id), Json.write(edit)), Alerts.Details.class);
+    }
+
+    public Alerts.Numbers listed(Alerts.ListName list) {
+        return get("/v1/lists/" + list.name().toLowerCase(Locale.ROOT), Alerts.Numbers.class);
     }
 
     public Alerts.WebhookStatus webhook() {

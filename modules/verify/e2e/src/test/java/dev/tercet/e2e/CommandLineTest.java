@@ -3,11 +3,17 @@ package dev.tercet.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Answers;
 import dev.tercet.client.ClusterFile;
+import dev.tercet.client.TercetClient;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -187,11 +193,13 @@ class CommandLineTest {
         Path backups = folder.resolve("backups");
         tercet("backup", "--to", backups).exitsWith(0);
         tercet("ingest").reading(bytes("4791,3492\n3492,193\n193,4791\n")).exitsWith(0);
+        watch(555);
+        watch(556);
         JsonNode second = tercet("backup", "--to", backups, "--json").json(JsonNode.class);
         assertThat(second.at("/needs")).hasSize(1);
         Path before = folder.resolve("before.csv");
         tercet("export", "subscribers", "--out", before).exitsWith(0);
-        tercet("erase", 4791).exitsWith(0);
+        tercet("erase", 4791, 555).exitsWith(0);
         Path erasures = folder.resolve("erasures.json");
         tercet("erasures", "--out", erasures).exitsWith(0);
         tercet("cluster", "down", cluster).exitsWith(0);
@@ -224,10 +232,27 @@ class CommandLineTest {
 
         JsonNode again = tercet("erase", "--again", erasures, "--since", second.get("watermark"), "--json")
                 .json(JsonNode.class);
-        assertThat(again.get("subscribers").asInt()).isOne();
+        assertThat(again.get("subscribers").asInt()).isEqualTo(2);
+        assertThat(TercetClient.of(cluster).listed(Alerts.ListName.WATCH).numbers())
+                .map(Alerts.Listed::subscriber)
+                .containsExactly(556L);
         tercet("export", "subscribers", "--out", after, "--min-watermark", again.get("done"))
                 .exitsWith(0);
         assertThat(Files.readAllLines(after)).contains("3492,0,1").noneMatch(row -> row.startsWith("4791,"));
+    }
+
+    private void watch(long number) throws Exception {
+        ClusterFile file = ClusterFile.read(cluster);
+        HttpRequest request = HttpRequest.newBuilder(
+                        URI.create(file.nodes().getFirst().url() + "/v1/lists/watch/" + number))
+                .header("Authorization", "Bearer " + file.token())
+                .header("Content-Type", "application/json")
+                .PUT(HttpRequest.BodyPublishers.ofString("{}"))
+                .build();
+        try (HttpClient http = HttpClient.newHttpClient()) {
+            HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+            assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+        }
     }
 
     private Program tercet(Object... arguments) throws IOException {

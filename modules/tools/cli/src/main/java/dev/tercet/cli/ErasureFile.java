@@ -1,0 +1,60 @@
+package dev.tercet.cli;
+
+import dev.tercet.api.Privacy;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
+
+/** An exported list of erasures. Once its cluster is lost it is the only copy, so no export may take anything out of it. */
+record ErasureFile(Path path) {
+    Privacy.OrderPage read() throws IOException {
+        Privacy.OrderPage list;
+        try {
+            list = Json.read(Files.readAllBytes(path), Privacy.OrderPage.class);
+        } catch (UncheckedIOException malformed) {
+            list = null;
+        }
+        if (list == null || list.salt() == null || list.erasures() == null) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, path + " is not a list of erasures");
+        }
+        return list;
+    }
+
+    void add(Privacy.OrderPage list) throws IOException {
+        byte[] json = Json.write(Files.exists(path) && Files.size(path) > 0 ? joined(read(), list) : list);
+        Path draft =
+                Files.createTempFile(path.toAbsolutePath().resolveSibling(""), path.getFileName() + ".", ".partial");
+        try {
+            Files.write(draft, json, StandardOpenOption.SYNC);
+            Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(draft);
+        }
+    }
+
+    private Privacy.OrderPage joined(Privacy.OrderPage old, Privacy.OrderPage list) {
+        if (!old.salt().equals(list.salt())) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    path
+                            + " has the erasures of another cluster, perhaps the one that this was restored from. Keep it for"
+                            + " as long as that cluster's backups, and name another file");
+        }
+        boolean joinsUp = !list.erasures().isEmpty()
+                && old.erasures().contains(list.erasures().getFirst());
+        return new Privacy.OrderPage(
+                list.salt(),
+                list.complete() || old.complete() && joinsUp,
+                Stream.concat(old.erasures().stream(), list.erasures().stream())
+                        .distinct()
+                        .toList(),
+                null);
+    }
+}
