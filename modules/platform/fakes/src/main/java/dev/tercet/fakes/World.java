@@ -196,6 +196,11 @@ public final class World implements AutoCloseable {
         openListener = listener;
     }
 
+    /** Each has a node of its own in the real registry. */
+    public int ledgers() {
+        return ledgerAuthors.size();
+    }
+
     /** What the registry holds, whether or not any node could read it now. */
     public Registry.Document document(String key) {
         return ensemble.document(key);

@@ -154,6 +154,7 @@ class PurgeTest {
         world.runFor(60_000);
 
         assertThat(world.machine("c-1").disk().files()).anyMatch(path -> path.startsWith("set-aside/"));
+        assertThat(purge().holders()).contains(new Privacy.Holder("c-1", "files in set-aside/", 0));
     }
 
     @Test

@@ -39,6 +39,9 @@ class YearTest {
                 live(cluster, month);
                 months.add(sizes(cluster));
             }
+            // The journal's table comes from here.
+            months.getLast().keySet().forEach(what -> System.out.println(
+                    what + ": " + months.stream().map(sizes -> sizes.get(what)).toList()));
 
             assertThat(months.getLast().remove("history files"))
                     .as("one for each day with records, in each of 9 tallies")
@@ -100,6 +103,7 @@ class YearTest {
             sizes.merge("registry documents", 1L, Long::sum);
             sizes.merge("registry bytes", (long) document.bytes().length, Long::sum);
         });
+        sizes.put("registry ledgers", (long) cluster.world.ledgers());
         sizes.put(
                 "memory bytes",
                 cluster.status().nodes().stream()
