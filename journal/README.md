@@ -119,6 +119,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A shard that was loaded again during its rewrite was never rewritten again](bugs/reloaded-during-a-rewrite.md)
 - [A repair made a reader believe that receipts were lost](bugs/repair-under-a-reader.md)
 - [A replan froze T on idle machines](bugs/replan-waits-for-a-dead-generation.md)
+- [A restore could undo erasures in two ways](bugs/restore-undid-erasures.md)
 - [A site could be retired while it had the last copy of a part](bugs/retiring-the-last-copy.md)
 - [A rewind took a node past its memory budget](bugs/rewind-past-the-budget.md)
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)

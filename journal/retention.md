@@ -50,3 +50,21 @@ Instead the byte also names one of seven settings, and the rules keep a setting 
 
 Its recount has its own copy of the documented rule. The first 16 seeds agreed with it on every count, and two failed on rings: `closed` counted only the triangles that were still there.
 The contract says that departures do not offset it, so the search now undoes the window's arrivals and departures among a ring's members. An alert's `closed` still counts the triangles among its edges as they stood.
+
+## A simulated year
+
+`YearTest` runs three sites for a minute in each of twelve months, and moves the clocks on between them. Each month has 10,000 records among new subscribers, an erasure and a change of retention.
+So it shows what piles up with time and with turnover, and not what a year of steady traffic does. The sizes are sums over all nodes, and the test prints them.
+
+| | Month 1 | 6 | 12 | 60 |
+|---|--:|--:|--:|--:|
+| Graphs, bytes in 24 files | 377,140 | 386,758 | 380,234 | 388,618 |
+| Tallies, bytes in 18 files | 13,016 | 14,056 | 14,856 | 15,496 |
+| Lanes and receipts, bytes | 7,670 | 7,838 | 7,288 | 7,668 |
+| Memory, bytes | 164,008 | 171,416 | 176,760 | 181,096 |
+| Registry, nodes for documents and ledgers | 19 | 19 | 19 | not counted |
+| Registry, bytes | 3,459 | 4,043 | 4,592 | 8,927 |
+| The global count's history, bytes | 1,860 | 8,364 | 16,140 | not noted |
+
+The last column is from one run with the loop made longer. Two rows grow, as they may. The registry gains about 90 bytes for each erasure, and `ErasureListTest` fills that list beyond its limit. The history is kept for ever, at a point a minute.
+Tallies and memory creep, probably because a table keeps the size of its busiest month. The test fails if receipts are not forgotten, if their log is not trimmed, or if old rules stay in the registry; each was tried.

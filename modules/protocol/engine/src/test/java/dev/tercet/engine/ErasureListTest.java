@@ -41,7 +41,8 @@ class ErasureListTest {
         finish(3L * pages + 1, 3L * pages + 30);
 
         assertThat(machine.call(() -> list.page(0, null)).complete()).isFalse();
-        assertThat(epochs()).isEqualTo(LongStream.rangeClosed(31, 3L * pages + 30).boxed().toList());
+        assertThat(epochs())
+                .isEqualTo(LongStream.rangeClosed(31, 3L * pages + 30).boxed().toList());
         assertThat(world.documents()).hasSize(pages + 1);
     }
 
@@ -74,7 +75,8 @@ class ErasureListTest {
     private void finish(long first, long last) {
         String salt = machine.call(list::salt);
         LongStream.rangeClosed(first, last)
-                .forEach(n -> machine.run(() -> list.addFinished(list.orderOf(salt, erasureOf(n), SETTINGS.stampOf(n)))));
+                .forEach(n ->
+                        machine.run(() -> list.addFinished(list.orderOf(salt, erasureOf(n), SETTINGS.stampOf(n)))));
     }
 
     private List<Long> epochs() {

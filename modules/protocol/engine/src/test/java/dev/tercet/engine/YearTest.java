@@ -40,8 +40,10 @@ class YearTest {
                 months.add(sizes(cluster));
             }
             // The journal's table comes from here.
-            months.getLast().keySet().forEach(what -> System.out.println(
-                    what + ": " + months.stream().map(sizes -> sizes.get(what)).toList()));
+            months.getLast()
+                    .keySet()
+                    .forEach(what -> System.out.println(what + ": "
+                            + months.stream().map(sizes -> sizes.get(what)).toList()));
 
             assertThat(months.getLast().remove("history files"))
                     .as("one for each day with records, in each of 9 tallies")
