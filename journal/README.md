@@ -25,6 +25,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [order](order.md): the order of edges that lets each triangle count once.
 - [layout](layout.md): how the first core split and stored a site's graph.
 - [leaders](leaders.md): which replicas compute an epoch, and how they agree on where to start without a lock.
+- [failover](failover.md): where the seconds go when a machine dies, and what did not shorten them.
 - [backup](backup.md): a backup as plain numbers, read while T moves on, and a restore that counts nothing again.
 - [replicas](replicas.md): a replica as a log and files, and one way to fill it, whatever it lacks.
 - [shard-files](shard-files.md): the graph in immutable files on disk, the steps of an epoch, hubs, and what they cost.
@@ -123,6 +124,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A repair made a reader believe that receipts were lost](bugs/repair-under-a-reader.md)
 - [A replan froze T on idle machines](bugs/replan-waits-for-a-dead-generation.md)
 - [Restoring a site stopped T until its nodes had started](bugs/restored-before-it-ran.md)
+- [A restore could undo erasures in two ways](bugs/restore-undid-erasures.md)
 - [A site could be retired while it had the last copy of a part](bugs/retiring-the-last-copy.md)
 - [A rewind took a node past its memory budget](bugs/rewind-past-the-budget.md)
 - [A rewind left no memory for the caches, and T stood for minutes](bugs/rewind-starved-the-caches.md)
