@@ -9,9 +9,11 @@ import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.Status;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * back off too. A new channel starts without any backoff, so it gets through about a second after the fault has ended.
  */
 final class Connection {
-    /** Called in order, on the callback threads. */
+    /** Called in order, usually on one of the network's threads, which it must not block. */
     interface Receiver {
         void message(byte[] bytes);
 
@@ -40,8 +42,8 @@ final class Connection {
     private final AtomicBoolean probing = new AtomicBoolean();
     private volatile boolean usedLately;
     private volatile long heardNanos = System.nanoTime();
-    private @Nullable ManagedChannel channel;
-    private long dialledNanos;
+    private final AtomicReference<@Nullable ManagedChannel> channel = new AtomicReference<>();
+    private volatile long dialledNanos;
 
     Connection(String peer, String ownSite, Supplier<ManagedChannel> dialer, long timeoutMillis) {
         this.peer = peer;
@@ -66,24 +68,35 @@ final class Connection {
         return call;
     }
 
-    private synchronized ManagedChannel channel() {
-        if (channel != null
-                && channel.getState(false) == ConnectivityState.TRANSIENT_FAILURE
-                && System.nanoTime() - dialledNanos > REDIAL_NANOS) {
-            drop();
+    private ManagedChannel channel() {
+        ManagedChannel present = presentChannel();
+        if (present.getState(false) != ConnectivityState.TRANSIENT_FAILURE
+                || System.nanoTime() - dialledNanos <= REDIAL_NANOS) {
+            return present;
         }
-        if (channel == null) {
-            channel = dialer.get();
+        drop(present);
+        return presentChannel();
+    }
+
+    private synchronized ManagedChannel presentChannel() {
+        ManagedChannel present = channel.get();
+        if (present == null) {
+            present = dialer.get();
             dialledNanos = System.nanoTime();
+            channel.set(present);
         }
-        return channel;
+        return present;
     }
 
     /** Fails whatever is in flight. The next call dials again. */
-    synchronized void drop() {
-        if (channel != null) {
-            channel.shutdownNow();
-            channel = null;
+    void drop() {
+        Optional.ofNullable(channel.get()).ifPresent(this::drop);
+    }
+
+    /** It holds no lock, because the failed calls' receivers may run on this thread. */
+    private void drop(ManagedChannel old) {
+        if (channel.compareAndSet(old, null)) {
+            old.shutdownNow();
         }
     }
 

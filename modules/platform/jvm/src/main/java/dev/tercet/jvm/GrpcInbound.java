@@ -13,9 +13,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes a few messages ahead of the task that reads them. Beyond that, HTTP/2's window holds the sender back. */
+/**
+ * Decodes a few messages ahead of the task that reads them. Beyond that, HTTP/2's window holds the sender back. It never
+ * calls gRPC while it holds its lock, since that may run the callbacks of other streams.
+ */
 final class GrpcInbound<R> implements Network.Inbound<R>, Connection.Receiver {
-    static final int READ_AHEAD = 4;
+    private static final int READ_AHEAD = 4;
 
     private final Scheduler scheduler;
     private final Class<R> type;
@@ -23,22 +26,51 @@ final class GrpcInbound<R> implements Network.Inbound<R>, Connection.Receiver {
     private CompletableFuture<Void> news = new CompletableFuture<>();
     private @Nullable TercetException ended;
     private @Nullable ClientCall<?, ?> call;
+    private boolean hasAsked = true;
 
     GrpcInbound(Scheduler scheduler, Class<R> type) {
         this.scheduler = scheduler;
         this.type = type;
     }
 
-    synchronized void attach(Supplier<ClientCall<?, ?>> start) {
-        if (ended == null) {
-            call = start.get();
+    /** @param start must ask for the first message */
+    void attach(Supplier<ClientCall<?, ?>> start) {
+        if (hasEnded()) {
+            return;
         }
+        ClientCall<?, ?> started = start.get();
+        synchronized (this) {
+            call = started;
+        }
+        if (hasEnded()) {
+            cancel(started);
+        }
+        askForMore();
     }
 
     @Override
     public R next(long timeoutMillis) {
         scheduler.await(readable(), timeoutMillis);
-        return take();
+        R message = take();
+        askForMore();
+        return message;
+    }
+
+    private synchronized boolean hasEnded() {
+        return ended != null;
+    }
+
+    /** Usually the network's thread does this, as a message arrives. A reader that asks has to wake that thread. */
+    private void askForMore() {
+        ClientCall<?, ?> open;
+        synchronized (this) {
+            if (call == null || ended != null || hasAsked || messages.size() >= READ_AHEAD) {
+                return;
+            }
+            hasAsked = true;
+            open = call;
+        }
+        open.request(1);
     }
 
     private synchronized CompletableFuture<Void> readable() {
@@ -52,7 +84,6 @@ final class GrpcInbound<R> implements Network.Inbound<R>, Connection.Receiver {
         if (messages.isEmpty()) {
             throw Objects.requireNonNull(ended);
         }
-        Objects.requireNonNull(call).request(1);
         return messages.remove();
     }
 
@@ -60,12 +91,14 @@ final class GrpcInbound<R> implements Network.Inbound<R>, Connection.Receiver {
     public void message(byte[] bytes) {
         try {
             add(Wire.decode(bytes, type));
+            askForMore();
         } catch (TercetException corrupt) {
             end(corrupt);
         }
     }
 
     private synchronized void add(R message) {
+        hasAsked = false;
         if (ended == null) {
             messages.add(message);
             news.complete(null);
@@ -73,19 +106,30 @@ final class GrpcInbound<R> implements Network.Inbound<R>, Connection.Receiver {
     }
 
     @Override
-    public synchronized void end(TercetException why) {
-        if (ended == null) {
+    public void end(TercetException why) {
+        ClientCall<?, ?> open;
+        synchronized (this) {
+            if (ended != null) {
+                return;
+            }
             ended = why;
             news.complete(null);
-            if (call != null) {
-                call.cancel("the receiver has gone", null);
-            }
+            open = call;
+        }
+        if (open != null) {
+            cancel(open);
         }
     }
 
     @Override
-    public synchronized void close() {
-        messages.clear();
+    public void close() {
         end(new TercetException(ErrorCode.NO_REPLY, "the stream is closed"));
+        synchronized (this) {
+            messages.clear();
+        }
+    }
+
+    private static void cancel(ClientCall<?, ?> open) {
+        open.cancel("the receiver has gone", null);
     }
 }

@@ -66,7 +66,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
             }
         });
         probing = sockets.loops.scheduleWithFixedDelay(
-                () -> sockets.callbacks.execute(() -> peers.values().forEach(Peer::probe)),
+                () -> sockets.callers.execute(() -> peers.values().forEach(Peer::probe)),
                 PROBE_MILLIS,
                 PROBE_MILLIS,
                 TimeUnit.MILLISECONDS);
@@ -119,8 +119,8 @@ public final class GrpcNetwork implements Network, AutoCloseable {
                 node,
                 request,
                 inbound,
-                (peer, bytes) -> inbound.attach(() ->
-                        peer.bulk().start(rpc.name(), bytes, CallOptions.DEFAULT, GrpcInbound.READ_AHEAD, inbound)));
+                (peer, bytes) ->
+                        inbound.attach(() -> peer.bulk().start(rpc.name(), bytes, CallOptions.DEFAULT, 1, inbound)));
         return inbound;
     }
 
@@ -131,7 +131,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
             return;
         }
         try {
-            sockets.callbacks.execute(() -> {
+            sockets.callers.execute(() -> {
                 try {
                     byte[] bytes = Wire.encode(request);
                     countSent(peer.site(), bytes.length);
@@ -187,7 +187,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
      */
     public void dialAhead() {
         if (peers.size() <= MAX_PEERS_DIALLED_AHEAD) {
-            sockets.callbacks.execute(
+            sockets.callers.execute(
                     () -> peers.values().forEach(peer -> peer.calls().ping(peer.calls()::drop)));
         }
     }

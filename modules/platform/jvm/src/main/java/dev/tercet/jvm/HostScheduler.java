@@ -13,9 +13,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
@@ -42,6 +43,10 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     private final ExecutorService workers = Executors.newCachedThreadPool(
             Thread.ofPlatform().daemon().name("work-", 0).factory());
     private final Semaphore offloads = new Semaphore(MAX_OFFLOADS, true);
+    /** The JDK's own timer is woken twice by every timed wait of a virtual thread, and most of ours end early. */
+    private final ScheduledThreadPoolExecutor alarms = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().daemon().name("alarms").factory());
+
     private final RandomGenerator random = new Random();
     private final LongSupplier clockOffsetMillis;
     private final Runnable halt;
@@ -56,6 +61,18 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     HostScheduler(LongSupplier clockOffsetMillis, Runnable halt) {
         this.clockOffsetMillis = clockOffsetMillis;
         this.halt = halt;
+        alarms.setRemoveOnCancelPolicy(true);
+        // After closing, every task has been woken, and needs no alarm.
+        alarms.setRejectedExecutionHandler(new ThreadPoolExecutor.DiscardPolicy());
+    }
+
+    /**
+     * Has all of this process's virtual threads share one carrier, unless the JVM was told otherwise. Tasks take turns
+     * anyway, so a second carrier only costs a system call whenever the turn passes. It must come before the first
+     * virtual thread.
+     */
+    public static void useOneCarrier() {
+        System.getProperties().putIfAbsent("jdk.virtualThreadScheduler.parallelism", "1");
     }
 
     /** The scope of the whole node. It and its children may be used from any thread. */
@@ -83,7 +100,7 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     public <T> T await(CompletableFuture<T> future, long timeoutMillis) {
         HostTask task = waitingTask();
         if (!future.isDone()) {
-            withoutTurn(() -> task.block(() -> waitUntilDone(future, timeoutMillis)));
+            withoutTurn(() -> task.block(() -> waitUntilDone(task, future, timeoutMillis)));
             if (!future.isDone()) {
                 throw new TercetException(ErrorCode.NO_REPLY, "no reply within " + timeoutMillis + " ms");
             }
@@ -91,22 +108,24 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
         return valueOf(future);
     }
 
-    private static void waitUntilDone(Future<?> future, long timeoutMillis) throws InterruptedException {
+    private void waitUntilDone(HostTask task, Future<?> future, long timeoutMillis) throws InterruptedException {
+        Future<?> alarm =
+                timeoutMillis == FOREVER ? null : alarms.schedule(task.alarm(), timeoutMillis, TimeUnit.MILLISECONDS);
         try {
-            if (timeoutMillis == FOREVER) {
-                future.get();
-            } else {
-                future.get(timeoutMillis, TimeUnit.MILLISECONDS);
-            }
-        } catch (ExecutionException | TimeoutException | CancellationException outcome) {
+            future.get();
+        } catch (ExecutionException | CancellationException outcome) {
             // The task looks at the future again once it has the turn.
+        } finally {
+            if (alarm != null) {
+                alarm.cancel(false);
+            }
         }
     }
 
     @Override
     public void sleep(long millis) {
         HostTask task = waitingTask();
-        withoutTurn(() -> task.block(() -> Thread.sleep(Math.max(0, millis))));
+        withoutTurn(() -> task.block(() -> waitUntilDone(task, new CompletableFuture<>(), millis)));
     }
 
     @Override
@@ -223,5 +242,6 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
                 .completeOnTimeout(null, CLOSE_SECONDS, TimeUnit.SECONDS)
                 .join();
         workers.shutdown();
+        alarms.shutdownNow();
     }
 }

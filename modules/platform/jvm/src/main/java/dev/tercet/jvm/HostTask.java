@@ -13,6 +13,7 @@ final class HostTask {
     private final String name;
     private final Scope scope;
     private @Nullable Thread blocked;
+    private long waits;
 
     HostTask(String name, Scope scope) {
         this.name = name;
@@ -31,7 +32,7 @@ final class HostTask {
                 wait.run();
             }
         } catch (InterruptedException woken) {
-            // Only the scope interrupts, and the caller is about to see that it has closed.
+            // The time is up, or the caller is about to see that the scope has closed.
         } finally {
             setBlocked(null);
             Thread.interrupted();
@@ -40,6 +41,19 @@ final class HostTask {
 
     private synchronized void setBlocked(@Nullable Thread thread) {
         blocked = thread;
+        waits++;
+    }
+
+    /** Returns what ends the present wait, and never a later one. */
+    synchronized Runnable alarm() {
+        long wait = waits;
+        return () -> wakeFrom(wait);
+    }
+
+    private synchronized void wakeFrom(long wait) {
+        if (wait == waits) {
+            wake();
+        }
     }
 
     synchronized void wake() {

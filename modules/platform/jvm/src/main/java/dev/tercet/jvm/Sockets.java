@@ -54,10 +54,11 @@ final class Sockets implements AutoCloseable {
         STREAM_ERRORS.setLevel(Level.SEVERE);
     }
 
-    /** Encodes, decodes and runs gRPC's callbacks. Nothing on it blocks. */
-    final ExecutorService callbacks = Executors.newFixedThreadPool(
+    /** Encodes requests and starts calls. */
+    final ExecutorService callers = Executors.newFixedThreadPool(
             THREADS, Thread.ofPlatform().daemon().name("rpc-", 0).factory());
 
+    /** They run gRPC's callbacks too, which therefore must not block. Waking another thread would cost more than those do. */
     final EventLoopGroup loops = new MultiThreadIoEventLoopGroup(
             THREADS, Thread.ofPlatform().daemon().name("net-", 0).factory(), NioIoHandler.newFactory());
 
@@ -93,7 +94,7 @@ final class Sockets implements AutoCloseable {
                 .handshakeTimeout(KEEPALIVE_SECONDS, TimeUnit.SECONDS)
                 .bossEventLoopGroup(loops)
                 .workerEventLoopGroup(loops)
-                .executor(callbacks)
+                .directExecutor()
                 .withOption(ChannelOption.SO_REUSEADDR, true)
                 .fallbackHandlerRegistry(handlers)
                 .maxInboundMessageSize(Protocol.MAX_MESSAGE_BYTES)
@@ -118,7 +119,7 @@ final class Sockets implements AutoCloseable {
                 .overrideAuthority(authorityOf(peer))
                 .channelType(NioSocketChannel.class)
                 .eventLoopGroup(loops)
-                .executor(callbacks)
+                .directExecutor()
                 .proxyDetector(_ -> null)
                 .disableServiceConfigLookUp()
                 .disableRetry()
@@ -135,6 +136,6 @@ final class Sockets implements AutoCloseable {
     @Override
     public void close() {
         loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-        callbacks.shutdown();
+        callers.shutdown();
     }
 }

@@ -76,6 +76,7 @@ public final class Node {
      * Returns when the process is told to end. Fails with CONFLICT if the node has no place in the cluster any more.
      */
     public static void run(NodeOptions options) throws IOException {
+        HostScheduler.useOneCarrier();
         GRPC_LOG.setLevel(java.util.logging.Level.SEVERE);
         Node node = new Node(options);
         Thread running = Thread.currentThread();

@@ -131,7 +131,8 @@ public final class Tunnels implements Addresses, AutoCloseable {
     private void enter(Channel program, String site, Target target) {
         Tunnel tunnel = newTunnel(site, program);
         CompletableFuture.supplyAsync(
-                        () -> new InetSocketAddress(target.host, target.tunnelPort), Thread::startVirtualThread)
+                        () -> new InetSocketAddress(target.host, target.tunnelPort),
+                        Thread.ofPlatform().daemon().name("resolver")::start)
                 .thenAcceptAsync(peer -> open(tunnel, peer, target.port), loop);
     }
 
