@@ -13,10 +13,13 @@ import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Sections;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Scope;
 import dev.tercet.store.PartStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one part through one epoch, in step with the duty's other parts. */
@@ -28,6 +31,7 @@ final class EpochCloser implements Forgetting.Team {
     private record Step(Pass pass, List<Message> messages, List<byte[]> encoded, Pass.@Nullable Outcome outcome) {}
 
     private final Scheduler scheduler;
+    private final Scope scope;
     private final PartStore store;
     private final Exchange exchange;
     private final CreditCodec codec;
@@ -35,8 +39,16 @@ final class EpochCloser implements Forgetting.Team {
     private final long epoch;
     private int rounds;
 
-    EpochCloser(Scheduler scheduler, PartStore store, Exchange exchange, CreditCodec codec, int index, long epoch) {
+    EpochCloser(
+            Scheduler scheduler,
+            Scope scope,
+            PartStore store,
+            Exchange exchange,
+            CreditCodec codec,
+            int index,
+            long epoch) {
         this.scheduler = scheduler;
+        this.scope = scope;
         this.store = store;
         this.exchange = exchange;
         this.codec = codec;
@@ -58,17 +70,18 @@ final class EpochCloser implements Forgetting.Team {
         Pass.Outcome arrivals = shares.isEmpty() && !hasTransfer
                 ? new Pass.Outcome(Credits.NONE, List.of())
                 : pass(HalfEpoch.arrivalsOf(epoch), forgetting.admit(_ -> Dealer.unpack(shares)));
-        List<byte[]> own = scheduler.offload(() -> codec.split(arrivals.credits(), departures));
-        List<byte[]> all;
+        Supplier<byte[]> credits = () -> sumOverParts(arrivals.credits(), departures);
         List<byte[]> sections = new ArrayList<>();
         if (hasTransfer || forgetting.takesRound(arrivals.changes())) {
             forgetting.finish(arrivals.changes());
             sections.addAll(transfers.step(this, calendar, forgetting.agenda(), epoch));
-            all = exchange.swap(Round.lastOf(epoch), own);
+            sections.addFirst(credits.get());
         } else {
-            all = exchange.swap(Round.lastOf(epoch), own, () -> forgetting.finish(arrivals.changes()));
+            // The next epoch waits for both of these, so they run side by side.
+            CompletableFuture<byte[]> sum = scope.async(credits);
+            forgetting.finish(arrivals.changes());
+            sections.add(scheduler.await(sum));
         }
-        sections.addFirst(scheduler.offload(() -> codec.sum(all)));
         return new Closed(Sections.select(sections, Sections.ALL), forgetting.agenda());
     }
 
@@ -99,6 +112,13 @@ final class EpochCloser implements Forgetting.Team {
             step = store.compute(_ -> step(sent.pass, sent.pass.exchange(decode(received, sent.messages))));
         }
         return step.outcome;
+    }
+
+    /** Takes the epoch's last round. */
+    private byte[] sumOverParts(Credits arrivals, Credits departures) {
+        List<byte[]> own = scheduler.offload(() -> codec.split(arrivals, departures));
+        List<byte[]> all = exchange.swap(Round.lastOf(epoch), own);
+        return scheduler.offload(() -> codec.sum(all));
     }
 
     /** A part's message to itself is never encoded. */

@@ -40,13 +40,7 @@ final class Exchange implements AutoCloseable {
 
     /** Sends one message to each part, and returns one from each. */
     List<byte[]> swap(Round round, List<byte[]> bodies) {
-        return swap(round, bodies, () -> {});
-    }
-
-    /** @param meanwhile runs while the messages are under way */
-    List<byte[]> swap(Round round, List<byte[]> bodies, Runnable meanwhile) {
         outbox.send(round, bodies);
-        meanwhile.run();
         changed.await(() -> scope.isClosed() || inbox.hasRound());
         if (scope.isClosed()) {
             throw new Abandoned();

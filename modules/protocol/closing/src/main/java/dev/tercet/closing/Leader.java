@@ -215,7 +215,7 @@ final class Leader {
     private void close(Stint stint, Merge.Epoch next) {
         long epoch = next.epoch();
         EpochCloser.Closed closed = new EpochCloser(
-                        platform.scheduler(), store, stint.exchange, codec, part.index(), epoch)
+                        platform.scheduler(), scope, store, stint.exchange, codec, part.index(), epoch)
                 .close(next.payloads(), agenda, stint.calendar, stint.transfers);
         agenda = closed.agenda();
         byte[] sum = closed.credits();
