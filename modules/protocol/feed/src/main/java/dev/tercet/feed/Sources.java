@@ -1,12 +1,14 @@
 package dev.tercet.feed;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.From;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.Topology;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -54,8 +56,10 @@ final class Sources {
     List<Integer> currentSites(List<Source> sources, int siteInUse) {
         Topology topology = state.record().topology();
         long head = head(sources);
+        Optional<String> leader = leaderToFollow();
         return sources.stream()
-                .filter(source -> head - source.head <= (source.site == siteInUse ? behindEpochs : behindEpochs / 2))
+                .filter(source -> leader.filter(source.node::equals).isPresent()
+                        || head - source.head <= (source.site == siteInUse ? behindEpochs : behindEpochs / 2))
                 .map(Source::site)
                 .distinct()
                 .sorted(Comparator.comparingDouble(site -> topology.roundTripMs(state.site(), site)))
@@ -80,6 +84,21 @@ final class Sources {
 
     static long head(List<Source> sources) {
         return sources.stream().mapToLong(Source::head).max().orElse(0);
+    }
+
+    /**
+     * A follower gains nothing by being ahead of its own site's leader, and changes are three times the size of the records.
+     * So it stays with the first ready replica here, which stops being ready if it falls far behind.
+     */
+    private Optional<String> leaderToFollow() {
+        if (want.feed().kind() != FeedId.Kind.CHANGES || want.servesAs() != null) {
+            return Optional.empty();
+        }
+        return peers.graphs(want.feed().part()).stream()
+                .filter(graph -> graph.report().state() == GraphReport.State.READY)
+                .map(From::node)
+                .filter(node -> state.record().topology().siteOf(node) == state.site())
+                .findFirst();
     }
 
     private Stream<Source> reported() {
