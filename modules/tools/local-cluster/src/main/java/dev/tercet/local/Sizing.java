@@ -23,6 +23,10 @@ record Sizing(int cores, long machineMb, int nodes) {
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:-BytecodeVerificationRemote");
 
+    /** Every JVM compiles the same code on the same cores. With less inlining, that takes half as long. */
+    private static final List<String> USUAL_FLAGS =
+            List.of("-XX:+UseG1GC", "-XX:InlineSmallCode=500", "-XX:FreqInlineSize=120");
+
     static Sizing ofThisMachine(int nodes) {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         return new Sizing(system.getAvailableProcessors(), system.getTotalMemorySize() >> 20, nodes);
@@ -65,7 +69,7 @@ record Sizing(int cores, long machineMb, int nodes) {
                 "-XX:MaxDirectMemorySize=" + (budgetMb + 1024) + "m",
                 // Sizes the threads of the collector, the compiler, the common pool and Netty.
                 "-XX:ActiveProcessorCount=" + threads()));
-        flags.addAll(isSmallMachine() ? SMALL_MACHINE_FLAGS : List.of("-XX:+UseG1GC"));
+        flags.addAll(isSmallMachine() ? SMALL_MACHINE_FLAGS : USUAL_FLAGS);
         return flags;
     }
 
