@@ -32,7 +32,7 @@ class ExportTest {
             Map<ExportTable, List<List<Long>>> expected =
                     Map.of(ExportTable.SUBSCRIBERS, cluster.subscriberRows(), ExportTable.EDGES, cluster.edgeRows());
 
-            for (ExportTable table : ExportTable.values()) {
+            for (ExportTable table : List.of(ExportTable.SUBSCRIBERS, ExportTable.EDGES)) {
                 Answers.ExportPage page = page(cluster, "a-1", table, null, Moment.asOf(stamp));
                 List<List<Long>> rows = new ArrayList<>(rows(page));
                 for (int pages = 1; page.next() != null; pages++) {

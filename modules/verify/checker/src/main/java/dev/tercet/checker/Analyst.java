@@ -12,9 +12,11 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 
 /** Asks one site's nodes a mix of questions. It carries no watermark, so that only the cluster keeps T in order. */
-record Analyst(Recording recording, String site) {
+record Analyst(Recording recording, String site, long historyS) {
     private static final long PAUSE_MS = 400;
-    private static final long SUBSCRIBER_HISTORY_MS = 14 * 60_000;
+    /** Of the history: a minute for a surge's window, and a minute for T's age. By default, 14 minutes are left. */
+    private static final long UNASKED_S = 120;
+
     private static final int[] WINDOWS_S = {2, 10, Recount.LONGEST_WINDOW_S};
     private static final int MAX_PAGES = 3;
 
@@ -52,7 +54,7 @@ record Analyst(Recording recording, String site) {
         long newest = recording.newestWatermark.get();
         long oldest = Math.max(
                 recording.firstWatermark.get(),
-                question.kind() == Kind.COUNT ? 0 : System.currentTimeMillis() - SUBSCRIBER_HISTORY_MS);
+                question.kind() == Kind.COUNT ? 0 : System.currentTimeMillis() - 1_000 * (historyS - UNASKED_S));
         return switch (random.nextInt(10)) {
             case 0 -> question.locally();
             case 1 -> question.atLeast(recording.newestStamp.get());

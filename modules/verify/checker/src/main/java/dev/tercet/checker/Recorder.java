@@ -25,8 +25,14 @@ public final class Recorder implements AutoCloseable {
     /**
      * @param sites where this recorder's clients are; empty for everywhere. Others need the same seed.
      * @param analysts over all the cluster's sites
+     * @param historyS the cluster's setting, within which they ask about past stamps
      */
-    public record Options(long seed, List<String> sites, int analysts) {}
+    public record Options(long seed, List<String> sites, int analysts, long historyS) {
+        /** For a cluster that keeps the default history. */
+        public Options(long seed, List<String> sites, int analysts) {
+            this(seed, sites, analysts, 960);
+        }
+    }
 
     /** @param recordsPerS over all the cluster's sites */
     public record Load(long recordsPerS, boolean onlyRepeats) {}
@@ -36,6 +42,7 @@ public final class Recorder implements AutoCloseable {
     }
 
     private final Recording recording;
+    private final long historyS;
     private final List<String> sites;
     private final List<Producer> producers;
     private final long began = System.currentTimeMillis();
@@ -48,6 +55,7 @@ public final class Recorder implements AutoCloseable {
 
     public Recorder(Path clusterFile, Path history, Options options, Load load) throws IOException {
         this.load = load;
+        historyS = options.historyS();
         recording = new Recording(new Endpoints(clusterFile), new Traffic(options.seed()), history);
         List<String> all = recording.endpoints.sites();
         sites = options.sites().isEmpty() ? all : options.sites();
@@ -56,7 +64,7 @@ public final class Recorder implements AutoCloseable {
         }
         producers = sites.stream().map(site -> new Producer(recording, site)).toList();
         for (String site : sites) {
-            Analyst analyst = new Analyst(recording, site);
+            Analyst analyst = new Analyst(recording, site, historyS);
             run(asking, analyst::keepCounting);
             for (int i = 1; i < Math.ceilDiv(options.analysts(), all.size()); i++) {
                 run(asking, analyst::keepAsking);
@@ -173,7 +181,7 @@ public final class Recorder implements AutoCloseable {
     private void askUntil(long deadline, Question question) throws InterruptedException {
         while (System.currentTimeMillis() < deadline) {
             Analyst analyst =
-                    new Analyst(recording, recording.endpoints.pickAnywhere().site());
+                    new Analyst(recording, recording.endpoints.pickAnywhere().site(), historyS);
             if (analyst.ask(question.atLeast(recording.newestStamp.get())).current()) {
                 return;
             }

@@ -86,7 +86,11 @@ final class Scenario {
                 Recorder recorder = new Recorder(
                         clusterFolder(name).resolve(ClusterFile.NAME),
                         history,
-                        new Recorder.Options(name.hashCode(), List.of(), 40),
+                        new Recorder.Options(
+                                name.hashCode(),
+                                List.of(),
+                                40,
+                                topology.settings().historyS()),
                         USUAL_LOAD)) {
             scenario = new Scenario(cluster, recorder);
             try {

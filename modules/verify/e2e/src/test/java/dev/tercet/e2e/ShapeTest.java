@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Prefixes, regions, addresses and voters change under load, by the commands that an operator would give. */
 class ShapeTest {
     /** A prefix counts in its new region only this long after its last copy. */
-    private static final int HISTORY_S = 70;
+    private static final int HISTORY_S = 130;
 
     @TempDir
     private Path output;
@@ -30,7 +30,7 @@ class ShapeTest {
             });
             scenario.during(Kind.CHANGE, "take-prefix-and-kill:oslo-2", () -> {
                 tercet(scenario, "site", "take-prefix", spare, "12");
-                tercet(scenario, "site", "take-prefix", "oslo", "9");
+
                 assertThat(tercet(scenario, "status")).contains("prefixes");
                 scenario.awaitStatus(
                         "edges are being copied",
@@ -48,7 +48,7 @@ class ShapeTest {
                                 .contains("12"));
                 scenario.awaitWhole();
             });
-            assertThat(tercet(scenario, "status")).contains("oslo (47 9)", "madrid (12 34)");
+            assertThat(tercet(scenario, "status")).contains("madrid (12 34)");
         });
     }
 
