@@ -39,7 +39,8 @@ The first backups had no ages, so after a restore an edge could stay for two win
 So the ages are read after everything else, as they stand, and joined to the sorted edges. An edge that this reading misses counts as seen at the watermark.
 
 An age is stored as one more byte of the edge's pair: a time, and not the cluster's own byte, which depends on its seed. A table of its own would have repeated every edge.
-An edge that is seen again is in the next increment twice, going and coming. So increments are larger with retention, by an amount that has not been measured.
+An edge that is seen again is in the next increment twice, going and coming. So increments are larger with retention. In [one run](erasure.md#under-load) with a window of 60 s, a full backup of 0.9M edges took 8.8 MB, and an increment 36 s later took 10.9 MB.
+A window of months renews ages far less often, but has not been measured. The increment was restored with another number of parts, and gave the same totals.
 
 ## Alerts
 

@@ -43,3 +43,13 @@ Until then the receipts' mark stays behind it, so that a successor finds it too,
 Once the scans for rings have passed a marked erasure, a site leader hashes every number that the alerts name, and every run of digits in their notes. No node reports its alerts as purged before that.
 
 `PurgeTest` cuts the node's power between the writes, hides the pages of alerts, destroys labels, rolls a disk back, retires a site and moves parts. It searches every file the moment that the cluster says "gone".
+
+## Planted bugs
+
+Thirteen mistakes were planted one at a time in erasure, backup and trimming, such as a purge that overlooks change logs, a lane that lets an unlisted erasure go, and BookKeeper's usual threshold for compaction.
+The tests noticed all but two: a purge that overlooked `set-aside/`, and an erased hub that stayed on the list of hubs. `PurgeTest` was changed for both, and now fails on them.
+
+## Under load
+
+One run had three local sites of one node each on a very busy machine, with real bookies, `erasure_s` 300, `history_s` 35 and a retention of 60 s. `tercet load --rate 20k` ran for 330 s, with one erasure and two backups.
+Once every kind of file had been replaced, `purged_through` trailed the present by 89 to 176 s, mostly behind the tallies. The bookies' folders stayed between 291 and 502 MB in all. `tercet verify` found all 110,674 counts right.

@@ -16,12 +16,9 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
 import dev.tercet.platform.Counter;
-import dev.tercet.platform.tuning.Draw;
-import dev.tercet.platform.tuning.Tuning;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
@@ -209,14 +206,12 @@ class PurgeTest {
         assertPurgedInTime(erase());
     }
 
-    /** With this tuning, 24 contacts make a hub, which every part lists, and an erasure takes a step for every 4. */
+    /** Every part lists the hubs, and this one is still on that list when its last edge leaves. */
     @Test
     void itIsAHub() {
-        cluster.with(Tuning.from(Draw.random(new Random(1), true)));
-        world.machines().forEach(this::restart);
-        for (int from = 1_000; from < 1_200; from += 50) {
+        for (long from : List.of(0L, 70_000L, 70_010L)) {
             Edges star = new Edges(0);
-            LongStream.range(from, from + 50).forEach(contact -> star.add(contact, ERASED));
+            LongStream.range(from, Math.max(70_000, from + 10)).forEach(i -> star.add(10_000_000 + i, ERASED));
             count(save(star));
         }
 

@@ -36,8 +36,8 @@ final class Recorder implements AutoCloseable {
         write(new History.Line(null, null, answer, null, null, null));
         watermark = Math.max(watermark, answer.watermark());
         answer.rows().stream()
-                .filter(row -> row.subscriber() == Recount.GRAPH)
-                .forEach(row -> triangles = Math.max(triangles, row.triangles()));
+                .filter(row -> row.subscriber() == Recount.GRAPH && answer.watermark() == watermark)
+                .forEach(row -> triangles = row.triangles());
     }
 
     void add(History.Sample sample) {
