@@ -23,14 +23,101 @@ recounts the graph, and then judges the record against each promise.
 **When a fault test fails, the system is fixed.** A test that is itself wrong is replaced by one as strict, and the change is
 compared with the old test in a separate pass. Such passes have found lost strictness nine times, and it was restored each time.
 
-## The present code
+## The present storage
+
+[The simulation](simulation.md) has its own page of results.
+
+### Combined faults on separate machines
+
+Twenty nodes of 4 cores ran at five sites, with TLS, the reference network's delays and caps, an MTU of 1500, 0.1% loss, 10 ms of jitter and the shipped kernel settings.
+Each site had one more machine, on which `bin/checker` sent batches and asked with 8 analysts. Power loss was real, and dropped unsynced writes. Every answer was compared with a full recount.
+The scripts that dealt the faults are not in this source tree. The machines' speed varies up to twofold, and each row is one run of about seven minutes.
+
+**No run lost an acknowledged edge, gave a wrong answer or moved T backward. Freshness was missed when faults met an overload.**
+
+| Run | Commit | Offered | Records saved | Comparisons | Verdict |
+|---|---|--:|--:|--:|---|
+| Overload | `7d44bf9` | 2M/s | 452M | 56,531 | **T was fresh 82 s after a retirement, where 30 s are allowed.** The other 18 checks held |
+| Overload, again | `e12a35f` | 2M/s | 539M | 61,736 | **T was fresh 84 s after the retirement, and not once between a cut and then: 308 s after the cut (300 allowed), and 302 s after a step of clocks (60).** The other 18 checks held |
+| Small memory | `7d44bf9` | 200,000/s | 71M | 59,112 | **Two answers of 8,152 were 15.01 and 15.05 s old.** 16 other checks held, and two did not apply |
+| Forgetting | `7d44bf9` | 250,000/s | 92M | 59,700 | All 19 checks held |
+
+**Overload.** The checker's traffic is costlier than a carrier's: 70% of its records are new edges, and it has hubs of millions. With all sites up, these machines took 1.1 to 2M of them a second, so they refused batches for most of the run.
+The second run had the same faults, after [a fix to admission](bugs/overload-kept-t-stale.md).
+
+| At | Fault | Oldest T, first run | Second run |
+|--:|---|--:|--:|
+| 40 s | A voter loses power for 21 s, while a link is dead | 6.7 s | 7.2 s |
+| 75 s | 24 bits flip in the shard files, change logs and tallies of one site's running nodes. Then a node elsewhere loses power, and returns with a disk that is 70 s old | 6.3 s | 7.0 s |
+| 138 s | One site is cut off for 22 s, while another's clocks are 3 hours ahead | 28 s; then 14 to 22 s | 29 to 31 s, until the next fault |
+| 220 s | Power loss everywhere, 7 s into the erasure of a hub of 5 million contacts or more. 24 bits flip at one site, and a node at another returns empty | 78 to 91 s, until the next fault | 93 to 108 s, until the next fault |
+| 347 s | A site is lost, and retired 35 s later. The load ends at 420 s | 125 s; fresh at 466 s | 138 s; fresh at 468 s |
+
+The fix did not help there, because each new outage starts its schedule afresh. A retirement cannot make T fresh in 30 s when T was far behind before the loss.
+
+**Small memory.** Each node had `--memory-mb 48`, with which a power loss had once [stopped T for minutes](bugs/rewind-starved-the-caches.md). After the first power loss everywhere, T was fresh 26 s after the start;
+the two late answers came 5 s after that. Then the sites split 2 against 3 and lost power everywhere. They returned with 36 flipped bits at one site and a voter's disk 195 s old, and lost power once more 32 s later.
+T was moving again 35 s after the last start, but counting barely kept up, and T stayed about 50 s old until the load ended. It was fresh 160 s after the start.
+
+**Forgetting.** Retention was 150 s, and 38.7M edges left.
+
+| Fault | Oldest T | Fresh after its end |
+|---|--:|--:|
+| Power loss everywhere, while two machines are being removed and a hub is being erased. 29 bits flip at one site, also in its ledgers and its voter | 35 s | 37 s |
+| A site is lost in the middle of another erasure, and retired after 32 s | 38 s; then 14.9 s once more while its replicas were made again | 7 s |
+| It is replaced by empty machines | 6.5 s | throughout |
+| A triple is being given to another duty, a site's clocks are an hour behind, and a node loses power and returns empty | 4.4 s | throughout |
+
+### Each promise, and how far these runs tested it
+
+| Promise | Result |
+|---|---|
+| The four promises, as the checks in [guarantees](../docs/guarantees.md) | As above |
+| A batch is answered within 5 s | Not judged. The longest wait for a reply, with the upload, was 6.1 s under overload, and 5.3 s otherwise |
+| Damage is repaired from other replicas | Status said `redundant` again after every set of flipped bits. No run damaged two sites at once |
+| Edges expire and are erased at [the documented moment](../docs/forgetting.md) | Held in every answer, also across crashes. Retention was not changed during a run |
+| An erased number leaves the disks, the alerts and the lists | Not tested here. It takes hours at the default settings |
+| A [backup](../docs/backup.md) is the graph at one watermark | One of 3.5M edges was taken under load, while a node lost power. Restored on one machine, it had the recounted totals, and the right counts for the 11 subscribers that had been asked about at that watermark |
+| Incremental backups, S3, refusing a damaged backup, erasing again after a restore | Not tested here |
+| The README's figures for speed | Not tested here; see [performance](../docs/performance.md) |
+
+These runs did not try paused nodes, narrow links, full disks, a lack of file descriptors, outages of over a minute, or graphs of more than 0.4 billion edges.
+
+## The fault tests before and after the new storage
+
+The fault tests at `c446e74` were compared with those at `14edc47`, the last commit with the old storage, and so were the edits in between. This covered the simulation, the checker,
+the real clusters and the protocol's modules. The limits on freshness and recovery are unchanged or tighter. The tests of recounts, generations and memory refusals went with those features,
+and tests of moves, spilling and restarts from disk hold their promises.
+
+**In four places the system promises less, and the tests with it.**
+
+| Before | Now |
+|---|---|
+| An edge had four copies or more, so a site could be lost while every replica at another was damaged | It has three. If its home site is lost, one bad page at the other site loses it. The simulation spares that replica |
+| Answers went on after damage that no replica could repair, since the graph was in memory | They may be refused. The test demands only that none is wrong |
+| A node halted if the registry had forgotten a change of plan | It only keeps its files. Noticing the rollback is left to the bookies |
+| A dispute could be ended as soon as the wrong replica was wiped | Graphs remember a difference for three comparisons, so the test waits 35 s |
+
+**The tests had lost strictness in these places**, as of that commit.
+
+- Six tests in `RepairTest` ended without reading the repaired files back. All 15 of their cases pass when they end with a power cut.
+- Three cramped sizes of queries were raised, together with a real fix, after two seeds had failed. Both seeds pass with the old sizes.
+- The simulation's flipped bits can land in the padding behind a shard file's label, where they harm nothing.
+- No real cluster is flooded with batches of a million records any more.
+- After an erasure with an unknown outcome, the checker judges no later answer, and the test still passes.
+
+`ArchitectureTest` had left out the three new modules, and now covers them.
+
+## The storage before the present one
+
+It kept the graph in memory. Nothing in this section or the next has been repeated on the present code.
 
 ### The simulation
 
 At `204f500`, all 3,072 default seeds passed, with 1,426,371 batches and 1,627,335 answers. Through any one fault, T was at most 10.6 s old.
 On the code from before the safety rules, 35 of 200 seeds with combined faults failed.
 
-### Combined faults on separate machines
+### Combined faults, at 80,000 records/s
 
 Fifteen nodes of 3 cores at five sites ran with TLS, an MTU of 1500, 0.1% loss, 10 ms of jitter and the shipped kernel settings. `bin/checker` offered 80,000 records/s
 with 40 analysts. Power loss was real, and halted nodes were started again as systemd would. The scripts that dealt the faults and polled status are not in this repository.
@@ -76,34 +163,9 @@ The run used 38,800 CPU-seconds, which is 20 minutes of all 32 cores, so overlap
 by itself, and the simulation has 1,024 more seeds. What remains is to run fewer seeds or shorter faults, which would weaken the tests, or to make a lightly loaded node cheaper.
 `bin/test --full` was not run on this code.
 
-## The fault tests before and after the new storage
-
-The fault tests at `c446e74` were compared with those at `14edc47`, the last commit with the old storage, and so were the edits in between. This covered the simulation, the checker,
-the real clusters and the protocol's modules. The limits on freshness and recovery are unchanged or tighter. The tests of recounts, generations and memory refusals went with those features,
-and tests of moves, spilling and restarts from disk hold their promises.
-
-**In four places the system promises less, and the tests with it.**
-
-| Before | Now |
-|---|---|
-| An edge had four copies or more, so a site could be lost while every replica at another was damaged | It has three. If its home site is lost, one bad page at the other site loses it. The simulation spares that replica |
-| Answers went on after damage that no replica could repair, since the graph was in memory | They may be refused. The test demands only that none is wrong |
-| A node halted if the registry had forgotten a change of plan | It only keeps its files. Noticing the rollback is left to the bookies |
-| A dispute could be ended as soon as the wrong replica was wiped | Graphs remember a difference for three comparisons, so the test waits 35 s |
-
-**The tests had lost strictness in these places**, as of that commit.
-
-- Six tests in `RepairTest` ended without reading the repaired files back. All 15 of their cases pass when they end with a power cut.
-- Three cramped sizes of queries were raised, together with a real fix, after two seeds had failed. Both seeds pass with the old sizes.
-- The simulation's flipped bits can land in the padding behind a shard file's label, where they harm nothing.
-- No real cluster is flooded with batches of a million records any more.
-- After an erasure with an unknown outcome, the checker judges no later answer, and the test still passes.
-
-`ArchitectureTest` had left out the three new modules, and now covers them.
-
 ## Earlier versions
 
-These runs have not been repeated on the present code. None lost an acknowledged edge, gave a wrong answer or moved T backward.
+None of these runs lost an acknowledged edge, gave a wrong answer or moved T backward.
 The bugs that could do so were found later, by combining faults; they are in [bugs/](README.md#bugs).
 
 | Commit | Run | Result |
