@@ -125,6 +125,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A site could be retired while it had the last copy of a part](bugs/retiring-the-last-copy.md)
 - [A rewind took a node past its memory budget](bugs/rewind-past-the-budget.md)
 - [A rewind left no memory for the caches, and T stood for minutes](bugs/rewind-starved-the-caches.md)
+- [Leaders that had rewound waited for ever, and T with them](bugs/rewound-behind-the-archive.md)
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
 - [The scrubber vouched for shard files that a restart would not find](bugs/scrub-through-an-open-handle.md)

@@ -175,6 +175,7 @@ final class GraphReplica implements HostedParts.Replica {
                 team = next;
                 leader.stop();
             }
+            leader.skipArchived();
             scheduler.sleep(platform.tuning().deadlines().pollMillis);
         }
     }

@@ -103,6 +103,20 @@ final class Leader {
         interrupt();
     }
 
+    /**
+     * No team mate rewinds to before the archived epoch, so a leader that it has overtaken could wait for ever. This
+     * moves it up to that epoch through its own logs. Any task may call this.
+     */
+    void skipArchived() {
+        long archived = state.progress().archived();
+        if (exchange != null
+                && store.position() < archived
+                && archived <= Math.min(store.logged(), credits.through())) {
+            start = archived;
+            interrupt();
+        }
+    }
+
     /** The bytes of records that this replica has taken through its shards. */
     long work() {
         return work;
