@@ -132,6 +132,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
 - [The scrubber vouched for shard files that a restart would not find](bugs/scrub-through-an-open-handle.md)
+- [The end of a log lay in a file that was set aside, and nobody looked](bugs/set-aside-end-not-sought.md)
 - [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md)
 - [Readers stayed with a stalled replica that was less than a second behind](bugs/stalled-twin-just-behind.md)
 - [T fell 35 s behind when no link was wide enough](bugs/starved-links.md)

@@ -121,7 +121,9 @@ final class LogFollower implements AutoCloseable {
         boolean anyIsAhead = node.membership.peers().graphs(replica.shape.part()).stream()
                 .anyMatch(other -> other.report().logged() > after);
         if (!anyIsAhead) {
-            return Patch.NONE;
+            // Epochs that were once durable may still be in a file that some replica has set aside.
+            Patch salvaged = after < node.membership.state().progress().archived() ? replica.patch(rest) : Patch.NONE;
+            return salvaged.fits(rest) ? salvaged : Patch.NONE;
         }
         Patch patch = replica.others.patch(rest);
         if (patch.fits(rest)) {
