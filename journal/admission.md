@@ -33,7 +33,7 @@ comes from gossip, so the lane's next leader knows it too.
 | `SHEDDING` | A batch was refused in the last 5 s | None. Overload makes nodes look dead, so no fault is allowed for until T is 15 s old |
 | `FAILOVER` | T stands still after a node's death or for an election, and is under 10 s old | 1.25 times the usual |
 | `OUTAGE` | A site is out of reach, or a role has been missing until T is 15 s old | Any, until T is 15 s old; then the cap |
-| `CATCHING_UP` | T is moving again, and is still late | The cap, halved for each 5 s in a row over which T lost ground or was [behind schedule](bugs/overload-kept-t-stale.md) |
+| `CATCHING_UP` | T is moving again, and is still late | The cap, halved for each 5 s over which T [gained too slowly](bugs/overload-kept-t-stale.md), and doubled again for each good 5 s |
 
 The cap is twice the usual rate, or 1.25 times the lane's share of the site's `records_per_s` if that is more. It spreads
 out the backlog that producers bring back from an outage ([why](catching-up.md#the-cap)). Without `records_per_s` there is a cap

@@ -7,8 +7,10 @@ While T catches up, admission halves its rate for each 5 s over which T loses gr
 held T's age level, wherever the outage had left it. In `CatchingUpTest`, an overload of 5% left T 43 s old after five minutes, and one of 20% left it two minutes old for four.
 No test had combined an outage with an overload that lasted.
 
-**Fix.** A gain counts only while T is on schedule. The schedule is a straight line from T's worst age, a minute after the outage, to zero three minutes later.
-Behind it, the rate keeps halving. That costs no throughput, since counting is busy with the backlog anyway, and a cluster that catches up in time never meets the rule.
+**A first fix that failed.** A gain counted only while T was on a schedule, which began a minute after the outage and ended three minutes later. On separate machines that was no better:
+each new fault began the schedule again, and T was stale for five and a half minutes. T also went stale again after it had been fresh. Its speed depends on what was admitted as long ago as T is old,
+so it ran through a thin stretch, the full rate came back, and a dense stretch followed.
 
-**Not fixed.** T's speed depends on what was admitted as long ago as T is old. So T can pass quickly through a thin stretch, be fresh, and then go stale once more
-in the dense stretch behind it. That was seen twice, with T up to 15.05 s and 22 s old. And each further outage starts the schedule afresh, so a repeat of that run, whose faults are two minutes apart, was no better.
+**Fix.** A gain counts only if T would catch up within a minute at that speed. The rule needs no memory of when an outage began. And a good period undoes one halving, not all of them.
+Refusing costs no throughput here, since counting is busy with the backlog anyway. The price is that after an outage of minutes, producers are refused until T is near again, even on a cluster with some reserve.
+`CatchingUpTest.shortOutagesUnderAnOverloadDoNotAddUp` found T 24 s old with the first fix.

@@ -89,9 +89,8 @@ final class AdmissionController {
     private long refusingUntilMillis = Long.MIN_VALUE;
     private long periodStartMillis;
     private long periodStartLagMillis = Long.MAX_VALUE;
-    private int losingPeriods;
-    private long enteredMillis;
-    private long worstLagMillis;
+    private boolean losesGround;
+    private int halvings;
 
     AdmissionController(Platform platform) {
         scheduler = platform.scheduler();
@@ -104,7 +103,6 @@ final class AdmissionController {
     /** To be called several times a second, with T's age and the reason why it is standing still, if it is. */
     void observe(long newLagMillis, Stall stall) {
         lagMillis = newLagMillis;
-        worstLagMillis = Math.max(worstLagMillis, lagMillis);
         boolean stale = lagMillis >= staleMillis;
         boolean young = lagMillis < tuning.failoverMillis;
         boolean outage = stall == Stall.SITE || (stall == Stall.ROLE && stale);
@@ -126,8 +124,6 @@ final class AdmissionController {
             if (transition.from == state && transition.when.stream().allMatch(holds)) {
                 LOG.info("Admission goes from {} to {}; T is {} ms old", state, transition.to, lagMillis);
                 state = transition.to;
-                enteredMillis = scheduler.monotonicMillis();
-                worstLagMillis = lagMillis;
                 counters.increment(state.entered);
                 return;
             }
@@ -149,11 +145,11 @@ final class AdmissionController {
             return 1.25 * usualPerS;
         }
         boolean uncapped = state == State.OUTAGE && lagMillis < staleMillis;
-        if (uncapped || (configuredPerS == 0 && losingPeriods == 0)) {
+        if (uncapped || (configuredPerS == 0 && halvings == 0)) {
             return Double.POSITIVE_INFINITY;
         }
         // The cap spreads out the producers' own backlog, which would fill a few epochs so full that T lost ground.
-        return Math.max(1.25 * configuredPerS, 2 * usualPerS) / Math.pow(2, losingPeriods);
+        return Math.max(1.25 * configuredPerS, 2 * usualPerS) / Math.pow(2, halvings);
     }
 
     boolean hasAllowance() {
@@ -176,20 +172,22 @@ final class AdmissionController {
         return scheduler.monotonicMillis() < refusingUntilMillis;
     }
 
-    /** Counts the periods in a row over which T grew older. One starts afresh whenever T's age is accounted for. */
+    /**
+     * Judges each period by T's age, and starts afresh whenever that age is accounted for. A good period undoes only one
+     * halving, since T may just be passing through the few records that were admitted while the rate was low.
+     */
     private boolean isLosingGround(boolean accountedFor) {
         if (accountedFor || scheduler.monotonicMillis() - periodStartMillis >= tuning.periodMillis) {
-            losingPeriods = accountedFor || (lagMillis < periodStartLagMillis && !isOverdue()) ? 0 : losingPeriods + 1;
+            losesGround = !accountedFor && periodStartLagMillis - lagMillis <= neededGainMillis();
+            halvings = accountedFor ? 0 : Math.max(0, halvings + (losesGround ? 1 : -1));
             periodStartMillis = scheduler.monotonicMillis();
             periodStartLagMillis = lagMillis;
         }
-        return losingPeriods > 0;
+        return losesGround;
     }
 
-    /** If any gain restored the full rate, an overload would keep T at about the same age for as long as it lasted. */
-    private boolean isOverdue() {
-        double leftMillis = enteredMillis + tuning.catchUpMillis - scheduler.monotonicMillis();
-        return state == State.CATCHING_UP
-                && lagMillis > worstLagMillis * leftMillis / (tuning.catchUpMillis - tuning.restartMillis);
+    /** If any gain were enough, an overload would keep T at about the same age for as long as it lasted. */
+    private long neededGainMillis() {
+        return state == State.CATCHING_UP ? lagMillis * tuning.periodMillis / tuning.catchUpMillis : 0;
     }
 }

@@ -70,6 +70,26 @@ class CatchingUpTest {
         }
     }
 
+    /** Each outage's backlog must be gone before the next, and T must not go stale again in what was admitted meanwhile. */
+    @ParameterizedTest(name = "counting takes {0} ms a batch")
+    @CsvSource({"35", "45"})
+    void shortOutagesUnderAnOverloadDoNotAddUp(long millisPerBatch) {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            cluster.millisPerBatch = millisPerBatch;
+            offer(cluster, 15);
+            for (int outage = 0; outage < 3; outage++) {
+                cluster.world.machines(2).forEach(Machine::losePower);
+                offer(cluster, 25);
+                cluster.world.machines(2).forEach(cluster::boot);
+                offer(cluster, 70);
+
+                cluster.worstLagMillis = 0;
+                offer(cluster, 30);
+                assertThat(cluster.worstLagMillis).as("after outage %d", outage).isLessThan(PROMISED_MILLIS);
+            }
+        }
+    }
+
     /** Ten batches a second from one producer at each site that has a running node. */
     private void offer(Cluster cluster, int seconds) {
         for (int tick = 0; tick < 10 * seconds; tick++) {

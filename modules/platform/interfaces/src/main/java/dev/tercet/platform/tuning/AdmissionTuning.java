@@ -38,11 +38,8 @@ public final class AdmissionTuning extends DerivedSection {
     /** T has caught up when it is younger than this. */
     public final long caughtUpMillis = 2_000;
 
-    /** After an outage, T may stand at its oldest for this long, while nodes start and load. */
-    public final long restartMillis = 60_000;
-
-    /** From then on it must gain steadily enough to have caught up by this time. Five minutes are promised. */
-    public final long catchUpMillis = 240_000;
+    /** After an outage, T must move fast enough to catch up in this time, or less is admitted. */
+    public final long catchUpMillis = 60_000;
 
     /** A failover must end this soon for T to stay fresh. A longer stall is an overload, or else an outage. */
     public final long failoverMillis = deadlines.freshMillis * 2 / 3;
