@@ -67,6 +67,16 @@ Only a tally's snapshot is paced by its sender, since it cannot be resumed. The 
 
 The last step closed a race: the gateway had gone by its own copy of the record, and fetched megabytes before it heard of the move.
 
+On real processes, three sites of two nodes had such links, and `carrier` at 90,000 records/s. After a minute, `tercet site take-region` sent the largest duty to the site that lacked it. The machine was busy with other work, each row is one run,
+and a full recount agreed with it. This is another change than in the table above, so the two cannot be compared.
+
+| | The move took | Refusals | Record to answer, p99 | Oldest T in an answer |
+|---|--:|--:|--:|--:|
+| Bursts | About 150 s | 34,199 | 19.3 s | 6.7 s |
+
+All refusals came within half a minute, in which T waited for the new home's tallies. They were near enough to T to be waited for, but were still being throttled, and more so as T grew late.
+Status said that nothing was left to copy, since it counted only shard files, and this young graph was all in its logs.
+
 ## Shadow sites
 
 Each duty is counted at a second site, which is nearly free on the links if that is the lanes' partner. The first search priced a shadow by its disk alone, as half a home.

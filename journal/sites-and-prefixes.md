@@ -51,7 +51,14 @@ and confirm an append to show that it still leads. Its successor reads the recor
 ### Why the totals stay
 
 A total cannot be counted again from the graph, so the new tally would have to take it from the old one. That makes one permanent record depend on another's history at an exact epoch, also during recovery, and needs both to keep the subscriber
-for `history_s` while only one ranks it. An error there loses counts for good. A subscriber takes 40 bytes in a tally, and about 1,400 in a graph at degree 200, so nearly all storage and work moves without it. The price is that credits cross the links.
+for `history_s` while only one ranks it. An error there loses counts for good. A subscriber takes 40 bytes in a tally, and about 1,400 in a graph at degree 200, so nearly all storage and work moves without it. The price is that credits cross the links, and **we have not measured it**.
+Credits can take nearly as many bytes as the records do, so moving a prefix between two regions may save no traffic at all.
+
+### Checked
+
+The simulation's family of prefixes moves them under faults, retention and erasures. `PrefixTest` fails if a move does not wait for the lanes, and if the drop is left out; the two were tried together.
+In `ShapeTest`, on eight real processes at 50,000 records/s, a site without a region took one in 16 s, and then another region's prefix in 173 s, of which 130 were the wait for `history_s`. A node was killed during the copy.
+T was at most 3.4 s old, and every answer agreed with the recount. That graph had 7 million edges, so **it says nothing about the pace on a large one**.
 
 ## What is left
 
