@@ -92,6 +92,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Ingest stopped while T was catching up](bugs/ingest-stopped-while-catching-up.md)
 - [An overload after an outage kept T stale](bugs/overload-kept-t-stale.md)
 - [Four seconds without a file descriptor deleted the graph](bugs/io-error-taken-for-damage.md)
+- [A node took a lane whose receipts it could not reach](bugs/lane-taken-from-a-relayed-leader.md)
 - [One large epoch looked like a dead link](bugs/large-epoch-looks-like-silence.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](bugs/leaps-of-t.md)
 - [A node removed itself and told nobody](bugs/leaver-told-nobody.md)

@@ -153,6 +153,11 @@ public final class LinkHealth {
                 && node.equals(link(site).failedNode());
     }
 
+    /** Whether the node answers pings through a relay. That shows it to be running before its gossip comes that way. */
+    public boolean answersThroughRelay(String node) {
+        return paths.isBroken(node);
+    }
+
     /** Whether this node can reach the other only through a relay, which BookKeeper's protocol cannot use. */
     public boolean needsRelay(String node) {
         return !node.equals(state.self())

@@ -2,6 +2,7 @@ package dev.tercet.ingest;
 
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.From;
 import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Peers;
 import dev.tercet.platform.Platform;
@@ -67,7 +68,9 @@ final class Assignment {
                     loads.stream().filter(load -> load.node.equals(leader)).findFirst();
             if (here.isPresent()) {
                 here.get().lanes.add(id);
-            } else if (hostSite(id) == state.site() && (leader == null || id.site() == state.site())) {
+            } else if (hostSite(id) == state.site()
+                    && (leader == null || id.site() == state.site())
+                    && !hasRelayedLeader(id)) {
                 leaderless.add(id);
             }
         }
@@ -89,6 +92,18 @@ final class Assignment {
             }
         }
         return wanted;
+    }
+
+    /**
+     * Whether the lane's leader is a neighbour that seems dead, but still answers through a relay. It keeps the lane,
+     * since this node cannot read that neighbour's bookie, and may reach neither copy of the lane's older receipts.
+     */
+    private boolean hasRelayedLeader(LaneId id) {
+        return id.lastReport(peers)
+                .map(From::node)
+                .filter(state.record().topology().nodeNames(state.site())::contains)
+                .filter(node -> !peers.isAlive(node) && links.answersThroughRelay(node) && canWrite(node))
+                .isPresent();
     }
 
     private boolean canWrite(String node) {
