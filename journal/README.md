@@ -67,8 +67,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [An analyst could erase the audit log in seconds](bugs/audit-log-pushed-out.md)
 - [Batches hung at a stuck lane and at a paused node](bugs/batches-that-hung.md)
 - [A bookie took passing I/O errors for damage](bugs/bookie-took-io-errors-for-damage.md)
-- [A node with a new host kept its old certificate](bugs/certificate-for-the-old-host.md)
 - [A node halted when it called one that had just been removed](bugs/call-to-a-removed-node.md)
+- [A node with a new host kept its old certificate](bugs/certificate-for-the-old-host.md)
 - [New machines made the quorum of clocks too small](bugs/clock-quorum-after-growth.md)
 - [Idle connections could lock a node's clients out for ten minutes](bugs/crowd-that-never-left.md)
 - [One bad bit cost a whole tally, with all its history](bugs/damage-cost-a-whole-tally.md)
@@ -90,7 +90,6 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [T waited for a home that its shadow had long passed](bugs/home-behind-narrow-links.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [Ingest stopped while T was catching up](bugs/ingest-stopped-while-catching-up.md)
-- [An overload after an outage kept T stale](bugs/overload-kept-t-stale.md)
 - [Four seconds without a file descriptor deleted the graph](bugs/io-error-taken-for-damage.md)
 - [A node took a lane whose receipts it could not reach](bugs/lane-taken-from-a-relayed-leader.md)
 - [One large epoch looked like a dead link](bugs/large-epoch-looks-like-silence.md)
@@ -112,6 +111,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [`cluster up` sometimes took its own new process for a stranger](bugs/one-byte-command-line.md)
 - [One full disk kept T frozen after a retirement](bugs/one-twin-holds-up-a-recount.md)
 - [A node died under overload, and its lane's next leader took everything](bugs/overload-and-a-death.md)
+- [An overload after an outage kept T stale](bugs/overload-kept-t-stale.md)
 - [One analyst's searches looked like a lost site to everybody](bugs/overload-reported-as-a-lost-site.md)
 - [A node that loses only some of its peers](bugs/partial-partitions.md)
 - [A log kept going back to the partner that had just failed](bugs/partner-that-just-failed.md)
@@ -124,13 +124,14 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A shard that was loaded again during its rewrite was never rewritten again](bugs/reloaded-during-a-rewrite.md)
 - [A repair made a reader believe that receipts were lost](bugs/repair-under-a-reader.md)
 - [A replan froze T on idle machines](bugs/replan-waits-for-a-dead-generation.md)
-- [Restoring a site stopped T until its nodes had started](bugs/restored-before-it-ran.md)
+- [A node's restart made a healthy node at another site give up its lane](bugs/restart-taken-for-a-broken-path.md)
 - [A restore could undo erasures in two ways](bugs/restore-undid-erasures.md)
+- [Restoring a site stopped T until its nodes had started](bugs/restored-before-it-ran.md)
 - [A site could be retired while it had the last copy of a part](bugs/retiring-the-last-copy.md)
 - [A rewind took a node past its memory budget](bugs/rewind-past-the-budget.md)
 - [A rewind left no memory for the caches, and T stood for minutes](bugs/rewind-starved-the-caches.md)
-- [Leaders that had rewound waited for ever, and T with them](bugs/rewound-behind-the-archive.md)
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
+- [Leaders that had rewound waited for ever, and T with them](bugs/rewound-behind-the-archive.md)
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
 - [The scrubber vouched for shard files that a restart would not find](bugs/scrub-through-an-open-handle.md)
 - [The end of a log lay in a file that was set aside, and nobody looked](bugs/set-aside-end-not-sought.md)

@@ -103,7 +103,7 @@ final class Paths {
     /** At how many sites, this one included, some node can be reached only through a relay. */
     int brokenSites() {
         return (int) paths.values().stream()
-                .filter(path -> path.relay != null)
+                .filter(path -> path.relay != null && !path.hasJustReturned())
                 .mapToInt(path -> path.site)
                 .distinct()
                 .count();
@@ -157,6 +157,7 @@ final class Paths {
         private @Nullable CompletableFuture<?> call;
         private @Nullable String relay;
         private long wantedMillis;
+        private long returningUntilMillis = Long.MIN_VALUE;
         private long answeredMillis = scheduler.monotonicMillis();
         private long pingedMillis = answeredMillis - tuning.streamingPingMillis;
 
@@ -172,7 +173,15 @@ final class Paths {
             return ageMillis(answeredMillis) > silenceMillis;
         }
 
+        /** A relayed ping can reach a restarted node while the last direct one, sent when it was down, is still failing. */
+        boolean hasJustReturned() {
+            return scheduler.monotonicMillis() < returningUntilMillis;
+        }
+
         void tend() {
+            if (!peers.isAlive(node)) {
+                returningUntilMillis = scheduler.monotonicMillis() + deadlines.nodeSilenceMillis + silenceMillis;
+            }
             if (succeeded(ping) || succeeded(call)) {
                 answeredMillis = scheduler.monotonicMillis();
                 pingedMillis = answeredMillis;
