@@ -11,6 +11,6 @@ No test had combined an outage with an overload that lasted.
 each new fault began the schedule again, and T was stale for five and a half minutes. T also went stale again after it had been fresh. Its speed depends on what was admitted as long ago as T is old,
 so it ran through a thin stretch, the full rate came back, and a dense stretch followed.
 
-**Fix.** A gain counts only if T would catch up within a minute at that speed. The rule needs no memory of when an outage began. And a good period undoes one halving, not all of them.
-Refusing costs no throughput here, since counting is busy with the backlog anyway. The price is that after an outage of minutes, producers are refused until T is near again, even on a cluster with some reserve.
+**Fix.** A gain counts only if T would catch up within a minute at that speed, or if it is 2.5 s each second. The rule needs no memory of when an outage began. And a good period undoes one halving, not all of them.
+Refusing costs no throughput here, since counting is busy with the backlog anyway. The price is that after an outage of minutes, producers are refused unless T moves at 3.5 times the clock.
 `CatchingUpTest.shortOutagesUnderAnOverloadDoNotAddUp` found T 24 s old with the first fix.

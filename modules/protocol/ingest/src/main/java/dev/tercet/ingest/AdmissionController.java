@@ -188,6 +188,7 @@ final class AdmissionController {
 
     /** If any gain were enough, an overload would keep T at about the same age for as long as it lasted. */
     private long neededGainMillis() {
-        return state == State.CATCHING_UP ? lagMillis * tuning.periodMillis / tuning.catchUpMillis : 0;
+        double gain = Math.min(tuning.mostNeededGain, (double) lagMillis / tuning.catchUpMillis);
+        return state == State.CATCHING_UP ? (long) (gain * tuning.periodMillis) : 0;
     }
 }

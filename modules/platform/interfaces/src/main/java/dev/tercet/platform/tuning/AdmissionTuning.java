@@ -41,6 +41,9 @@ public final class AdmissionTuning extends DerivedSection {
     /** After an outage, T must move fast enough to catch up in this time, or less is admitted. */
     public final long catchUpMillis = 60_000;
 
+    /** But a gain of this many seconds each second is always enough. It works off ten minutes in four. */
+    public final double mostNeededGain = 2.5;
+
     /** A failover must end this soon for T to stay fresh. A longer stall is an overload, or else an outage. */
     public final long failoverMillis = deadlines.freshMillis * 2 / 3;
 
