@@ -134,6 +134,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Leaders that had rewound waited for ever, and T with them](bugs/rewound-behind-the-archive.md)
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
 - [The scrubber vouched for shard files that a restart would not find](bugs/scrub-through-an-open-handle.md)
+- [Slow readings pushed the time ahead, and T into the future](bugs/slow-readings-pushed-the-time-ahead.md)
 - [The end of a log lay in a file that was set aside, and nobody looked](bugs/set-aside-end-not-sought.md)
 - [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md)
 - [Readers stayed with a stalled replica that was less than a second behind](bugs/stalled-twin-just-behind.md)

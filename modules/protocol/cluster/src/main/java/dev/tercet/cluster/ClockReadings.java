@@ -34,8 +34,9 @@ final class ClockReadings {
     /**
      * @param offsetsMillis of one or more clocks, from this node's monotonic clock
      * @param readMillis none of those clocks was read before this moment
+     * @param errorMillis half the round trip, by which the offsets may be wrong either way
      */
-    private record Sample(List<Long> offsetsMillis, long readMillis, long heardMillis) {}
+    private record Sample(List<Long> offsetsMillis, long readMillis, long heardMillis, long errorMillis) {}
 
     private record Reading(int site, long millis) {}
 
@@ -86,7 +87,23 @@ final class ClockReadings {
         readings.removeIf(reading -> record.isRetired(reading.site));
         readings.sort(Comparator.comparingLong(Reading::millis));
         return lastOfFirstQuorum(readings.reversed(), record)
-                .flatMap(earliest -> lastOfFirstQuorum(readings, record).map(latest -> new Bounds(earliest, latest)));
+                .flatMap(earliest -> lastOfFirstQuorum(readings, record).map(latest -> between(earliest, latest)));
+    }
+
+    /**
+     * Between narrow bounds, errors of measurement cancel out over time. Between wide ones nothing pulls the time back,
+     * and each reading that errs ahead would push it on for good, so the earliest bound allows for the worst error.
+     */
+    private Bounds between(long earliestMillis, long latestMillis) {
+        if (latestMillis - earliestMillis <= tuning.clockErrorMillis) {
+            return new Bounds(earliestMillis, latestMillis);
+        }
+        long errorMillis = Stream.concat(neighbours.values().stream(), otherSites.values().stream())
+                .filter(this::counts)
+                .mapToLong(Sample::errorMillis)
+                .max()
+                .orElse(0);
+        return new Bounds(earliestMillis - errorMillis, latestMillis);
     }
 
     /** Takes readings from the front of the list until they form a quorum. */
@@ -120,7 +137,7 @@ final class ClockReadings {
                 .toList();
         return roundTripMillis > tuning.clockRoundTripMillis
                 ? Optional.empty()
-                : Optional.of(new Sample(offsets, now - roundTripMillis - ageMillis, now));
+                : Optional.of(new Sample(offsets, now - roundTripMillis - ageMillis, now, roundTripMillis / 2));
     }
 
     private Stream<Long> presentMillis(Sample sample) {

@@ -48,6 +48,21 @@ class AgreedClockTest {
         }
     }
 
+    /** The request waited a second for a link to return, and the reply came at once. */
+    @Test
+    void aSlowReadingDoesNotPushTheTimeAheadWhileNothingCouldPullItBack() {
+        try (Gossipers cluster = new Gossipers(3, 1, Map.of())) {
+            Platform platform = cluster.world.machine("a-1").platform();
+            ClockReadings readings =
+                    new ClockReadings(platform.scheduler(), platform.tuning().cluster(), 0);
+            long now = platform.scheduler().wallMillis();
+            cluster.world.machine("a-1").setClockOffset(HOUR_MILLIS);
+            readings.heardSite(1, List.of(now), 0, 1_000);
+            assertThat(readings.bounds(cluster.at("a-1").state().record()))
+                    .contains(new ClockReadings.Bounds(now, now + HOUR_MILLIS));
+        }
+    }
+
     @Test
     void ofTwoSitesTheOneThatDidNotStepIsBelieved() {
         try (Gossipers cluster = new Gossipers(2, 1, Map.of())) {
