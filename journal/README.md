@@ -133,6 +133,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
 - [Leaders that had rewound waited for ever, and T with them](bugs/rewound-behind-the-archive.md)
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
+- [A change of plan never got to its next stage](bugs/sample-outlasted-the-history.md)
 - [The scrubber vouched for shard files that a restart would not find](bugs/scrub-through-an-open-handle.md)
 - [Slow readings pushed the time ahead, and T into the future](bugs/slow-readings-pushed-the-time-ahead.md)
 - [The end of a log lay in a file that was set aside, and nobody looked](bugs/set-aside-end-not-sought.md)

@@ -3,10 +3,12 @@ package dev.tercet.engine;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.Assignment;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
 import dev.tercet.model.Prefixes;
 import dev.tercet.model.Regions;
+import dev.tercet.model.TercetException;
 import dev.tercet.planner.Room;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphClient;
@@ -69,7 +71,16 @@ record ClassSizes(ClusterState state, GraphClient graphs, Disks disks) {
         List<Sampled> sample = new ArrayList<>();
         long epoch = state.progress().watermark();
         for (int duty = 0; duty < record.layout().duties(); duty++) {
-            sample(record, duty, epoch, sample);
+            try {
+                sample(record, duty, epoch, sample);
+            } catch (TercetException e) {
+                if (e.code() != ErrorCode.HISTORY_GONE) {
+                    throw e;
+                }
+                // The scans before this one took longer than history is kept. An estimate may mix epochs.
+                epoch = state.progress().watermark();
+                sample(record, duty, epoch, sample);
+            }
         }
         return sample;
     }
