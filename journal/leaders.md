@@ -39,4 +39,4 @@ Twenty machines of four cores, eight parts, `carrier` at 2M records/s, on lossy 
 - **Dealing out a site's own lanes at their source.** It saved a hop. But every part then read the lane's log by itself, and with 60 leaders at a site that had all fallen behind, the lane's node sent 73 MB/s.
   They now share one cached read, as they do for a distant lane.
 - **One slow feed condemned a link for everybody.** That was right with two nodes at a site. With 30 cold nodes of two cores, some feed was always silent, every link was soon avoided, the lanes' second copies moved from
-  site to site, and the cluster never published a T. A link now needs complaints from one node in six. **That cluster has not been run again since.**
+  site to site, and the cluster never published a T. A link now needs complaints from one node in six. Such a cluster [has run since](large-sites.md).

@@ -23,6 +23,16 @@ These are minutes 4 to 6 of one run each, on a busy machine:
 A minute is the bad case: the period is 20 s, so many repeats are changes, and as many edges leave as arrive. The 90-day run is too short to renew any age.
 A carrier renews each active edge at most once in three days. So the price of logging is real, up to six times the log and five times the deltas, and we pay it for having one mechanism.
 
+## At full rate
+
+A window of 60 s under `carrier` at 2M records/s [could not be kept up](../docs/performance.md#hubs-retention-and-alerts), on 20 machines or on 40. That workload repeats edges from its whole past, so as the run goes on, more and more of its repeats find their edge gone.
+Without retention, 1M edges arrive in a second. With it, up to 2M arrive and as many leave, and the sweep reads the whole graph every 20 s.
+
+On 40 machines, an epoch of the busiest duty took 40 ms before the first departures, and then 56, 91, 114 and 158 ms, where 100 is the limit. The machines were half idle, since a part computes on one thread and waits for the others.
+In profiles of two nodes, changing the deltas took 18% and 22% of the samples, and the sweep 22% and 14%. So there is no one thing to mend. In both runs, the fall came as a large cluster was starting on the same farm.
+
+A window of weeks has few departures and a slow sweep, but five such windows cannot be run. What is missing is a workload with mostly repeats that is steady under a short window.
+
 ## When an edge leaves
 
 A *sweep* visits every edge once in a period, in the order of keys, so it reads files in order. The age is the number of the visit that will remove the edge.
