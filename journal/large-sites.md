@@ -28,7 +28,7 @@ a message each way cost about 80 µs with and without it.
 The cluster then started, and was fresh within a minute. But it took 2.4M records/s, less than 80 machines did, with its processors half idle. We cannot say which change let it start, since the traffic inside a site had a larger MTU this time too.
 
 For these runs, each leader logged where its time went, and whose message had come last. An epoch with records took 100 to 220 ms, and a typical leader spent more than half of it waiting.
-Three nodes of each site came last far more often than the rest: the site leader, and the two that led its lanes. At one site of five, another node was among them. The lanes' leaders were 56% to 75% busy, against a mean of 49%.
+At every site, the site leader came last far more often than its share, and so did one or both of the lanes' leaders. At three sites, one ordinary node did as well. The lanes' leaders were 50% to 75% busy, against a mean of 49%.
 
 A trial build kept the first three nodes of a large site free of replicas, and had two of them lead the lanes. The run on 100 billion edges used it.
 
