@@ -112,8 +112,8 @@ write or belongs to another cluster. A copy of the documents for each voter woul
 | `HANDOVERS` | The nodes of one or two sites stop and return about as fast as that is noticed, so that each change of leaders cuts into the last. |
 
 Seeds that pass say nothing about code that they never reach, so `SimulationTest` also demands that each kind of repair and move happens in
-20 seeds or more. Of the 3,680 seeds at `ce99a2c0`, 1,967 rewound a graph, 1,324 moved a replica, 743 repaired a change log, 524 copied a tally, 363 copied
-a shard, 355 repaired pages, 259 gave up a dead node, and 136 gave triples to another duty. All of them rewrote a shard, but that says little, since every shard
+20 seeds or more. Of the 3,680 seeds at `37b6d88d`, which all passed, 1,996 rewound a graph, 1,351 moved a replica, 741 repaired a change log, 551 copied a tally, 373 repaired
+pages, 368 copied a shard, 260 gave up a dead node, and 127 gave triples to another duty. All of them rewrote a shard, but that says little, since every shard
 gets an empty first file in that way.
 
 ## Can it fail?
@@ -156,7 +156,7 @@ the lanes before the logs are synced, and 1 the one that switches generations to
 | 300 combined | 1 | [A wrong clock that moved between sites](bugs/wrong-clocks-in-a-split.md) set the time at a cold start. |
 | 896 of all families | 1 | [A repair made a reader believe that receipts were lost](bugs/repair-under-a-reader.md). |
 | The first 1,500 or so on the storage in files | 7 bugs | [A follower without credits](bugs/follower-without-credits.md), [a torn identity](bugs/torn-identity.md), [a rewind to 1970](bugs/rewind-to-1970.md), [a tally without its oldest file](bugs/tally-lost-its-oldest-file.md), [history given up too soon](bugs/history-given-up-too-soon.md), listings that were too slow far behind the graph, and a tally that could not use files that had lost their labels. None gave a wrong answer. |
-| The default set, on the storage in files | 2 bugs | [An added site without local answers](bugs/new-site-without-answers.md), and [a call to a removed node](bugs/call-to-a-removed-node.md). |
+| The default set, on the storage in files | 3 bugs | [An added site without local answers](bugs/new-site-without-answers.md), [a call to a removed node](bugs/call-to-a-removed-node.md), and [leaders that waited for ever](bugs/rewound-behind-the-archive.md). One whole run missed the last, and the next one failed three seeds on it, so a run that passes leaves room for rare bugs. |
 
 With three replicas of each part and two sites that compute it, a seed costs 11% more CPU than before: 283 s against 255 s for the same
 45 seeds, run at the same time on a crowded machine. The profile is flat: no method has more than 5% of it. Skipping
@@ -168,7 +168,7 @@ the encoding of messages would gain little, and would let nodes share objects.
   the damage, and that a bookie refuses a foreign folder. The tests of `bookkeeper` and `e2e` hold the real ones to that.
 - Load. Computation takes no virtual time, so a replica catches up at once, which [hid a bug](bugs/watermark-passed-a-lost-site.md). Whether
   a node keeps to its memory budget is left to the tests of `engine`.
-- Code that no seed reaches. In the default set no tally spilled to disk, no shard was salvaged, no batch was refused for its cost, and no page of alerts was fetched from another node.
+- Code that no seed reaches. In one run of the default set no tally spilled to disk, no shard was salvaged, no batch was refused for its cost, and no page of alerts was fetched from another node.
 - A change of voters, which the simulated registry cannot make.
 - Races between offloaded work and tasks: the work runs at one instant, except where it waits for a slow or failing disk.
 - Faults outside the model: every copy of a record lost before repair, most clocks wrong, or a monotonic clock that stops or drifts.
