@@ -33,7 +33,7 @@ Twenty nodes of 4 cores ran at five sites, with TLS, the reference network's del
 Each site had one more machine, on which `bin/checker` sent batches and asked with 8 analysts. Power loss was real, and dropped unsynced writes. Every answer was compared with a full recount.
 The scripts that dealt the faults are not in this source tree. The machines' speed varies up to twofold, and each row is one run of about seven minutes.
 
-**No run lost an acknowledged edge, gave a wrong answer or moved T backward. Freshness was missed when faults met an overload.**
+**No run lost an acknowledged edge, gave a wrong answer or moved T backward. But most runs missed a limit on freshness, when faults met machines with little or no reserve.**
 
 | Run | Commit | Offered | Records saved | Comparisons | Verdict |
 |---|---|--:|--:|--:|---|
@@ -41,6 +41,8 @@ The scripts that dealt the faults are not in this source tree. The machines' spe
 | Overload, again | `e12a35f` | 2M/s | 539M | 61,736 | **T was fresh 84 s after the retirement, and not once between a cut and then: 308 s after the cut (300 allowed), and 302 s after a step of clocks (60).** The other 18 checks held |
 | Small memory | `7d44bf9` | 200,000/s | 71M | 59,112 | **Two answers of 8,152 were 15.01 and 15.05 s old.** 16 other checks held, and two did not apply |
 | Forgetting | `7d44bf9` | 250,000/s | 92M | 59,700 | All 19 checks held |
+| Overload, on slower machines | `6ea57a0` | 2M/s | 315M | 52,380 | **T was fresh 83 s after the retirement.** The other 19 checks held |
+| Forgetting, on those machines | `6ea57a0` | 250,000/s | 77M | 57,450 | **T was fresh 120 s after the retirement.** The other 19 checks held |
 
 **Overload.** The checker's traffic is costlier than a carrier's: 70% of its records are new edges, and it has hubs of millions. With all sites up, these machines took 1.1 to 2M of them a second, so they refused batches for most of the run.
 The second run had the same faults, after [a fix to admission](bugs/overload-kept-t-stale.md).
@@ -68,12 +70,21 @@ T was moving again 35 s after the last start, but counting barely kept up, and T
 | It is replaced by empty machines | 6.5 s | throughout |
 | A triple is being given to another duty, a site's clocks are an hour behind, and a node loses power and returns empty | 4.4 s | throughout |
 
+**The repeats at `6ea57a0`** had the same faults, and the second fix to admission. They ran on other machines, which took 1.09M records/s in 40 s without faults.
+`e12a35f` took 1.12M/s there, and had taken 1.9M/s on the first set, so the machines were slower and not the code.
+
+- Under overload, the new rule cut intake to about 50,000 records/s within 40 s, and T was fresh 58 s after the cut. After the power loss it still stayed 80 to 90 s old until the next fault.
+  The rule does not apply in the state `OUTAGE`, which lasted 48 s after the restart and again while the site was away. That state admitted 1 to 1.2M records/s, all that these machines could count.
+  **This is not fixed.** The cap during an outage should follow the measured capacity, and not the configured rate.
+- In the forgetting run, T was 27 s old when the site was lost, since it had not caught up from the power loss 95 s before. It was fresh for a moment just after the retirement, and then 19 to 34 s old for two minutes,
+  while the site's replicas were made again twice. 15,134 attempts were refused as `falling_behind`, against 1,381 before. The earlier code was not run through these faults on these machines, so a slower recovery in the code is not ruled out.
+
 ### Each promise, and how far these runs tested it
 
 | Promise | Result |
 |---|---|
 | The four promises, as the checks in [guarantees](../docs/guarantees.md) | As above |
-| A batch is answered within 5 s | Not judged. The longest wait for a reply, with the upload, was 6.1 s under overload, and 5.3 s otherwise |
+| A batch is answered within 5 s | Not judged. The longest wait for a reply, with the upload, was 8.0 s under overload, and 6.2 s otherwise |
 | Damage is repaired from other replicas | Status said `redundant` again after every set of flipped bits. No run damaged two sites at once |
 | Edges expire and are erased at [the documented moment](../docs/forgetting.md) | Held in every answer, also across crashes. Retention was not changed during a run |
 | An erased number leaves the disks, the alerts and the lists | Not tested here. It takes hours at the default settings |
@@ -104,6 +115,8 @@ and tests of moves, spilling and restarts from disk hold their promises.
 - Three cramped sizes of queries were raised, together with a real fix, after two seeds had failed. Both seeds pass with the old sizes.
 - The simulation's flipped bits can land in the padding behind a shard file's label, where they harm nothing.
 - No real cluster is flooded with batches of a million records any more.
+
+The later changes to tests, from `a4d15e8` to `6ea57a0`, were compared in the same way. One lost strictness: to save time, `ShapeTest` no longer orders a second prefix to move during the first.
 
 `ArchitectureTest` had left out the three new modules, and now covers them.
 

@@ -14,3 +14,5 @@ so it ran through a thin stretch, the full rate came back, and a dense stretch f
 **Fix.** A gain counts only if T would catch up within a minute at that speed, or if it is 2.5 s each second. The rule needs no memory of when an outage began. And a good period undoes one halving, not all of them.
 Refusing costs no throughput here, since counting is busy with the backlog anyway. The price is that after an outage of minutes, producers are refused unless T moves at 3.5 times the clock.
 `CatchingUpTest.shortOutagesUnderAnOverloadDoNotAddUp` found T 24 s old with the first fix.
+
+**Still open.** On separate machines this fix limits intake as it should, but T stayed 80 to 90 s old after a power loss all the same, because of what was admitted during the outage itself ([the run](../evidence.md#combined-faults-on-separate-machines)).
