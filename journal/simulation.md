@@ -158,6 +158,7 @@ the lanes before the logs are synced, and 1 the one that switches generations to
 | 896 of all families | 1 | [A repair made a reader believe that receipts were lost](bugs/repair-under-a-reader.md). |
 | The first 1,500 or so on the storage in files | 7 bugs | [A follower without credits](bugs/follower-without-credits.md), [a torn identity](bugs/torn-identity.md), [a rewind to 1970](bugs/rewind-to-1970.md), [a tally without its oldest file](bugs/tally-lost-its-oldest-file.md), [history given up too soon](bugs/history-given-up-too-soon.md), listings that were too slow far behind the graph, and a tally that could not use files that had lost their labels. None gave a wrong answer. |
 | The default set, on the storage in files | 3 bugs | [An added site without local answers](bugs/new-site-without-answers.md), [a call to a removed node](bugs/call-to-a-removed-node.md), and [leaders that waited for ever](bugs/rewound-behind-the-archive.md). One whole run missed the last, and the next one failed three seeds on it, so a run that passes leaves room for rare bugs. |
+| The 3,808 seeds at `498308cf` | 3 | [A lane whose receipts were out of reach](bugs/lane-taken-from-a-relayed-leader.md), [T in the future](bugs/slow-readings-pushed-the-time-ahead.md), and [a change of plan that stalled](bugs/sample-outlasted-the-history.md). All seeds pass with those fixes, but they were found only because other changes gave every seed a new course. |
 
 With three replicas of each part and two sites that compute it, a seed costs 11% more CPU than before: 283 s against 255 s for the same
 45 seeds, run at the same time on a crowded machine. The profile is flat: no method has more than 5% of it. Skipping
