@@ -53,6 +53,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [evidence](evidence.md): what has been checked, how, and with what result.
 - [workloads](workloads.md): reference traffic, and knowing that a run too large to store was right.
 - [flink-peer](flink-peer.md): the counting core against a hand-written Flink job.
+- [one-machine](one-machine.md): where a local cluster's cores went, and how most of the loss was won back.
 - [kernel-speed](kernel-speed.md): what made the kernel faster, and what did not.
 - [bottlenecks](bottlenecks.md): where the limit was, as it moved.
 - [cold-start](cold-start.md): full load on JVMs that have only just started.

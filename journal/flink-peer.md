@@ -2,16 +2,18 @@
 
 ## The core that splits by owner
 
-The target is 3 times the peer's rate on `warm`. **It is missed.** `experiments/flink-peer/run.sh` runs the race. The figures below are from its Java commands, on 8 threads that were not pinned, on a machine at a load of 70 to 180 on 32 cores.
-Rates mean little there, so the table has CPU time, compiling included. The answers agreed in every run.
+The target is 3 times the peer's rate on `warm`. **It is missed: there the peer is faster.** `experiments/flink-peer/run.sh` runs the race. The figures below are from its Java commands at `eb3d8784`, pinned to 8 cores of a virtual machine
+that ran nothing else. The two took turns for three rounds, and their answers agreed in every run.
 
-| Stream | CPU s: Tercet / Flink | An earlier build, and a run of the old kernel | Live MB |
-|---|--:|--:|--:|
-| `warm`, 100M | 54 / 44 | 61 / 53; 46 | 146 / 262 |
-| `carrier`, 30M | 44 / 72 | 54 / 80; 34 | 496 / 976 |
-| `kronecker`, 4M | 24 / 27 | | 127 / 269 |
+| Stream | M records/s: Tercet | Flink | Ratio | CPU s: Tercet / Flink | Live MB |
+|---|--:|--:|--:|--:|--:|
+| `warm`, 200M | 13.2, 11.4, 10.0 | 14.3, 17.3, 18.0 | **0.92, 0.66, 0.56** | 99 to 136 / 68 to 78 | 270 / 500 |
+| `carrier`, 100M | 4.9, 4.7, 4.3 | 2.5, 4.0, 4.2 | **1.93, 1.17, 1.02** | 138 to 155 / 155 to 197 | 1,670 / 3,330 |
+| `kronecker`, 16M | 0.71, 0.70, 0.67 | 0.85, 0.81, 0.79 | **0.84, 0.86, 0.85** | 148 to 156 / 130 to 141 | 450 / 890 |
 
-On `warm` the peer drops a repeat with one probe of a hash set of edges, where the core finds a row and bisects it. A cache of edges [brought the core level](shard-files.md#by-owner-against-by-neighbour), and no further:
+On `kronecker` the core's peak RSS was 9.5 GB against the peer's 5, with neither heap capped. Earlier runs, on an overloaded machine and with shorter streams, had put the two about level in CPU time.
+
+On `warm` the peer drops a repeat with one probe of a hash set of edges, where the core finds a row and bisects it. A cache of edges [brought the core level in those runs](shard-files.md#by-owner-against-by-neighbour), and no further:
 each new edge still ships and intersects a row of 200. The core here keeps its graph in deltas, and writes no log, as the peer takes no checkpoints.
 
 ## The first core, which split by neighbour
