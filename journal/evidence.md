@@ -33,7 +33,7 @@ Twenty nodes of 4 cores ran at five sites, with TLS, the reference network's del
 Each site had one more machine, on which `bin/checker` sent batches and asked with 8 analysts. Power loss was real, and dropped unsynced writes. Every answer was compared with a full recount.
 The scripts that dealt the faults are not in this source tree. The machines' speed varies up to twofold, and each row is one run of about seven minutes.
 
-**No run lost an acknowledged edge, gave a wrong answer or moved T backward. But most runs missed a limit on freshness, when faults met machines with little or no reserve.**
+**No run lost an acknowledged edge, gave a wrong answer or moved T backward. But five runs of seven missed a limit on freshness, when faults met machines with little or no reserve.**
 
 | Run | Commit | Offered | Records saved | Comparisons | Verdict |
 |---|---|--:|--:|--:|---|
@@ -43,6 +43,7 @@ The scripts that dealt the faults are not in this source tree. The machines' spe
 | Forgetting | `7d44bf9` | 250,000/s | 92M | 59,700 | All 19 checks held |
 | Overload, on slower machines | `6ea57a0` | 2M/s | 315M | 52,380 | **T was fresh 83 s after the retirement.** The other 19 checks held |
 | Forgetting, on those machines | `6ea57a0` | 250,000/s | 77M | 57,450 | **T was fresh 120 s after the retirement.** The other 19 checks held |
+| Small memory, on those machines | `6ea57a0` | 200,000/s | 52M | 52,808 | All 17 checks that applied held |
 
 **Overload.** The checker's traffic is costlier than a carrier's: 70% of its records are new edges, and it has hubs of millions. With all sites up, these machines took 1.1 to 2M of them a second, so they refused batches for most of the run.
 The second run had the same faults, after [a fix to admission](bugs/overload-kept-t-stale.md).
@@ -78,6 +79,7 @@ T was moving again 35 s after the last start, but counting barely kept up, and T
   **This is not fixed.** The cap during an outage should follow the measured capacity, and not the configured rate.
 - In the forgetting run, T was 27 s old when the site was lost, since it had not caught up from the power loss 95 s before. It was fresh for a moment just after the retirement, and then 19 to 34 s old for two minutes,
   while the site's replicas were made again twice. 15,134 attempts were refused as `falling_behind`, against 1,381 before. The earlier code was not run through these faults on these machines, so a slower recovery in the code is not ruled out.
+- With small memory, T was fresh 80 s after the first power loss and 147 s after the last, which was just after the load had ended. 20,057 attempts were refused as `falling_behind`, where none had been.
 
 ### Each promise, and how far these runs tested it
 
@@ -85,7 +87,7 @@ T was moving again 35 s after the last start, but counting barely kept up, and T
 |---|---|
 | The four promises, as the checks in [guarantees](../docs/guarantees.md) | As above |
 | A batch is answered within 5 s | Not judged. The longest wait for a reply, with the upload, was 8.0 s under overload, and 6.2 s otherwise |
-| Damage is repaired from other replicas | Status said `redundant` again after every set of flipped bits. No run damaged two sites at once |
+| Damage is repaired from other replicas | Status said `redundant` again after every set of flipped bits in the first four runs; this was not looked at in the repeats. No run damaged two sites at once |
 | Edges expire and are erased at [the documented moment](../docs/forgetting.md) | Held in every answer, also across crashes. Retention was not changed during a run |
 | An erased number leaves the disks, the alerts and the lists | Not tested here. It takes hours at the default settings |
 | A [backup](../docs/backup.md) is the graph at one watermark | One of 3.5M edges was taken under load, while a node lost power. Restored on one machine, it had the recounted totals, and the right counts for the 11 subscribers that had been asked about at that watermark |
