@@ -137,9 +137,9 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
 - [A change of plan never got to its next stage](bugs/sample-outlasted-the-history.md)
 - [The scrubber vouched for shard files that a restart would not find](bugs/scrub-through-an-open-handle.md)
-- [Slow readings pushed the time ahead, and T into the future](bugs/slow-readings-pushed-the-time-ahead.md)
 - [The end of a log lay in a file that was set aside, and nobody looked](bugs/set-aside-end-not-sought.md)
 - [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md)
+- [Slow readings pushed the time ahead, and T into the future](bugs/slow-readings-pushed-the-time-ahead.md)
 - [Readers stayed with a stalled replica that was less than a second behind](bugs/stalled-twin-just-behind.md)
 - [T fell 35 s behind when no link was wide enough](bugs/starved-links.md)
 - [The scrubs of voters and bookies read the page cache](bugs/storage-scrub-read-the-cache.md)
