@@ -95,6 +95,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Four seconds without a file descriptor deleted the graph](bugs/io-error-taken-for-damage.md)
 - [A node took a lane whose receipts it could not reach](bugs/lane-taken-from-a-relayed-leader.md)
 - [One large epoch looked like a dead link](bugs/large-epoch-looks-like-silence.md)
+- [The checker held the last count against a later recount](bugs/last-count-judged-too-late.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](bugs/leaps-of-t.md)
 - [A node removed itself and told nobody](bugs/leaver-told-nobody.md)
 - [A listing could show a triangle that closed after its watermark](bugs/listing-across-twins.md)

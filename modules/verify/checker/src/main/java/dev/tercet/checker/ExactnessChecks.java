@@ -54,6 +54,7 @@ final class ExactnessChecks {
                 .sorted(Comparator.comparingLong(Answer::watermark))
                 .toList();
         Answer lastCount = null;
+        long edgesThen = 0;
         for (Answer answer : answers) {
             replayThrough(answer.watermark());
             JsonNode body = answer.reply().json();
@@ -71,12 +72,13 @@ final class ExactnessChecks {
             }
             if (waiting.isEmpty() && question.kind() == Kind.COUNT) {
                 lastCount = answer;
+                edgesThen = recount.edges();
             }
         }
         if (departures != null) {
             verdict.add("edges departed", departures.departed());
         }
-        checkEnd(lastCount);
+        checkEnd(lastCount, edgesThen);
     }
 
     private void replayThrough(long watermark) {
@@ -103,14 +105,15 @@ final class ExactnessChecks {
         return IntStream.of(indexes).mapToObj(index -> traffic.edge(batch.stream(), index));
     }
 
-    private void checkEnd(@Nullable Answer last) {
+    /** @param saved the recount at the answer's own watermark, since edges may leave before a later answer's */
+    private void checkEnd(@Nullable Answer last, long saved) {
         verdict.check(
                 Promise.WATERMARK_CATCHES_UP, last != null, () -> "no count was given at or after the last stamp");
         if (last != null) {
             long edges = last.reply().number("edges");
-            Supplier<String> seen = () -> "%d edges were saved, but %s".formatted(recount.edges(), last.reply());
-            verdict.check(Promise.ACKNOWLEDGED_EDGES_SURVIVE, edges >= recount.edges(), seen);
-            verdict.check(Promise.REFUSED_BATCHES_NEVER_COUNT, edges <= recount.edges(), seen);
+            Supplier<String> seen = () -> "%d edges were saved, but %s".formatted(saved, last.reply());
+            verdict.check(Promise.ACKNOWLEDGED_EDGES_SURVIVE, edges >= saved, seen);
+            verdict.check(Promise.REFUSED_BATCHES_NEVER_COUNT, edges <= saved, seen);
         }
         verdict.add("edges", recount.edges());
         verdict.add("triangles", recount.triangles());
