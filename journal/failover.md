@@ -12,6 +12,9 @@ and the slowest acknowledgement took 4.4 to 6.6 s ([performance](../docs/perform
 | Leads no lane (ten machines) | 2.3 to 3.2 s | 0.25 s |
 | Leads a lane (ten machines) | 3.2 to 4.6 s | 2.1 to 3.6 s |
 
+The table joins two runs. The first, of all 20 machines, had four producers, which all used the same lane of a site. The second, of the other lane's five leaders, had the present 16.
+The changes tried below also ran with four, so the command will not repeat their figures exactly.
+
 For a lane's leader in Singapore, 4.4 s were about 0.4 s that T already lacked, 1.7 s to notice the silence, 1.2 s for the takeover's five round trips, 0.5 s for gossip to name the new leader
 at the other sites, and 0.6 s for its first epoch to reach T.
 
