@@ -19,5 +19,10 @@
       <groupId>dev.tercet</groupId>
       <artifactId>tercet-feed</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.tercet</groupId>
+      <artifactId>tercet-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

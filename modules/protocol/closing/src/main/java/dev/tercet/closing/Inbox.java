@@ -26,6 +26,7 @@ final class Inbox {
     private final List<String> team;
     private final LongSupplier position;
     private final Signal roundComplete;
+    private final Signal taken;
     private final List<Queue<Listen.Letter>> bySender;
 
     /**
@@ -47,6 +48,7 @@ final class Inbox {
         this.team = team;
         this.position = position;
         this.roundComplete = roundComplete;
+        this.taken = new Signal(scheduler);
         this.bySender =
                 team.stream().<Queue<Listen.Letter>>map(_ -> new ArrayDeque<>()).toList();
     }
@@ -73,6 +75,7 @@ final class Inbox {
             }
             bodies.add(letter.body());
         }
+        taken.fire();
         return bodies;
     }
 
@@ -104,8 +107,11 @@ final class Inbox {
         }
     }
 
+    /** A sender runs further ahead only if it has another leader of this part in its team. */
     private void deliver(int sender, Listen.Letter letter) {
-        bySender.get(sender).add(letter);
+        Queue<Listen.Letter> queue = bySender.get(sender);
+        taken.await(() -> queue.size() < Outbox.KEPT_ROUNDS);
+        queue.add(letter);
         if (hasRound()) {
             roundComplete.fire();
         }

@@ -10,10 +10,13 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * A leader's messages to the other parts, for as long as they can need them. The parts go through the epochs in step,
- * so that is the present epoch and the last one before it that had any work.
+ * A leader's messages to the other parts, for as long as they can need them. A team mate that has started again and needs
+ * older ones makes the leader rewind, so the heap holds the same few rounds however many an epoch takes.
  */
 final class Outbox implements AutoCloseable {
+    /** A round is sent only after every part has sent the one before it, which shows that it has taken all earlier ones. */
+    static final int KEPT_ROUNDS = 2;
+
     private final Signal changed;
     private final long heartbeatMillis;
     private final TreeMap<Round, List<byte[]>> rounds = new TreeMap<>();
@@ -31,12 +34,8 @@ final class Outbox implements AutoCloseable {
 
     /** @param bodies by receiver */
     void send(Round round, List<byte[]> bodies) {
-        if (!rounds.isEmpty() && rounds.lastKey().epoch() < round.epoch()) {
-            // Every part took part in the last round of the previous epoch, so none needs anything older.
-            long previous = rounds.lastKey().epoch();
-            while (rounds.firstKey().epoch() < previous) {
-                floor = rounds.pollFirstEntry().getKey();
-            }
+        if (rounds.size() == KEPT_ROUNDS) {
+            floor = rounds.pollFirstEntry().getKey();
         }
         rounds.put(round, bodies);
         changed.fire();
