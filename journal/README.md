@@ -45,7 +45,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [catching-up](catching-up.md): what the other sites do while one is down, and how it replays.
 - [moves](moves.md): adding, removing and replacing nodes without a recount; shadow sites; and the generations that came before.
 - [new-triples](new-triples.md): copying classes between duties inside the epochs, so that a new plan needs no recount and races with nothing.
-- [sites-and-prefixes](sites-and-prefixes.md): adding a site as a retired one; moving a region; moving a prefix's edges, and why its totals stay.
+- [sites-and-prefixes](sites-and-prefixes.md): adding a site as a retired one; moving a region; how a prefix was moved, and why that was removed.
 - [sizing](sizing.md): the unit costs behind `tercet plan`.
 
 ## Evidence

@@ -39,7 +39,7 @@ it counts can be asked directly. `Recount` finds triangles with three nested loo
 | Forgetting | 4,000,000 | Faults with retention and erasures | Drawn for two in three | 192 | 2 |
 | Plans | 5,000,000 | Faults during a change of plan | Drawn for odd seeds | 96 | 2 |
 | Sites | 6,000,000 | A site is added, and then one of the first table | Drawn for odd seeds | 64 | 1 |
-| Prefixes | 11,000,000 | Prefixes and regions move, under storms, splits, handovers, retirements and second changes. A fifth add a site first, and two fifths have retention and erasures | Drawn for odd seeds | 128 | 2 |
+| Regions | 11,000,000 | Regions move, under storms, splits, handovers, retirements and second changes. A fifth add a site first, and two fifths have retention and erasures | Drawn for odd seeds | 128 | 2 |
 
 ```
 bin/test -pl :tercet-simulation -am -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false    # the default set

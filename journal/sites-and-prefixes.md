@@ -23,6 +23,8 @@ The rest is ordinary [moves](moves.md), which carry the graph and the tallies as
 
 ## Moving a prefix
 
+**This has been removed** ([why](#why-it-was-removed)). The code is kept in [experiments/moving-prefixes](../experiments/moving-prefixes/README.md).
+
 A number's region decided three things. The first design moved all three, and was never built. It became simple once we saw that the third is independent of the other two.
 
 | A region decides | What happens to it |
@@ -60,8 +62,16 @@ The simulation's family of prefixes moves them under faults, retention and erasu
 In `ShapeTest`, on eight real processes at 50,000 records/s, a site without a region took one in 16 s, and then another region's prefix in 173 s, of which 130 were the wait for `history_s`. A node was killed during the copy.
 T was at most 3.4 s old, and every answer agreed with the recount. That graph had 7 million edges, so **it says nothing about the pace on a large one**.
 
+### Why it was removed
+
+It worked, and no wrong answer was ever traced to it. But it cost more than it gave.
+
+- It left the totals behind, so it may have saved no traffic, and a site that was cut off could not answer about its own new subscribers. Restoring a backup into a new cluster does the whole job.
+- It was on the path of every record. Each batch carried a number for its packing, and every look-up of a class allowed for two sets of prefixes. Any work on speed would have had to carry that along.
+- A planted bug in it, a move that did not wait for the lanes, gave a wrong count that 300 seeds did not notice. Only one directed test did.
+
+Our wrong guess was that a feature is worth having once it has become simple to build. The price of removing it is that a change of prefixes now needs a second cluster.
+
 ## What is left
 
 - The number of regions is fixed, so no more sites can own subscribers than did at founding.
-- A duty that may have edges of the prefix is read whole, and a prefix that had no region may have edges at every duty.
-- The planner prices credits as if every subscriber's tally were at its region's site.

@@ -38,14 +38,8 @@ public interface Operations {
      */
     int reassign(Map<String, String> owners);
 
-    /** Leaves each triple with its present owner, and each prefix in its present region. What was copied is dropped. */
+    /** Leaves each triple with its present owner. What was copied is dropped. */
     int cancelReassignment();
-
-    /**
-     * Gives the numbers that begin with the prefix to a region of the site, except those that have a longer prefix.
-     * Returns how many moves are then under way. Fails with CONFLICT if the site has no region, or the disks no room.
-     */
-    int movePrefix(String prefix, String site);
 
     /**
      * Makes the site the home of a whole region, and returns how many moves are then under way.

@@ -54,7 +54,7 @@ public record Status(
 
     /**
      * @param part such as oslo/1; or {@link #LANES}, for all else that a node that is leaving has to hand over; or
-     *     {@link #TRIPLES} or {@link #PREFIXES}, for a change of plan or of prefixes, whose {@code from} and {@code to} are duties
+     *     {@link #TRIPLES}, for a change of plan, whose {@code from} and {@code to} are duties
      * @param from the node whose replica the new one replaces, or null if it replaces none
      * @param to the node that gets a new replica, or null if nothing is left to copy
      * @param started false while it waits for its turn
@@ -70,17 +70,13 @@ public record Status(
             @Nullable Long secondsLeft) {
         public static final String LANES = "lanes";
         public static final String TRIPLES = "triples";
-        public static final String PREFIXES = "prefixes";
     }
 
     /** @param regions those whose home it is */
     public record Site(
             String name, boolean reachable, boolean retired, long sealed, long counted, List<Region> regions) {}
 
-    /**
-     * @param name that of the site at which it was founded
-     * @param prefixes as of T
-     */
+    /** @param name that of the site at which it was founded */
     public record Region(String name, List<String> prefixes) {}
 
     /** @param version null while the node is down */

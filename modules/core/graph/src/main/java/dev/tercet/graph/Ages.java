@@ -194,7 +194,7 @@ final class Ages {
     }
 
     private boolean holds(Edges records, int index) {
-        return group.duty.holds(records.first(index), records.second(index));
+        return (group.duty.classes() >>> group.duty.edgeClass(records.first(index), records.second(index)) & 1) != 0;
     }
 
     private boolean isHub(long number) {

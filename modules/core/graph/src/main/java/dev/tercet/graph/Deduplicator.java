@@ -28,7 +28,7 @@ final class Deduplicator {
      */
     void take(Edges records) {
         asked.reserve(records.size());
-
+        long classes = group.duty.classesIn(half);
         for (int i = 0; i < records.size(); i++) {
             long smaller = records.first(i);
             long larger = records.second(i);
@@ -37,7 +37,7 @@ final class Deduplicator {
                 throw new IllegalArgumentException(
                         "a record must be two valid numbers, first the smaller, of this group");
             }
-            int held = group.duty.mayChange(half, smaller, larger);
+            int held = (int) (classes >>> group.duty.edgeClass(smaller, larger)) & 1;
             if (!hubs.contains(smaller)) {
                 asked.addIf(held, key, larger);
             } else if (hubs.contains(larger)) {

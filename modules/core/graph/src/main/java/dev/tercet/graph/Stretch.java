@@ -10,10 +10,6 @@ record Stretch(ShardGroup group, int from, int to) {
 
     interface Filter {
         boolean keeps(long subscriber, long neighbour);
-
-        default Filter or(Filter other) {
-            return (subscriber, neighbour) -> keeps(subscriber, neighbour) || other.keeps(subscriber, neighbour);
-        }
     }
 
     /** Sorted. */

@@ -19,7 +19,6 @@ public final class TransferStep {
     /** In place of an age. The entry's key is then the erasure's index among those that have steps left. */
     private static final int SPARED = Ages.MASK;
 
-    private final Transfer transfer;
     private final Calendar calendar;
     private final HalfEpoch half;
     private final List<Pending> erasures;
@@ -30,7 +29,6 @@ public final class TransferStep {
     /** @param agenda as it stands at the end of the epoch */
     public TransferStep(Transfer transfer, Calendar calendar, Agenda agenda, long epoch) {
         long stepEpochs = calendar.stepEpochs();
-        this.transfer = transfer;
         this.calendar = calendar;
         this.half = HalfEpoch.arrivalsOf(epoch);
         this.erasures = agenda.erasures().stream()
@@ -41,17 +39,13 @@ public final class TransferStep {
         this.to = transfer.placeAfter(epoch, stepEpochs);
     }
 
-    /** Returns a copy for each of the gaining duties, for the group with the same index. */
-    public List<byte[]> copy(ShardGroup group) {
-        Stretch.Filter[] wanted = transfer.gaining().stream()
-                .map(duty -> group.duty.copiesTo(duty, transfer.gains().get(duty)))
-                .toArray(Stretch.Filter[]::new);
-        Stretch.Filter byAny = Arrays.stream(wanted).reduce(Stretch.Filter::or).orElseThrow();
-        Entries edges = new Stretch(group, from, to).entries((a, b) -> a < b && byAny.keeps(a, b));
+    /** Returns a copy for each of the sets of classes, for the group with the same index. */
+    public List<byte[]> copy(ShardGroup group, List<Long> classes) {
+        long all = classes.stream().reduce(0L, (some, more) -> some | more);
+        Entries edges = new Stretch(group, from, to).entries((a, b) -> a < b && has(all, group, a, b));
         byte[] ages = agesOf(group, edges);
-        return Parcel.encode(Arrays.stream(wanted)
-                .map(some -> pack(group, edges, ages, some))
-                .toList());
+        return Parcel.encode(
+                classes.stream().map(some -> pack(group, edges, ages, some)).toList());
     }
 
     /** Adds a copy's edges. It takes two rounds, so that only the entry at the smaller end has to be looked up. */
@@ -71,8 +65,8 @@ public final class TransferStep {
 
     /** Both entries of an edge go at once, so an erasure can still take the edges that are left. */
     public void drop(Forgetting.Team team) {
-        Entries edges =
-                team.compute(group -> new Stretch(group, from, to).entries((a, b) -> a < b && !group.duty.holds(a, b)));
+        Entries edges = team.compute(group ->
+                new Stretch(group, from, to).entries((a, b) -> a < b && !has(group.duty.classes(), group, a, b)));
         List<byte[]> reversed = team.swap(team.compute(group -> reverse(group, edges)));
         team.apply(team.compute(group -> new ChangeList(group, half)
                 .add(Changes.Cause.MOVE_OUT, joined(edges, reversed))
@@ -80,10 +74,10 @@ public final class TransferStep {
                 .toList()));
     }
 
-    private Parcel pack(ShardGroup group, Entries edges, byte[] ages, Stretch.Filter wanted) {
+    private Parcel pack(ShardGroup group, Entries edges, byte[] ages, long classes) {
         Parcel parcel = new Parcel();
         for (int i = 0; i < edges.size(); i++) {
-            if (wanted.keeps(group.sharding.number(edges.key(i)), edges.neighbour(i))) {
+            if (has(classes, group, group.sharding.number(edges.key(i)), edges.neighbour(i))) {
                 parcel.add(edges.key(i), edges.neighbour(i), ages[i] & Ages.MASK);
             }
         }
@@ -155,5 +149,9 @@ public final class TransferStep {
 
     private static int holder(ShardGroup group, long[] hubs, long subscriber, long neighbour) {
         return group.grouping.groupOf(Arrays.binarySearch(hubs, subscriber) >= 0 ? neighbour : subscriber);
+    }
+
+    private static boolean has(long classes, ShardGroup group, long a, long b) {
+        return (classes >>> group.duty.edgeClass(a, b) & 1) != 0;
     }
 }

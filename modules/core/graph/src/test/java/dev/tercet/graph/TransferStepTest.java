@@ -50,7 +50,8 @@ class TransferStepTest {
                         .isZero();
                 if (hasStep) {
                     TransferStep sending = new TransferStep(TRANSFER, CALENDAR, from.agenda, epoch);
-                    byte[] copy = from.compute(sending::copy).getFirst();
+                    byte[] copy = from.compute(group -> sending.copy(group, List.of(ALL)))
+                            .getFirst();
                     new TransferStep(TRANSFER, CALENDAR, to.agenda, epoch).adopt(to, copy);
                 }
                 if (epoch >= SINCE + STEPS - 1) {

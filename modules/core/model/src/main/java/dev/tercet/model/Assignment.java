@@ -3,13 +3,12 @@ package dev.tercet.model;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Which duty counts each triple, and which classes each one holds. It differs from the layout's {@link Plan} only while
- * the cluster is on its way to a new plan, or a prefix is moving.
+ * the cluster is on its way to a new plan.
  *
  * @param owners as in a plan
  * @param held by duty: a bit for each class whose records it takes. It has every edge of these, except of those that
@@ -17,21 +16,18 @@ import org.jspecify.annotations.Nullable;
  * @param stale by duty: a bit for each class that it no longer holds, but may still have entries of
  * @param settledAt no triple changes its owner before this epoch. Until then, a listing could ask when an edge arrived
  *     that a duty has only by a copy.
- * @param prefixes those that give an edge its class, or null for as long as they are the founding ones
  */
 public record Assignment(
         List<Integer> owners,
         List<Long> held,
         List<Long> stale,
         long settledAt,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transfer transfer,
-        @Nullable Prefixes prefixes,
-        @Nullable Regrouping regrouping) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Transfer transfer) {
 
     public static Assignment of(Plan plan) {
         List<Long> held =
                 IntStream.range(0, plan.regions()).mapToObj(plan::counted).toList();
-        return new Assignment(plan.owners(), held, Collections.nCopies(held.size(), 0L), 0, null, null, null);
+        return new Assignment(plan.owners(), held, Collections.nCopies(held.size(), 0L), 0, null);
     }
 
     public int duties() {
@@ -41,59 +37,31 @@ public record Assignment(
     /** Whether there is nothing left to do for the plan. */
     public boolean fulfils(Plan plan) {
         return transfer == null
-                && regrouping == null
                 && owners.equals(plan.owners())
                 && IntStream.range(0, duties())
                         .allMatch(duty -> held.get(duty) == plan.counted(duty) && stale.get(duty) == 0);
     }
 
-    /** Whether every triangle has the same duty under both. */
-    public boolean countsLike(Assignment other) {
-        return owners.equals(other.owners) && Objects.equals(prefixes, other.prefixes);
-    }
-
     /** Whether the transfer has work for the duty. */
     public boolean involves(int duty) {
         return transfer != null
-                && (transfer.drops() ? hasStale(duty) : transfer.source() == duty || transfer.copiesTo(duty));
+                && (transfer.drops() ? stale.get(duty) != 0 : transfer.source() == duty || transfer.copiesTo(duty));
     }
 
     public Assignment with(@Nullable Transfer other) {
-        return with(other, regrouping);
-    }
-
-    public Assignment with(@Nullable Transfer otherTransfer, @Nullable Regrouping otherRegrouping) {
-        return new Assignment(owners, held, stale, settledAt, otherTransfer, prefixes, otherRegrouping);
+        return new Assignment(owners, held, stale, settledAt, other);
     }
 
     public Assignment withOwners(List<Integer> others) {
-        return new Assignment(others, held, stale, settledAt, transfer, prefixes, regrouping);
+        return new Assignment(others, held, stale, settledAt, transfer);
     }
 
     public Assignment withClasses(List<Long> otherHeld, List<Long> otherStale) {
-        return new Assignment(owners, otherHeld, otherStale, settledAt, transfer, prefixes, regrouping);
-    }
-
-    public Assignment withPrefixes(Prefixes others) {
-        return new Assignment(owners, held, stale, settledAt, transfer, others, regrouping);
+        return new Assignment(owners, otherHeld, otherStale, settledAt, transfer);
     }
 
     public Assignment settlingAt(long epoch) {
-        return new Assignment(owners, held, stale, epoch, transfer, prefixes, regrouping);
-    }
-
-    /** What a change of plan starts from. It waits for a prefix that is moving, which changes no duty's classes. */
-    public Assignment afterRegrouping() {
-        return regrouping == null ? this : with(null, null);
-    }
-
-    public Prefixes prefixesOr(Prefixes founding) {
-        return Objects.requireNonNullElse(prefixes, founding);
-    }
-
-    /** @param founding the homes with which the cluster was founded */
-    public Homes homes(Homes founding) {
-        return prefixes == null ? founding : founding.with(prefixes);
+        return new Assignment(owners, held, stale, epoch, transfer);
     }
 
     public boolean lacksStart() {
@@ -102,9 +70,5 @@ public record Assignment(
 
     public Assignment startingAt(long epoch) {
         return transfer == null ? this : with(transfer.startingAt(epoch));
-    }
-
-    private boolean hasStale(int duty) {
-        return stale.get(duty) != 0 || (regrouping != null && regrouping.stale().get(duty) != 0);
     }
 }

@@ -26,23 +26,16 @@ public final class EdgeCodec {
     private static final long SMALLER_MASK = (1L << Bits.MAX_WIDTH) - 1;
 
     private final Homes homes;
-    private final Homes[] otherHomes;
 
     public EdgeCodec(Homes homes) {
-        this(List.of(homes));
-    }
-
-    /** An edge to which the homes give different classes is packed once in each. */
-    public EdgeCodec(List<Homes> all) {
-        this.homes = all.getFirst();
-        this.otherHomes = all.stream().skip(1).toArray(Homes[]::new);
+        this.homes = homes;
     }
 
     /** Drops loops and repeats. The bytes depend only on the set of edges, not on their order or direction. */
     public byte[] encode(Edges edges) {
         // Each pair is (class and smaller, larger), so one sort also groups the classes.
-        long[] pairs = new long[2 * edges.size() * (1 + otherHomes.length)];
-        int count = addOtherClasses(pairs, classify(edges, pairs));
+        long[] pairs = new long[2 * edges.size()];
+        int count = classify(edges, pairs);
         PairSort.sort(pairs, count);
         count = dropRepeats(pairs, count);
         Bits.Writer out = new Bits.Writer(MAX_HEADER_BYTES + MAX_EDGE_BYTES * count);
@@ -100,21 +93,6 @@ public final class EdgeCodec {
             if (smaller != larger) {
                 pairs[2 * count] = (long) homes.edgeClass(smaller, larger) << Bits.MAX_WIDTH | smaller;
                 pairs[2 * count++ + 1] = larger;
-            }
-        }
-        return count;
-    }
-
-    private int addOtherClasses(long[] pairs, int edges) {
-        int count = edges;
-        for (Homes other : otherHomes) {
-            for (int i = 0; i < edges; i++) {
-                long smaller = pairs[2 * i] & SMALLER_MASK;
-                long classed = (long) other.edgeClass(smaller, pairs[2 * i + 1]) << Bits.MAX_WIDTH | smaller;
-                if (classed != pairs[2 * i]) {
-                    pairs[2 * count] = classed;
-                    pairs[2 * count++ + 1] = pairs[2 * i + 1];
-                }
             }
         }
         return count;

@@ -1,8 +1,8 @@
 package dev.tercet.model;
 
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Gives each number its home region: by its leading digits, or by hash if no prefix matches. */
@@ -14,7 +14,7 @@ public final class Homes {
     private static final byte NO_PREFIX = -1;
     private static final byte LONG_PREFIX = -2;
 
-    /** Numbers and prefixes are compared with zeros appended up to 15 digits. The longest prefixes come first. */
+    /** Numbers and prefixes are compared with zeros appended up to 15 digits. */
     private final long[] paddedPrefixes;
 
     private final int[] prefixDigits;
@@ -24,22 +24,20 @@ public final class Homes {
     private final long seed;
 
     public Homes(Topology topology, long seed) {
-        this(Prefixes.of(topology), topology.regions(), seed);
-    }
-
-    public Homes(Prefixes table, int regions, long seed) {
-        List<String> prefixes = table.regions().keySet().stream()
-                .sorted(Comparator.comparingInt(String::length).reversed())
-                .toList();
-        this.regions = regions;
-        prefixRegions = prefixes.stream().mapToInt(table.regions()::get).toArray();
+        List<Topology.Site> sites = topology.sites();
+        List<String> prefixes =
+                sites.stream().flatMap(site -> site.prefixes().stream()).toList();
+        regions = topology.regions();
+        prefixRegions = IntStream.range(0, regions)
+                .flatMap(region -> sites.get(region).prefixes().stream().mapToInt(_ -> region))
+                .toArray();
         this.seed = seed;
         prefixDigits = prefixes.stream().mapToInt(String::length).toArray();
         paddedPrefixes = prefixes.stream()
                 .mapToLong(prefix -> Long.parseLong(prefix) * POWERS_OF_TEN[MAX_DIGITS - prefix.length()])
                 .toArray();
         Arrays.fill(byFirstThreeDigits, NO_PREFIX);
-        for (int i = prefixRegions.length - 1; i >= 0; i--) {
+        for (int i = 0; i < prefixRegions.length; i++) {
             int first = (int) (paddedPrefixes[i] / BELOW_THREE_DIGITS);
             if (prefixDigits[i] > 3) {
                 byFirstThreeDigits[first] = LONG_PREFIX;
@@ -48,10 +46,6 @@ public final class Homes {
                         prefixRegions[i]);
             }
         }
-    }
-
-    public Homes with(Prefixes others) {
-        return new Homes(others, regions, seed);
     }
 
     public int regions() {

@@ -47,10 +47,6 @@ public record Plan(List<Integer> owners, List<Integer> homes, List<Integer> shad
 
     /** The duty that adds edges between these regions to the global number of edges. */
     public int edgeCounter(int a, int b) {
-        return edgeCounter(owners, a, b);
-    }
-
-    public static int edgeCounter(List<Integer> owners, int a, int b) {
-        return owners.get(Regions.triple(Math.min(a, b), a, b));
+        return contactCounter(Math.min(a, b), Math.max(a, b));
     }
 }

@@ -61,7 +61,7 @@ final class TopologyRules {
 
     private void checkPrefix(String prefix, String name) {
         if (require(
-                prefix.matches(Prefixes.PATTERN),
+                prefix.matches("[1-9][0-9]{0,14}"),
                 "site %s needs a prefix of 1 to 15 digits that does not start with 0",
                 name)) {
             sitesByPrefix.forEach((other, owner) -> require(

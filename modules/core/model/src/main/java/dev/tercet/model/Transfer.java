@@ -1,7 +1,6 @@
 package dev.tercet.model;
 
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * A sweep through the subscribers, in steps at agreed epochs. It either copies classes of edges from one duty to others,
@@ -9,7 +8,7 @@ import java.util.stream.IntStream;
  * {@link #PLACES}.
  *
  * @param source the duty that is copied from, or {@link #DROP}
- * @param gains by duty: a bit for each class that it gets, under the other prefixes if there is a {@link Regrouping}
+ * @param gains by duty: a bit for each class that it gets
  * @param since the epoch of the first step, which is the first of the rules that carry it
  * @param first the place at which that step begins
  * @param stride places a step, or 0 while it is paused
@@ -39,10 +38,6 @@ public record Transfer(int source, List<Long> gains, long since, int first, int 
         return gains.get(duty) != 0;
     }
 
-    public List<Integer> gaining() {
-        return IntStream.range(0, gains.size()).filter(this::copiesTo).boxed().toList();
-    }
-
     /** The places before this one have been swept at the end of the epoch. */
     public int placeAfter(long epoch, long stepEpochs) {
         long steps = lacksStart() || epoch < since ? 0 : (epoch - since) / stepEpochs + 1;
@@ -60,10 +55,6 @@ public record Transfer(int source, List<Long> gains, long since, int first, int 
     /** What is left after the epoch, for later rules to go on with. If these rules last longer, a step is repeated. */
     public Transfer restAfter(long epoch, long stepEpochs) {
         return new Transfer(source, gains, NOT_YET_KNOWN, placeAfter(epoch, stepEpochs), stride);
-    }
-
-    public Transfer finished() {
-        return new Transfer(source, gains, since, PLACES, stride);
     }
 
     public Transfer withStride(int other) {

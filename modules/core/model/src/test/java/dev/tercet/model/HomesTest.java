@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -86,14 +85,5 @@ class HomesTest {
                                 .toList() + " "
                         + Regions.edgeClass(4, 2) + " " + Regions.triple(1, 4, 2))
                 .isEqualTo("6196412657708147221 [4, 2, 0, 3, 1, 4, 2, 2, 1] [9, 1, 9, 9, 0, 8, 6, 0, 0] 12 24");
-    }
-
-    @Test
-    void theLongestPrefixDecides() {
-        Homes homes = new Homes(new Prefixes(Map.of("4", 0, "47", 1, "479", 2, "47912", 3)), 4, 1);
-
-        assertThat(LongStream.of(4, 47, 479, 4_791, 47_912, 46_000_000, 47_800_000, 47_911_000, 47_912_000)
-                        .map(homes::of))
-                .containsExactly(0L, 1L, 2L, 2L, 3L, 0L, 1L, 2L, 3L);
     }
 }

@@ -7,7 +7,6 @@ import dev.tercet.model.Transfer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -19,13 +18,9 @@ import java.util.stream.IntStream;
 public record Room(Layout layout, Assignment present, List<Long> classBytes, Map<String, Long> freeBytes) {
     /** @param held by duty */
     public boolean fits(List<Long> held) {
-        return fitsGrowth(duty -> bytesOf(held.get(duty)) - bytesOf(stored(duty)));
-    }
-
-    public boolean fitsGrowth(IntToLongFunction bytesByDuty) {
         Map<String, Long> growth = new HashMap<>();
         for (Part part : layout.allParts()) {
-            long bytes = Math.ceilDiv(bytesByDuty.applyAsLong(part.duty()), layout.parts());
+            long bytes = Math.ceilDiv(bytesOf(held.get(part.duty())) - bytesOf(stored(part.duty())), layout.parts());
             layout.replicas(part).forEach(node -> growth.merge(node, bytes, Long::sum));
         }
         return growth.entrySet().stream()

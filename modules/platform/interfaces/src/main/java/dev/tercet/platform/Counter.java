@@ -8,7 +8,6 @@ public enum Counter {
     PUBLISHER_FAILOVERS("Times that this node took over publishing T from a more central site"),
     REPLICA_MOVES("Replicas that this node dropped from the layout, because their successors were complete"),
     TRIPLE_SWITCHES("Times that this node gave triples to their new owners, in a change of plan"),
-    PREFIX_SWITCHES("Times that this node made prefixes count in their new regions"),
     TRANSFER_PAUSES("Times that this node paused a change of plan, because T was late or a disk was nearly full"),
     DEAD_NODE_REPLACEMENTS("Neighbours that this node gave up, so that their replicas are made again elsewhere"),
     CLOCK_STEPS("Steps of the agreed time, after most clocks had jumped"),

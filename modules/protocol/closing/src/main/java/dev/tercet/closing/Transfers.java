@@ -77,8 +77,12 @@ final class Transfers implements AutoCloseable {
     }
 
     private static List<byte[]> send(Forgetting.Team team, TransferStep step, Transfer transfer) {
-        List<Integer> gaining = transfer.gaining();
-        List<byte[]> bodies = team.compute(step::copy);
+        List<Integer> gaining = IntStream.range(0, transfer.gains().size())
+                .filter(transfer::copiesTo)
+                .boxed()
+                .toList();
+        List<Long> classes = gaining.stream().map(transfer.gains()::get).toList();
+        List<byte[]> bodies = team.compute(group -> step.copy(group, classes));
         return IntStream.range(0, gaining.size())
                 .mapToObj(i -> Sections.of(Transfer.tagFor(gaining.get(i)), bodies.get(i), bodies.get(i).length))
                 .toList();

@@ -146,10 +146,6 @@ public record ClusterRecord(
         return with(newTopology, retired, layout, pending);
     }
 
-    public ClusterRecord with(Territory other) {
-        return with(layout).and(other);
-    }
-
     /** The same version, for a write that has already made another change. */
     public ClusterRecord and(Territory other) {
         return new ClusterRecord(

@@ -53,7 +53,6 @@ public final class ClusterState {
         return site;
     }
 
-    /** Those of the founding, which choose a subscriber's tally for ever. The graph goes by {@link #homesAt}. */
     public Homes homes() {
         return homes;
     }
@@ -98,11 +97,6 @@ public final class ClusterState {
     public Plan planAt(long epoch) {
         List<Integer> owners = assignmentAt(epoch).owners();
         return record.layout().plan().withOwners(owners);
-    }
-
-    /** What gave the edges their classes at that epoch. */
-    public Homes homesAt(long epoch) {
-        return assignmentAt(epoch).homes(homes);
     }
 
     /** T as a stamp. {@link Progress#watermark} has it as an epoch. */

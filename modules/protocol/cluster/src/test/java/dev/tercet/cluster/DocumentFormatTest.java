@@ -4,16 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.fakes.Topologies;
-import dev.tercet.model.Assignment;
 import dev.tercet.model.Json;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
-import dev.tercet.model.Prefixes;
-import dev.tercet.model.Regrouping;
 import dev.tercet.model.Transfer;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The registry's documents outlive every release, so a renamed field must not go unnoticed. */
@@ -38,7 +34,7 @@ class DocumentFormatTest {
                         new ClusterRecord.Pending(List.of(move), List.of("a-2"), List.of("b-2"), List.of()))
                 .revoking(List.of(new Revocation("id", null), new Revocation("nils", 5L)));
         assertFormat(record, """
-                {"format":3,"version":2,"seed":42,"first_epoch":0,
+                {"format":4,"version":2,"seed":42,"first_epoch":0,
                  "topology":{
                    "sites":[
                      {"name":"a","prefix":"1","subscribers":1000000,"records_per_s":10000,
@@ -57,30 +53,13 @@ class DocumentFormatTest {
                  "revocations":[{"id_or_name":"id"},{"id_or_name":"nils","issued_up_to":5}],
                 "rules":[{"number":0,"retention":{"eras":[]},
                 "assignment":{"owners":[0,0,1,1],"held":[3,6],"stale":[0,0],"settled_at":0},"sites":2}],
-                "territory":{"prefixes":{"1":0,"2":1},"seats":[0,1],"packing":[{"1":0,"2":1}],"packing_number":0}}""");
+                "territory":{"seats":[0,1]}}""");
     }
 
     @Test
     void transfer() {
         assertFormat(Transfer.of(1, List.of(4L, 0L)).withStride(9).startingAt(70), """
                 {"source":1,"gains":[4,0],"since":70,"first":0,"stride":9}""");
-    }
-
-    @Test
-    void anAssignmentWhileAPrefixMoves() {
-        Regrouping regrouping = new Regrouping(new Prefixes(Map.of("1", 1)), List.of(3L, 6L), List.of(0L, 0L), 1);
-        assertFormat(
-                new Assignment(
-                        List.of(0),
-                        List.of(3L, 6L),
-                        List.of(0L, 0L),
-                        9,
-                        null,
-                        new Prefixes(Map.of("1", 0)),
-                        regrouping),
-                """
-                {"owners":[0],"held":[3,6],"stale":[0,0],"settled_at":9,"prefixes":{"1":0},
-                 "regrouping":{"other":{"1":1},"held":[3,6],"stale":[0,0],"copied":1}}""");
     }
 
     private static void assertFormat(Object document, String json) {

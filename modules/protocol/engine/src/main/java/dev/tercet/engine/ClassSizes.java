@@ -4,9 +4,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.Assignment;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
-import dev.tercet.model.Prefixes;
 import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
 import dev.tercet.planner.Room;
@@ -28,34 +26,9 @@ record ClassSizes(ClusterState state, GraphClient graphs, Disks disks) {
 
     /** Asks every duty, and fails if one does not answer. */
     Room room(ClusterRecord record) {
-        return room(record, sample(record));
-    }
-
-    /** Whether the duties could hold their classes under these prefixes too. It fails as {@link #room} does. */
-    boolean haveRoomFor(ClusterRecord record, Prefixes prefixes) {
-        List<Sampled> sample = sample(record);
         Assignment present = record.newestRules().assignment();
-        Homes before = present.homes(state.homes());
-        Homes after = before.with(prefixes);
-        Room room = room(record, sample);
-        double bytesPerEdge =
-                room.classBytes().stream().mapToLong(bytes -> bytes).sum()
-                        / (1 + sample.stream().mapToDouble(Sampled::weight).sum());
-        long[] growth = present.held().stream()
-                .mapToLong(held -> (long) sample.stream()
-                        .filter(edge -> (held >>> before.edgeClass(edge.a, edge.b) & 1)
-                                < (held >>> after.edgeClass(edge.a, edge.b) & 1))
-                        .mapToDouble(edge -> edge.weight * bytesPerEdge)
-                        .sum())
-                .toArray();
-        return room.fitsGrowth(duty -> growth[duty]);
-    }
-
-    private Room room(ClusterRecord record, List<Sampled> sample) {
-        Assignment present = record.newestRules().assignment().afterRegrouping();
-        Homes homes = present.homes(state.homes());
         double[] edges = new double[Regions.classes(present.duties())];
-        sample.forEach(edge -> edges[homes.edgeClass(edge.a, edge.b)] += edge.weight);
+        sample(record).forEach(edge -> edges[state.homes().edgeClass(edge.a, edge.b)] += edge.weight);
         double bytesPerEdge = bytesPerEdge(record, present, edges);
         List<Long> classBytes = Arrays.stream(edges)
                 .mapToObj(count -> (long) (count * bytesPerEdge))

@@ -56,10 +56,7 @@ final class ControlPlane implements Operations {
         tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);
         revocations = new Revocations(state, clock, editor);
         platform.scope().spawn("reconciler", new Reconciler(platform, state, peers, editor, goals)::run);
-        platform.scope()
-                .spawn(
-                        "reassigner",
-                        new Reassigner(platform, membership, editor, sizes, pace, new Packing(state, lanes))::run);
+        platform.scope().spawn("reassigner", new Reassigner(platform, membership, editor, sizes, pace)::run);
         platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page::status)::run);
         platform.scope().spawn("token watch", revocations::follow);
     }
@@ -108,11 +105,6 @@ final class ControlPlane implements Operations {
     @Override
     public int cancelReassignment() {
         return countMoves(changes.keepOwners());
-    }
-
-    @Override
-    public int movePrefix(String prefix, String site) {
-        return countMoves(changes.movePrefix(prefix, site));
     }
 
     @Override

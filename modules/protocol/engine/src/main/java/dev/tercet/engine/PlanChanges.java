@@ -5,11 +5,9 @@ import dev.tercet.cluster.ClusterRecord.Pending;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Copies;
 import dev.tercet.cluster.Territory;
-import dev.tercet.model.Assignment;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Plan;
-import dev.tercet.model.Prefixes;
 import dev.tercet.model.Regions;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -30,9 +28,6 @@ import org.slf4j.LoggerFactory;
 /** An operator's changes to the cluster. Each only sets a new goal, which the {@link Reconciler} and the {@link Reassigner} work towards. */
 final class PlanChanges {
     private static final Logger LOG = LoggerFactory.getLogger(PlanChanges.class);
-
-    /** Every stage of a change lists them all, in a record that the registry must hold whole. */
-    private static final int MAX_PREFIXES = 256;
 
     private final Scheduler scheduler;
     private final RecordEditor editor;
@@ -123,33 +118,8 @@ final class PlanChanges {
     }
 
     ClusterRecord keepOwners() {
-        return editor.change(record -> {
-            Assignment newest = record.newestRules().assignment();
-            return withOwners(record, newest.owners())
-                    .and(record.territory().with(newest.prefixesOr(Prefixes.of(record.topology()))));
-        });
-    }
-
-    ClusterRecord movePrefix(String prefix, String siteName) {
-        if (!prefix.matches(Prefixes.PATTERN)) {
-            throw new TercetException(ErrorCode.BAD_REQUEST, "a prefix is 1 to 15 digits, and does not start with 0");
-        }
-        return editor.change(record -> {
-            Prefixes before = record.territory().prefixes();
-            Prefixes after = before.with(prefix, regionFor(record, prefix, siteName));
-            if (after.equals(before)) {
-                return record;
-            }
-            if (after.regions().size() > Math.max(MAX_PREFIXES, before.regions().size())) {
-                throw new TercetException(ErrorCode.CONFLICT, "a cluster can have " + MAX_PREFIXES + " prefixes");
-            }
-            if (!sizes.haveRoomFor(record, after)) {
-                throw new TercetException(
-                        ErrorCode.CONFLICT,
-                        "the disks have no room to copy the edges of that prefix; add nodes, or move it in smaller pieces");
-            }
-            return record.with(record.territory().with(after));
-        });
+        return editor.change(
+                record -> withOwners(record, record.newestRules().assignment().owners()));
     }
 
     /** The region's duty moves as files, just as it does when its site is restored. */
@@ -228,30 +198,12 @@ final class PlanChanges {
     private ClusterRecord reachable(ClusterRecord next) {
         Plan goal = next.layout().plan();
         Stages stages = new Stages(goal, next.historyEpochs(), sizes.room(next)::fits);
-        if (!stages.from(next.newestRules().assignment().afterRegrouping())
-                .getLast()
-                .fulfils(goal)) {
+        if (!stages.from(next.newestRules().assignment()).getLast().fulfils(goal)) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "the disks have no room to copy the edges for those triples, even a few at a time; add nodes first");
         }
         return next;
-    }
-
-    /** Of a site's several regions, the one that has the prefix already, or else the first. */
-    private static int regionFor(ClusterRecord record, String prefix, String siteName) {
-        List<Integer> regions =
-                record.territory().regionsOf(liveSite(record, siteName)).boxed().toList();
-        if (regions.isEmpty()) {
-            throw new TercetException(
-                    ErrorCode.CONFLICT,
-                    "site " + siteName + " has no region; first give it one with `tercet site take-region`");
-        }
-        return record.territory()
-                .prefixes()
-                .regionOf(prefix)
-                .filter(regions::contains)
-                .orElse(regions.getFirst());
     }
 
     private static int liveSite(ClusterRecord record, String name) {

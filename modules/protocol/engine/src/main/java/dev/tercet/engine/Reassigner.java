@@ -7,27 +7,21 @@ import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Schedule;
 import dev.tercet.model.Assignment;
-import dev.tercet.model.Plan;
-import dev.tercet.model.Prefixes;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Transfer;
-import dev.tercet.planner.PrefixStages;
 import dev.tercet.planner.Room;
 import dev.tercet.planner.Stages;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.EngineTuning;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the cluster through the {@link Stages} to its plan's triples, and through the {@link PrefixStages} to its
- * prefixes, by appending rules. It makes one such change at a time. Every site leader does this,
+ * Takes the cluster through the {@link Stages} to its plan's triples, by appending rules. Every site leader does this,
  * and the first to write wins. It asks no replica how far it has got: whatever the rules demand through the horizon will
  * have been done before any later rules hold.
  */
@@ -45,18 +39,11 @@ final class Reassigner {
     private final RecordEditor editor;
     private final ClassSizes sizes;
     private final Pace pace;
-    private final Packing packing;
 
     private @Nullable Room room;
     private long sampledMillis;
 
-    Reassigner(
-            Platform platform,
-            Membership membership,
-            RecordEditor editor,
-            ClassSizes sizes,
-            Pace pace,
-            Packing packing) {
+    Reassigner(Platform platform, Membership membership, RecordEditor editor, ClassSizes sizes, Pace pace) {
         this.platform = platform;
         this.tuning = platform.tuning().engine();
         this.state = membership.state();
@@ -65,7 +52,6 @@ final class Reassigner {
         this.editor = editor;
         this.sizes = sizes;
         this.pace = pace;
-        this.packing = packing;
     }
 
     void run() {
@@ -85,11 +71,7 @@ final class Reassigner {
         if (schedule.newest() != record.newestRules().number()) {
             return;
         }
-        Optional<ClusterRecord> repacked = packing.revised(record);
-        if (repacked.isPresent()) {
-            editor.compareAndSet(record, repacked.get());
-            return;
-        }
+
         Assignment present = record.newestRulesIn(schedule).assignment();
         Transfer transfer = present.transfer();
         if (transfer == null && isLate()) {
@@ -99,25 +81,13 @@ final class Reassigner {
                 ? present
                 : present.with(
                         transfer.restAfter(schedule.horizon(), record.settings().stepEpochs()));
-        Assignment next = paced(record, stageAfter(record, rest, schedule.horizon()), transfer);
-        boolean needsNewPacking = present.regrouping() == null && next.regrouping() != null;
-        if (!next.equals(rest)
-                && (!needsNewPacking || packing.holdsBeyond(record, schedule))
-                && editor.compareAndSet(record, record.withRules(rules -> rules.with(next), schedule))) {
+        Stages stages = new Stages(record.layout().plan(), record.historyEpochs(), fits(record));
+        Assignment next = paced(record, stages.next(rest, schedule.horizon()), transfer);
+
+        if (!next.equals(rest) && editor.compareAndSet(record, record.withRules(rules -> rules.with(next), schedule))) {
+
             note(present, next);
         }
-    }
-
-    static PrefixStages prefixStages(ClusterRecord record) {
-        return new PrefixStages(
-                Prefixes.of(record.topology()), record.territory().prefixes(), record.historyEpochs());
-    }
-
-    private Assignment stageAfter(ClusterRecord record, Assignment present, long epoch) {
-        Plan plan = record.layout().plan();
-        return present.regrouping() != null || present.fulfils(plan)
-                ? prefixStages(record).next(present, epoch)
-                : new Stages(plan, record.historyEpochs(), fits(record)).next(present, epoch);
     }
 
     /** A sample is taken only if there is something to copy, and is used for a while if that has to wait for room. */
@@ -171,9 +141,7 @@ final class Reassigner {
         if (!after.owners().equals(before.owners())) {
             LOG.info("Triples change their owners, to {}", after.owners());
             platform.counters().increment(Counter.TRIPLE_SWITCHES);
-        } else if (!Objects.equals(after.prefixes(), before.prefixes())) {
-            LOG.info("Edges are now classed by {}", after.prefixes());
-            platform.counters().increment(Counter.PREFIX_SWITCHES);
+
         } else if (is != null && is.stride() == 0) {
             LOG.info("The change of plan pauses, since T is late or a disk is nearly full");
             platform.counters().increment(Counter.TRANSFER_PAUSES);

@@ -11,8 +11,6 @@ import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
-import dev.tercet.cluster.RulesInForce;
-import dev.tercet.model.Prefixes;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Scrubber;
@@ -140,13 +138,9 @@ final class StatusPage {
     }
 
     private Status.Region region(int region) {
-        ClusterRecord record = state.record();
-        Prefixes prefixes = state.rulesAt(state.progress().watermark())
-                .map(RulesInForce::rules)
-                .orElseGet(record::newestRules)
-                .assignment()
-                .prefixesOr(Prefixes.of(record.topology()));
-        return new Status.Region(record.topology().siteName(region), prefixes.in(region));
+        Topology.Site founded = state.record().topology().sites().get(region);
+        return new Status.Region(
+                founded.name(), founded.prefixes().stream().sorted().toList());
     }
 
     private Status.Node node(String name, String site, long now) {

@@ -73,7 +73,7 @@ record TopologyChange(Topology topology, List<String> leaving) {
         refuseIf(
                 !present.name().equals(wanted.name())
                         || !Set.copyOf(present.prefixes()).equals(Set.copyOf(wanted.prefixes())),
-                "the file's sites keep their founding names, order and prefixes; to move a prefix, use `tercet site take-prefix`");
+                "the sites' names, prefixes and order are fixed for the cluster's life");
         refuseIf(wanted.nodes().isEmpty(), "site " + wanted.name() + " needs a node; to do without it, retire it");
         Map<String, Topology.Node> byName = new LinkedHashMap<>();
         Stream.concat(present.nodes().stream(), wanted.nodes().stream()).forEach(node -> byName.put(node.name(), node));

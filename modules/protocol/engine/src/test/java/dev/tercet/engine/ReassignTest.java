@@ -3,6 +3,8 @@ package dev.tercet.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.Answers;
+import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Operations;
 import dev.tercet.api.Status;
@@ -73,6 +75,20 @@ class ReassignTest {
         assertThat((world.elapsedMillis() - startMillis) / 1_000)
                 .isBetween(first.secondsLeft() / 2, 2 * first.secondsLeft());
         assertNothingIsLost();
+    }
+
+    @Test
+    void anExportCannotMovePastTheSwitch() {
+        giveAllTo("c");
+        cluster.await(_ -> cluster.count(Counter.TRIPLE_SWITCHES) == 1, 120_000);
+        Answers.ExportPage before =
+                cluster.call("a-2", engine -> engine.answers().export(ExportTable.EDGES, 10, null, Moment.atLeast(0)));
+        cluster.awaitInForce(stage -> stage.owners().stream().allMatch(owner -> owner == 2));
+
+        Moment after = Moment.asOf(cluster.status().watermark());
+        assertThatThrownBy(() -> cluster.call(
+                        "a-2", engine -> engine.answers().export(ExportTable.EDGES, 10, before.next(), after)))
+                .hasMessageContaining("changed duties");
     }
 
     @Test

@@ -47,7 +47,7 @@ final class ContactSearch {
     ContactSearch(Platform platform, ClusterState state, DutyRows rows, GraphCalls.ListContacts ask) {
         this.scheduler = platform.scheduler();
         this.rowWindow = platform.tuning().query().rowWindow;
-        this.homes = state.homesAt(ask.epoch());
+        this.homes = state.homes();
         this.plan = state.planAt(ask.epoch());
         this.rows = rows;
         this.ask = ask;

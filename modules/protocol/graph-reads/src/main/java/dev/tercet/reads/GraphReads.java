@@ -51,7 +51,7 @@ public final class GraphReads {
 
     private GraphCalls.EdgeList edges(GraphCalls.ListEdges ask) {
         Plan plan = state.planAt(ask.epoch());
-        Homes homes = state.homesAt(ask.epoch());
+        Homes homes = state.homes();
         long[] lows = Arrays.stream(ask.numbers())
                 .filter(low -> IntStream.range(0, plan.regions())
                         .anyMatch(other -> plan.edgeCounter(homes.of(low), other) == ask.duty()))

@@ -75,7 +75,7 @@ final class PartReader {
     GraphCalls.ScannedEdges edges(GraphCalls.ScanEdges ask) {
         long epoch = Math.max(ask.epoch(), state.record().origin());
         return admit(epoch, store -> {
-            EdgeReads reads = new EdgeReads(store.grouping(), state.homesAt(epoch), state.planAt(epoch), ask, epoch);
+            EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask, epoch);
             List<Visit> visits = new ArrayList<>();
             while (reads.wantsMore()) {
                 visits.addAll(take(store, shards -> List.of(reads.take(shards, tuning.entriesPerTurn))));
@@ -100,8 +100,7 @@ final class PartReader {
         long epoch = ask.upTo().epoch();
         requireSameCounters(ask.since(), epoch);
         return admit(epoch, store -> {
-            EdgeReads reads =
-                    new EdgeReads(store.grouping(), state.homesAt(epoch), state.planAt(epoch), ask.upTo(), epoch);
+            EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask.upTo(), epoch);
             Edges changed = new Edges(0);
             long stretch = Math.ceilDiv(epoch - ask.since(), STRETCHES);
             long through = ask.since();
@@ -124,7 +123,7 @@ final class PartReader {
 
     /** An edge that has gone to a part which an export has already passed is not among that part's changes. */
     private void requireSameCounters(long since, long epoch) {
-        if (!state.assignmentAt(since).countsLike(state.assignmentAt(epoch))) {
+        if (!state.assignmentAt(since).owners().equals(state.assignmentAt(epoch).owners())) {
             throw new TercetException(
                     ErrorCode.HISTORY_GONE, "edges have changed duties since this export began; start it again");
         }

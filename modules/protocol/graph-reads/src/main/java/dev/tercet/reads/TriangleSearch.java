@@ -40,7 +40,7 @@ final class TriangleSearch {
     TriangleSearch(Platform platform, ClusterState state, DutyRows rows, GraphCalls.ListTriangles ask) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().query();
-        this.homes = state.homesAt(ask.epoch());
+        this.homes = state.homes();
         this.plan = state.planAt(ask.epoch());
         this.rows = rows;
         this.ask = ask;

@@ -6,7 +6,6 @@ import dev.tercet.cluster.Peers;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Prefixes;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Network;
@@ -14,18 +13,15 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.IngestTuning;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes a batch, and hands it to the leader of its lane, which is this node or another of the same site. */
 final class BatchRouter {
     /** @param remainingMillis what is left of the batch's time */
-    record Delivery(LaneId lane, byte[] batch, int packingNumber, long remainingMillis) {}
+    record Delivery(LaneId lane, byte[] batch, long remainingMillis) {}
 
     record Saved(long stamp) {}
 
@@ -44,8 +40,7 @@ final class BatchRouter {
     private final Network network;
     private final ClusterHealth health;
     private final Leadership leadership;
-
-    private final Map<List<Prefixes>, EdgeCodec> codecs = new HashMap<>();
+    private final EdgeCodec codec;
     private int nextLane;
 
     BatchRouter(
@@ -64,6 +59,7 @@ final class BatchRouter {
         this.network = network;
         this.health = health;
         this.leadership = leadership;
+        codec = new EdgeCodec(state.homes());
     }
 
     void serve() {
@@ -79,23 +75,21 @@ final class BatchRouter {
     Ingest.Receipt save(Ingest.Batch batch, CostLimit costs) {
         Deadline deadline = Deadline.after(scheduler, tuning.replyMillis);
         costs.check(batch, deadline.minus(tuning.confirmMillis));
-        return save(() -> encode(batch, deadline.minus(tuning.confirmMillis)), batch.producer(), deadline);
+        return save(encode(batch, deadline.minus(tuning.confirmMillis)), batch.producer(), deadline);
     }
 
     Ingest.Receipt erase(String producer, long sequence, List<Erasure> erasures) {
         StoredBatch stored = StoredBatch.of(
                 BatchId.of(producer, sequence), erasures, state.record().seed());
-        return save(() -> stored, producer, Deadline.after(scheduler, tuning.replyMillis));
+        return save(stored, producer, Deadline.after(scheduler, tuning.replyMillis));
     }
 
-    private Ingest.Receipt save(Supplier<StoredBatch> encoder, @Nullable String producer, Deadline deadline) {
+    private Ingest.Receipt save(StoredBatch stored, @Nullable String producer, Deadline deadline) {
         TercetException doubt = null;
-        int packing = packingNumber();
-        StoredBatch stored = encoder.get();
         while (true) {
             LaneId lane = laneFor(producer);
             try {
-                return new Ingest.Receipt(deliver(lane, stored, packing, deadline), stored.records());
+                return new Ingest.Receipt(deliver(lane, stored, deadline), stored.records());
             } catch (TercetException failure) {
                 boolean unknown = failure.code().mayHaveLanded();
                 if (unknown) {
@@ -112,19 +106,7 @@ final class BatchRouter {
             }
             platform.counters().increment(Counter.BATCH_RETRIES);
             scheduler.sleep(pollMillis);
-            if (packing != packingNumber()) {
-                packing = packingNumber();
-                try {
-                    stored = encoder.get();
-                } catch (TercetException refusal) {
-                    throw doubt != null ? doubt : refusal;
-                }
-            }
         }
-    }
-
-    private int packingNumber() {
-        return state.record().territory().packingNumber();
     }
 
     /** Checks only while batches are being refused. The leader must be asked, since a resend still gets its stamp. */
@@ -137,7 +119,6 @@ final class BatchRouter {
 
     private StoredBatch encode(Ingest.Batch batch, Deadline deadline) {
         long seed = state.record().seed();
-        EdgeCodec codec = codec();
         CompletableFuture<StoredBatch> encoded =
                 platform.scope().async(() -> scheduler.offload(() -> StoredBatch.encode(batch, codec, seed)));
         try {
@@ -145,13 +126,6 @@ final class BatchRouter {
         } catch (TercetException tooSlow) {
             throw noted(notReady(state.self() + " is too busy to encode the batch"));
         }
-    }
-
-    private EdgeCodec codec() {
-        return codecs.computeIfAbsent(
-                state.record().territory().packing(),
-                packing ->
-                        new EdgeCodec(packing.stream().map(state.homes()::with).toList()));
     }
 
     /** A batch without a producer may use any lane, so it avoids those that have no leader or have stopped sealing. */
@@ -179,12 +153,12 @@ final class BatchRouter {
                 : id.leader(peers).filter(state.record().topology().nodeNames(state.site())::contains);
     }
 
-    private long deliver(LaneId id, StoredBatch batch, int packingNumber, Deadline deadline) {
+    private long deliver(LaneId id, StoredBatch batch, Deadline deadline) {
         String leader = localLeader(id).orElseThrow(() -> leaderless(id));
         if (leader.equals(state.self())) {
-            return leadership.lane(id).save(batch, packingNumber, deadline);
+            return leadership.lane(id).save(batch, deadline);
         }
-        Delivery delivery = new Delivery(id, batch.bytes(), packingNumber, deadline.remainingMillis());
+        Delivery delivery = new Delivery(id, batch.bytes(), deadline.remainingMillis());
         CompletableFuture<Saved> reply =
                 network.call(leader, SAVE, delivery, delivery.remainingMillis + tuning.hopMillis);
         CompletableFuture<Boolean> ended = reply.handle((_, _) -> true);
@@ -212,9 +186,7 @@ final class BatchRouter {
 
     private Saved receive(Delivery delivery) {
         Deadline deadline = Deadline.after(scheduler, delivery.remainingMillis);
-        return new Saved(leadership
-                .lane(delivery.lane)
-                .save(StoredBatch.decode(delivery.batch), delivery.packingNumber, deadline));
+        return new Saved(leadership.lane(delivery.lane).save(StoredBatch.decode(delivery.batch), deadline));
     }
 
     private boolean wouldRefuse(LaneId id, @Nullable BatchId batch) {

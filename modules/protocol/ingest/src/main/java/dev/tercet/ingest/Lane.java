@@ -131,7 +131,7 @@ final class Lane {
     }
 
     /** Returns the stamp. Any failure but IN_DOUBT means that this call stored nothing. */
-    long save(StoredBatch batch, int packingNumber, Deadline deadline) {
+    long save(StoredBatch batch, Deadline deadline) {
         // A batch that is stamped too late to be confirmed would end in doubt, where it could have been refused.
         Deadline stampBy = deadline.minus(Math.clamp(2 * lastConfirmMillis, tuning.hopMillis, tuning.confirmMillis));
         BatchId batchId = batch.id();
@@ -146,7 +146,7 @@ final class Lane {
         return settings.stampOf(
                 batchId != null && isResend(batchId)
                         ? originalEpoch(batchId, batch.contentHash(), deadline)
-                        : awaitSaved(append(batch, packingNumber), deadline));
+                        : awaitSaved(append(batch), deadline));
     }
 
     /** @param batch null for one without a producer */
@@ -166,19 +166,6 @@ final class Lane {
             throw new TercetException(ErrorCode.NOT_READY, "both copies of some receipts of its lane are lost");
         }
         return receipt.map(found -> settings.stampOf(found.epoch())).orElse(null);
-    }
-
-    /**
-     * An epoch after which the lane has no batch that was packed before the numbered packing. This leader refuses such
-     * batches. So does any later one, which takes over after the barrier, and reads the cluster's record before it stamps.
-     */
-    long packsAnewAfter(int packingNumber, Deadline deadline) {
-        if (state.record().territory().packingNumber() < packingNumber) {
-            throw new TercetException(ErrorCode.NOT_READY, state.self() + " has not heard of the new prefixes");
-        }
-        long epoch = stamper.openEpoch();
-        scheduler.await(stamper.barrier(), deadline.remainingMillis());
-        return epoch;
     }
 
     private boolean isResend(@Nullable BatchId batch) {
@@ -213,13 +200,10 @@ final class Lane {
         }
     }
 
-    private Stamper.Append append(StoredBatch batch, int packingNumber) {
+    private Stamper.Append append(StoredBatch batch) {
         boolean isHome = id.site() == state.site() && !state.record().isRetired(id.site());
         if (log.isClosed() || !isHome || permitted.state() != Future.State.SUCCESS) {
             throw new TercetException(ErrorCode.NOT_READY, state.self() + " takes no batches for lane " + name);
-        }
-        if (packingNumber < state.record().territory().packingNumber()) {
-            throw new TercetException(ErrorCode.NOT_READY, "the prefixes have changed since the batch was packed");
         }
         BatchId batchId = batch.id();
         if (batchId != null) {

@@ -9,9 +9,7 @@ import dev.tercet.cluster.Peers;
 import dev.tercet.feed.Feeds;
 import dev.tercet.log.ReplicatedLog;
 import dev.tercet.model.Erasure;
-import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Regions;
-import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
@@ -28,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's part in ingest: it leads some lanes, and passes each batch and look-up to the leader of its lane. */
 public final class Lanes implements Ingest {
-    record AskPacking(LaneId lane, int packingNumber) {}
-
-    private static final Rpc<AskPacking, Long> PACKING = new Rpc<>("lane-packing", AskPacking.class, Long.class);
     private static final Rpc<LaneId, long[]> TRAFFIC = new Rpc<>("lane-mix", LaneId.class, long[].class);
 
     private static final Rpc<LaneId, Long> TRIMMED = new Rpc<>("lane-trimmed", LaneId.class, Long.class);
@@ -102,14 +97,6 @@ public final class Lanes implements Ingest {
         router.serve();
         lookup.serve(network);
         network.serve(TRIMMED, id -> leadership.lane(id).trimmedThrough());
-        network.serve(
-                PACKING,
-                ask -> leadership
-                        .lane(ask.lane)
-                        .packsAnewAfter(
-                                ask.packingNumber,
-                                Deadline.after(
-                                        platform.scheduler(), platform.tuning().ingest().confirmMillis)));
         network.serve(TRAFFIC, id -> leadership.lane(id).traffic().perHour());
         platform.scope().spawn("lane leadership", () -> {
             Deadlines deadlines = platform.tuning().deadlines();
@@ -157,19 +144,6 @@ public final class Lanes implements Ingest {
                 .orElse(0);
     }
 
-    /** An epoch after which all batches are packed as the record says, or by a later one. Fails unless every lane replies. */
-    public long packsAnewAfter(ClusterRecord record) {
-        int number = record.territory().packingNumber();
-        long timeoutMillis = platform.tuning().ingest().replyMillis;
-        List<CompletableFuture<Long>> replies = LaneId.all(record).stream()
-                .map(id -> crossSite.call(leaderOf(id), PACKING, new AskPacking(id, number), timeoutMillis))
-                .toList();
-        return replies.stream()
-                .mapToLong(reply -> platform.scheduler().await(reply))
-                .max()
-                .orElseThrow();
-    }
-
     /** What is too full for more batches to be taken, in words. */
     public List<String> shortages() {
         return health.shortages();
@@ -191,10 +165,5 @@ public final class Lanes implements Ingest {
             Arrays.setAll(site, edgeClass -> site[edgeClass] + lane[edgeClass]);
         });
         return traffic;
-    }
-
-    private String leaderOf(LaneId id) {
-        return id.leader(peers)
-                .orElseThrow(() -> new TercetException(ErrorCode.NOT_READY, "lane " + id + " has no leader"));
     }
 }

@@ -63,11 +63,6 @@ final class Stamper {
         return log.isClosed() ? CompletableFuture.failedFuture(fenced()) : nextDone;
     }
 
-    /** No batch has been stamped into a later one. */
-    long openEpoch() {
-        return mark + 1;
-    }
-
     /** How long the oldest unconfirmed record has waited. */
     long stalledMillis() {
         return unconfirmed.isEmpty() ? 0 : scheduler.monotonicMillis() - unconfirmed.getFirst().atMillis;

@@ -58,9 +58,9 @@ class GoldenBytesTest {
     @Test
     void messages() {
         message(
-                new BatchRouter.Delivery(LANE, new byte[] {1, 2}, 3, 4_800),
+                new BatchRouter.Delivery(LANE, new byte[] {1, 2}, 4_800),
                 "bf646c616e65bf64736974650265696e64657801ff656261746368420102"
-                        + "6d7061636b696e674e756d626572036f72656d61696e696e674d696c6c69731912c0ff");
+                        + "6f72656d61696e696e674d696c6c69731912c0ff");
         message(new BatchRouter.Saved(700), "bf657374616d701902bcff");
         message(new BatchRouter.RoomCheck(LANE, null), "bf646c616e65bf64736974650265696e64657801ff656261746368f6ff");
         message(

@@ -63,7 +63,7 @@ public final class Contacts {
     /** A subscriber's contacts in each region are counted by one duty. */
     private Map<Integer, List<Integer>> indexesByDuty(long[] numbers, long epoch) {
         Plan plan = state.planAt(epoch);
-        Homes homes = state.homesAt(epoch);
+        Homes homes = state.homes();
         Map<Integer, List<Integer>> byDuty = new TreeMap<>();
         for (int i = 0; i < numbers.length; i++) {
             int home = homes.of(numbers[i]);

@@ -109,7 +109,7 @@ final class TriangleLister {
     }
 
     private List<GraphCalls.Triangles> ask(long number, long epoch, Corners after, int limit) {
-        int home = state.homesAt(epoch).of(number);
+        int home = state.homes().of(number);
         Plan plan = state.planAt(epoch);
         List<Integer> owners = IntStream.range(0, plan.regions())
                 .flatMap(a -> IntStream.rangeClosed(0, a).map(b -> plan.owner(home, a, b)))

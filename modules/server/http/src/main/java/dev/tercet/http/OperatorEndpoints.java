@@ -43,7 +43,6 @@ final class OperatorEndpoints {
                 Route.post("/v1/replan", this::replan),
                 Route.post("/v1/triples", this::reassign),
                 Route.post("/v1/triples/cancel", this::cancelReassignment),
-                Route.post("/v1/sites/{site}/prefixes/{prefix}", this::movePrefix),
                 Route.post("/v1/sites/{site}/regions/{region}", this::moveRegion),
                 Route.post("/v1/dispute/end", this::endDispute),
                 Route.open("/livez", exchange -> exchange.reply(Map.of("live", true))),
@@ -108,13 +107,6 @@ final class OperatorEndpoints {
     private void cancelReassignment(Exchange exchange) throws IOException {
         note(exchange, "cancel-reassignment", "the triples");
         exchange.reply(Map.of("moves", operations.cancelReassignment()));
-    }
-
-    private void movePrefix(Exchange exchange) throws IOException {
-        String site = exchange.parameters().name("site");
-        String prefix = exchange.parameters().name("prefix");
-        note(exchange, "move-prefix", prefix + " to " + site);
-        exchange.reply(Map.of("moves", operations.movePrefix(prefix, site)));
     }
 
     private void moveRegion(Exchange exchange) throws IOException {

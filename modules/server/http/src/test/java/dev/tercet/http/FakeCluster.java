@@ -199,11 +199,6 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
-    public int movePrefix(String prefix, String site) {
-        return 1;
-    }
-
-    @Override
     public int moveRegion(String region, String site) {
         return 2;
     }

@@ -47,11 +47,6 @@ record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus) imple
     }
 
     @Override
-    public int movePrefix(String prefix, String site) {
-        return bridge.call(backend -> backend.operations().movePrefix(prefix, site));
-    }
-
-    @Override
     public int moveRegion(String region, String site) {
         return bridge.call(backend -> backend.operations().moveRegion(region, site));
     }

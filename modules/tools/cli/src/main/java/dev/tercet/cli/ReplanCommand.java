@@ -33,9 +33,7 @@ final class ReplanCommand implements Runnable {
                 description = "Let that duty count the triangles between those three regions. It may be repeated.")
         private Map<String, String> owners = new TreeMap<>();
 
-        @Option(
-                names = "--cancel",
-                description = "Leave each triple with its present owner, and each prefix in its present region.")
+        @Option(names = "--cancel", description = "Leave each triple with its present owner.")
         private boolean cancels;
     }
 

@@ -35,18 +35,6 @@ final class SiteCommand {
     }
 
     @Command(
-            name = "take-prefix",
-            description =
-                    "Store and count the edges of numbers with this prefix in the site's region. It may be new, or another site's.")
-    void takePrefix(
-            @Parameters(paramLabel = "SITE") String site,
-            @Parameters(paramLabel = "PREFIX", description = "Leading digits, such as 358.") String prefix,
-            @Mixin Target target,
-            @Mixin Output output) {
-        ReplanCommand.report(target.client().movePrefix(prefix.replaceFirst("^\\+", ""), site), output);
-    }
-
-    @Command(
             name = "take-region",
             description = "Make the site the home of a whole region, with all its prefixes and counts.")
     void takeRegion(

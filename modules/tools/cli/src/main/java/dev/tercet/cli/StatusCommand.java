@@ -126,8 +126,7 @@ final class StatusCommand implements Callable<Integer> {
 
     private static long secondsLeftOfPlan(List<Status.Move> moves) {
         return moves.stream()
-                .filter(move ->
-                        move.part().equals(Status.Move.TRIPLES) || move.part().equals(Status.Move.PREFIXES))
+                .filter(move -> move.part().equals(Status.Move.TRIPLES))
                 .map(Status.Move::secondsLeft)
                 .filter(Objects::nonNull)
                 .findFirst()

@@ -172,12 +172,6 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return Json.read(post("/v1/triples", Json.write(Map.of("owners", owners))), Replanned.class).moves;
     }
 
-    /** See {@link Operations#movePrefix}. */
-    public int movePrefix(String prefix, String site) {
-        byte[] reply = post("/v1/sites/" + encoded(site) + "/prefixes/" + encoded(prefix), new byte[0]);
-        return Json.read(reply, Replanned.class).moves;
-    }
-
     /** See {@link Operations#moveRegion}. */
     public int moveRegion(String region, String site) {
         byte[] reply = post("/v1/sites/" + encoded(site) + "/regions/" + encoded(region), new byte[0]);

@@ -2,8 +2,8 @@ package dev.tercet.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.api.Status;
 import dev.tercet.checker.Fault.Kind;
-import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,43 +12,34 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Prefixes, regions, addresses and voters change under load, by the commands that an operator would give. */
+/** Regions, addresses and voters change under load, by the commands that an operator would give. */
 class ShapeTest {
-    /** A prefix counts in its new region only this long after its last copy. */
-    private static final int HISTORY_S = 130;
 
     @TempDir
     private Path output;
 
     @Test
     void aSiteWithoutARegionComesToOwnSubscribers() throws Exception {
-        Scenario.run("prefixes", withSpareSite(), Scenario.TWO_NODES_A_SITE, scenario -> {
+        Scenario.run("regions", withSpareSite(), Scenario.TWO_NODES_A_SITE, scenario -> {
             String spare = scenario.sites()[3];
             scenario.during(Kind.CHANGE, "take-region", () -> {
                 tercet(scenario, "site", "take-region", spare, "madrid");
                 scenario.awaitWhole();
             });
-            scenario.during(Kind.CHANGE, "take-prefix-and-kill:oslo-2", () -> {
-                tercet(scenario, "site", "take-prefix", spare, "12");
-
-                assertThat(tercet(scenario, "status")).contains("prefixes");
-                scenario.awaitStatus(
-                        "edges are being copied",
-                        status -> status.moves().stream().anyMatch(move -> move.from() != null));
+            scenario.during(Kind.CHANGE, "take-region-twice-and-kill:oslo-2", () -> {
+                tercet(scenario, "site", "take-region", spare, "oslo");
+                assertThat(tercet(scenario, "status")).contains("oslo/0");
+                tercet(scenario, "site", "take-region", "madrid", "madrid");
                 scenario.cluster.kill("oslo-2");
                 scenario.hold(5, 60);
                 scenario.cluster.start("oslo-2");
-                scenario.awaitStatus(
-                        "12 has moved",
-                        status -> status.sites()
-                                .get(3)
-                                .regions()
-                                .getFirst()
-                                .prefixes()
-                                .contains("12"));
                 scenario.awaitWhole();
             });
-            assertThat(tercet(scenario, "status")).contains("madrid (12 34)");
+            assertThat(scenario.status("oslo").orElseThrow().sites())
+                    .extracting(site ->
+                            site.regions().stream().map(Status.Region::name).toList())
+                    .containsExactly(List.of(), List.of("madrid"), List.of("virginia"), List.of("oslo"));
+            assertThat(tercet(scenario, "status")).contains("oslo (47)");
         });
     }
 
@@ -115,6 +106,6 @@ class ShapeTest {
                 all.links().stream()
                         .filter(link -> names.containsAll(link.between()))
                         .toList(),
-                new Settings(null, null, null, HISTORY_S, null));
+                null);
     }
 }

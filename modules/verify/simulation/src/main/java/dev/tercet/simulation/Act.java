@@ -66,14 +66,12 @@ enum Act {
 
     /** The last site, which has no region, is added, perhaps in a storm. */
     NEW_SITE(Family.SITES, 1),
-    /** Prefixes go to other sites, and nothing fails. */
-    NEW_PREFIXES(Family.PREFIXES, 1),
-    /** A storm begins at some stage of such a change, or the sites are split. */
-    NEW_PREFIXES_IN_A_STORM(Family.PREFIXES, 4),
-    /** At some stage of it, prefixes, regions, triples or nodes change again, or leaders hand over, or a site is retired. */
-    NEW_PREFIXES_AND_MORE(Family.PREFIXES, 5),
-    /** A whole region goes to another site, and then there is a storm, another change or a retirement. */
-    REGION_MOVES(Family.PREFIXES, 3);
+    /** A whole region goes to another site, and nothing fails. */
+    REGION_MOVES(Family.REGIONS, 1),
+    /** While it does, a storm begins, or the sites are split. */
+    REGION_MOVES_IN_A_STORM(Family.REGIONS, 2),
+    /** Or regions, triples or nodes change again, or leaders hand over, or a site is retired. */
+    REGION_MOVES_AND_MORE(Family.REGIONS, 3);
 
     final Family family;
     private final int weight;

@@ -26,7 +26,7 @@ final class Director {
     private final CombinedActs combined;
     private final MoveActs moves;
     private final PlanActs plans;
-    private final PrefixActs prefixes;
+    private final RegionActs regions;
     private final Analysts analysts;
 
     Director(Cluster cluster, History history, Analysts analysts) {
@@ -37,7 +37,7 @@ final class Director {
         this.combined = new CombinedActs(cluster, faults);
         this.moves = new MoveActs(cluster, faults);
         this.plans = new PlanActs(cluster);
-        this.prefixes = new PrefixActs(cluster, faults);
+        this.regions = new RegionActs(cluster, faults);
         this.analysts = analysts;
     }
 
@@ -89,12 +89,10 @@ final class Director {
             case FAULTS_IN_MID_WRITE -> moves.faultsInMidWrite();
             case HANDOVERS -> moves.handovers();
             case NEW_SITE -> plans.addSite(() -> new Storm(cluster, faults, false).run());
-            case NEW_PREFIXES -> mildly("new prefixes", prefixes::movePrefix);
-            case NEW_PREFIXES_IN_A_STORM ->
-                prefixes.interrupt(cluster.oneIn(4) ? prefixes::split : new Storm(cluster, faults, true)::run);
-            case NEW_PREFIXES_AND_MORE -> prefixes.interrupt(anotherChange());
-            case REGION_MOVES ->
-                prefixes.interruptRegion(cluster.oneIn(3) ? new Storm(cluster, faults, true)::run : anotherChange());
+            case REGION_MOVES -> mildly("a move of a region", regions::moveRegion);
+            case REGION_MOVES_IN_A_STORM ->
+                regions.interrupt(cluster.oneIn(4) ? regions::split : new Storm(cluster, faults, true)::run);
+            case REGION_MOVES_AND_MORE -> regions.interrupt(anotherChange());
             case NEW_TRIPLES -> mildly("new triples", plans::reassign);
             case NEW_TRIPLES_IN_A_STORM -> plans.interrupt(new Storm(cluster, faults, true)::run);
             case NEW_TRIPLES_AND_MORE ->
@@ -228,9 +226,7 @@ final class Director {
 
     private Runnable anotherChange() {
         return cluster.pick(List.<Runnable>of(
-                prefixes::changeAgain,
-                prefixes::changeAgain,
-                prefixes::moveRegion,
+                regions::moveRegion,
                 plans::reassign,
                 new NodeChanges(cluster)::orderAny,
                 moves::handovers,

@@ -20,8 +20,8 @@ enum Family {
 
     /** A site is added, and then meets the basic faults. Every other seed draws its tuning. */
     SITES(6_000_000, 64, 1),
-    /** Prefixes and regions move, among other faults and changes. Some seeds add a site, and some let edges leave. */
-    PREFIXES(11_000_000, 128, 2);
+    /** Regions move, among other faults and changes. Some seeds add a site, and some let edges leave. */
+    REGIONS(11_000_000, 128, 2);
 
     private final long firstSeed;
     private final int defaultSeeds;

@@ -36,8 +36,8 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
                 seed % 2 == 0 ? plans(seed, random) : plans(seed, random).tuned(random);
             case SITES ->
                 seed % 2 == 0 ? sites(seed, random) : sites(seed, random).tuned(random);
-            case PREFIXES ->
-                seed % 2 == 0 ? prefixes(seed, random) : prefixes(seed, random).tuned(random);
+            case REGIONS ->
+                seed % 2 == 0 ? regions(seed, random) : regions(seed, random).tuned(random);
             case TUNED -> basic(seed, random).tuned(random);
             case FORGETTING ->
                 seed % 3 == 0
@@ -96,11 +96,11 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
                 List.of(Act.NEW_SITE, Act.draw(random, Family.BASIC)));
     }
 
-    private static Scenario prefixes(long seed, RandomGenerator random) {
+    private static Scenario regions(long seed, RandomGenerator random) {
         Scenario drawn = plans(seed, random);
         if (seed % 5 == 0) {
             Topology grown = Shapes.withShortHistory(sites(seed, random).topology);
-            return new Scenario(seed, grown, List.of(Act.NEW_SITE, Act.REGION_MOVES, drawn.acts.getFirst()));
+            return new Scenario(seed, grown, List.of(Act.NEW_SITE, drawn.acts.getFirst()));
         }
         Settings settings = drawn.topology.settings();
         long retentionS = forgets(seed) ? Shapes.pick(random, RetentionOperator.WINDOWS_S) : 0;
@@ -123,7 +123,7 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
     }
 
     private static boolean forgets(long seed) {
-        return Family.of(seed) == Family.FORGETTING || (Family.of(seed) == Family.PREFIXES && seed % 5 >= 3);
+        return Family.of(seed) == Family.FORGETTING || (Family.of(seed) == Family.REGIONS && seed % 5 >= 3);
     }
 
     /** Tiny buffers limit throughput, so a cramped tuning keeps every promise except the 15 s. */

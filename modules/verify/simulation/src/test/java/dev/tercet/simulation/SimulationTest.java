@@ -32,7 +32,6 @@ class SimulationTest {
             Counter.TALLY_COPIES,
             Counter.REPLICA_MOVES,
             Counter.TRIPLE_SWITCHES,
-            Counter.PREFIX_SWITCHES,
             Counter.DEAD_NODE_REPLACEMENTS);
 
     private static final int LEAST_SEEDS = 20;
