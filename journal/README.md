@@ -36,6 +36,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [reading-the-past](reading-the-past.md): listings at T from a graph that has moved on, with hubs and departures.
 - [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.
 - [retention](retention.md): an age beside each edge, and a sweep that all parts agree on without talking.
+- [success-that-was-not](success-that-was-not.md): what tokens, backups, backfills, erasures and retention do so that a command which succeeds has done its work.
 - [erasure](erasure.md): erasing a hub in steps, and knowing that its bytes are gone.
 - [surges](surges.md): the exact top subscribers of any window.
 - [rings](rings.md): finding dense groups without searching the whole graph.
@@ -151,6 +152,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Two limits that a tally would have reached with age](bugs/tally-limits.md)
 - [A tally that had lost its oldest file halted its node](bugs/tally-lost-its-oldest-file.md)
 - ["Token nils is revoked", and it still worked](bugs/tokens-that-could-not-be-revoked.md)
+- [Success that was reported, and not done](bugs/success-reported-too-early.md)
 - [A crash during its very first write kept a new node out for good](bugs/torn-identity.md)
 - [After a cold start, two sites believed the wrong one of their two clocks](bugs/two-clocks-after-a-cold-start.md)
 - [Local clusters that started together could choose the same ports](bugs/two-clusters-one-block.md)

@@ -3,6 +3,7 @@ package dev.tercet.api;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.tercet.model.Edges;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -107,7 +108,7 @@ public interface Alerts {
     /** Highest score first. */
     Page list(Filter filter, int limit, @Nullable String cursor);
 
-    /** The alerts that were raised after this one, in order. Ids count up from 1. */
+    /** The alerts that were raised after this one, in order. Ids only grow, also across a restore. */
     Feed feed(long after, int limit);
 
     Details get(long id);
@@ -125,8 +126,8 @@ public interface Alerts {
     /** Sends every later alert there, or nowhere if it is null. */
     WebhookStatus setWebhook(@Nullable Webhook webhook);
 
-    /** Says that the batch with this stamp holds old records, so that its edges raise no alert. */
-    void markBackfill(long stamp);
+    /** Says that these records, which were saved with this stamp, are old ones, so that they raise no alert. */
+    void markBackfill(long stamp, Edges records);
 
     /**
      * Takes the numbers' edges up to the stamp out of all alerts, and the numbers out of notes and lists. Every node that

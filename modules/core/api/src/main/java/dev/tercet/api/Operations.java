@@ -9,6 +9,14 @@ import org.jspecify.annotations.Nullable;
 public interface Operations {
     record ListedToken(Token token, boolean revoked) {}
 
+    /**
+     * @param name tells this cluster from every other, also from one that is restored from it
+     * @param firstStamp the watermark of the backup that it was restored from, rounded down to an epoch, or else 0
+     */
+    record Identity(String name, long firstStamp) {}
+
+    Identity identity();
+
     /** From what this node has heard; it never waits. */
     Status status();
 
@@ -64,7 +72,7 @@ public interface Operations {
      * Revokes the token with this id, or every token that this name has been given so far, listed or not. Returns the
      * listed tokens that it covers, and fails with NOT_FOUND if there are none.
      *
-     * @param unlisted revoke the name even if none of its tokens is listed
+     * @param unlisted revoke the id or name even if none of its tokens is listed
      */
     List<Token> revoke(String idOrName, boolean unlisted);
 

@@ -7,6 +7,8 @@ import java.util.Locale;
 public enum Role {
     /** Sends batches and asks what became of them. */
     INGEST,
+    /** Does that, and may mark a batch as old records, which then raise no alerts. */
+    BACKFILL,
     /** Asks questions. */
     ANALYST,
     /** Does all that, and changes the cluster. */

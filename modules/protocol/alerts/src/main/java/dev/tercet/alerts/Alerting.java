@@ -21,6 +21,7 @@ public final class Alerting {
     private final AlertStore store;
     private final Deliveries deliveries;
     private final Lifecycle lifecycle;
+    private final Backfills backfills;
     private final Scanner scanner;
     private final Inbox inbox;
 
@@ -32,7 +33,7 @@ public final class Alerting {
         store = new AlertStore(platform, new PageFiles(platform, membership));
         deliveries = new Deliveries(platform, store);
         lifecycle = new Lifecycle(platform, store);
-        Backfills backfills = new Backfills(platform);
+        backfills = new Backfills(platform, membership);
         Graph graph = new CountedGraph(membership.state(), answerer);
         scanner = new Scanner(platform, membership, graph, store, lifecycle, backfills);
         inbox = new Inbox(platform, membership, store, lifecycle, backfills, deliveries);
@@ -83,6 +84,7 @@ public final class Alerting {
     private void keepTidy() {
         while (true) {
             platform.scheduler().sleep(platform.tuning().alerts().upkeepMillis);
+            backfills.tidy();
             try {
                 store.deleteReplaced();
                 store.tidy(membership.peers().isSiteLeader());

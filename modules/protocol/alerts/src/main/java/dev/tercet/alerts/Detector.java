@@ -9,7 +9,9 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -55,8 +57,11 @@ final class Detector {
         this.memory = new Memory(tuning);
     }
 
-    /** @param oldest the graph knows no stamps before this one */
-    List<Ring> scan(long stamp, long oldest, Lists lists, Backfills.Spans backfills) {
+    /**
+     * @param oldest the graph knows no stamps before this one
+     * @param backfills picks the edges that came in a backfill
+     */
+    List<Ring> scan(long stamp, long oldest, Lists lists, Function<List<Link>, Set<Link>> backfills) {
         int unknownS = Math.clamp((stamp - pace.knownThrough()) / 1000, 1, tuning.lookBackS);
         pace.add(graph.growth(stamp, unknownS), graph.retentionS(), stamp - tuning.memoryMillis);
         long windowStart = stamp - tuning.windowS * 1000L;
@@ -94,7 +99,7 @@ final class Detector {
             List<Answers.Subscriber> wanted,
             long stamp,
             long since,
-            Backfills.Spans backfills) {
+            Function<List<Link>, Set<Link>> backfills) {
         List<Long> numbers = new ArrayList<>();
         long room = tuning.contactsPerRead;
         for (Answers.Subscriber one : wanted) {
@@ -106,22 +111,31 @@ final class Detector {
             }
         }
         List<List<Graph.Contact>> rows = graph.contacts(stamp, since, numbers, tuning.hubContacts);
+        Set<Link> old = backfills.apply(offload.run(() -> IntStream.range(0, rows.size())
+                .boxed()
+                .flatMap(i -> rows.get(i).stream().map(contact -> link(numbers.get(i), contact)))
+                .filter(link -> link.stamp() != Link.OLD)
+                .toList()));
         offload.run(() -> {
             for (int i = 0; i < rows.size(); i++) {
                 long number = numbers.get(i);
                 neighbourhood.add(
                         number,
                         rows.get(i).stream()
-                                .map(contact -> dated(number, contact, backfills))
+                                .map(contact -> dated(number, contact, old))
                                 .toList());
             }
             return true;
         });
     }
 
-    private Graph.Contact dated(long number, Graph.Contact contact, Backfills.Spans backfills) {
+    private Graph.Contact dated(long number, Graph.Contact contact, Set<Link> backfilled) {
         long stamp = contact.stamp() == Link.OLD ? memory.stampOf(number, contact.number()) : contact.stamp();
-        return new Graph.Contact(contact.number(), stamp == Link.OLD || backfills.covers(stamp) ? Link.OLD : stamp);
+        return new Graph.Contact(contact.number(), backfilled.contains(link(number, contact)) ? Link.OLD : stamp);
+    }
+
+    private static Link link(long number, Graph.Contact contact) {
+        return new Link(Math.min(number, contact.number()), Math.max(number, contact.number()), contact.stamp());
     }
 
     /** The other members of promising groups, and the recent contacts of watched numbers. */

@@ -46,16 +46,15 @@ public final class FirstAlerts {
         }
     }
 
-    public void finish() {
+    /** No cluster raises an alert in every millisecond, so ids that go on from the time have never been used. */
+    public void finish(long nowMillis) {
         endPage();
         if (!allow.isEmpty() || !watch.isEmpty()) {
             names.addFirst(write(PageName.LISTS, new Lists(allow, watch, List.of())));
         }
-        if (!names.isEmpty()) {
-            byte[] manifest = Json.write(new Manifest(Manifest.FORMAT, lastId, 0, names));
-            String name = PageName.of(0, 0, manifest).text();
-            disks.forEach(disk -> disk.replace(FOLDER + "/" + name, manifest));
-        }
+        byte[] manifest = Json.write(new Manifest(Manifest.FORMAT, Math.max(lastId, nowMillis), 0, names));
+        String name = PageName.of(0, 0, manifest).text();
+        disks.forEach(disk -> disk.replace(FOLDER + "/" + name, manifest));
     }
 
     /** Waits for the registry. It must come before anything else on this node can change the alerts. */
@@ -64,7 +63,7 @@ public final class FirstAlerts {
         Disk disk = platform.disk();
         for (String name : scheduler.offload(() -> disk.list(FOLDER))) {
             byte[] manifest = scheduler.offload(() -> disk.readAll(FOLDER + "/" + name));
-            // Every restored node has the same file, so a damaged one is left to the others.
+            // Every restored node has such a file, so a damaged one is left to the others.
             while (name.equals(PageName.of(0, 0, manifest).text()) && !tryToPropose(platform, manifest)) {
                 scheduler.sleep(platform.tuning().deadlines().retryMillis);
             }

@@ -2,6 +2,7 @@ package dev.tercet.alerts;
 
 import dev.tercet.api.Alerts;
 import dev.tercet.cluster.Membership;
+import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
@@ -122,8 +123,8 @@ final class Inbox implements Alerts {
     }
 
     @Override
-    public void markBackfill(long stamp) {
-        backfills.mark(stamp);
+    public void markBackfill(long stamp, Edges records) {
+        backfills.mark(stamp, records);
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -120,7 +121,7 @@ class DetectorTest {
         Detector detector = new Detector(new ReplayedGraph(traffic), TUNING, Supplier::get);
         List<Ring> rings = new ArrayList<>();
         for (long stamp = START; stamp <= traffic.end; stamp += TUNING.stepMillis) {
-            rings.addAll(detector.scan(stamp, stamp - TUNING.lookBackS * 1000L, Lists.EMPTY, Backfills.Spans.NONE));
+            rings.addAll(detector.scan(stamp, stamp - TUNING.lookBackS * 1000L, Lists.EMPTY, _ -> Set.of()));
         }
         return rings;
     }

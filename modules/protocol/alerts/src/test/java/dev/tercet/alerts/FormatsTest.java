@@ -49,8 +49,10 @@ class FormatsTest {
                 "{'format':1,'last_id':2,'erased_through':3,'pages':['1-5-4bf5122f344554c5']}");
         assertJson(new Scanner.Position(4), "{'scanned_through':4}");
         assertJson(
-                Backfills.Spans.NONE.with(List.of(9_000L, 100L, 900L)),
-                "{'spans':[{'from':100,'through':900},{'from':9000,'through':9000}]}");
+                new Backfills.Spans(List.of(new Backfills.Span(100, 900, null)))
+                        .with(new Backfills.Loader("n", 1), List.of(9_000L, 200L, 1_000L)),
+                "{'spans':[{'from':100,'through':900},{'from':200,'through':1000,'loader':{'node':'n','process':1}},"
+                        + "{'from':9000,'through':9000,'loader':{'node':'n','process':1}}]}");
         assertJson(
                 new Deliveries.Position(new Alerts.Webhook("u", "c"), 5),
                 "{'webhook':{'url':'u','console':'c'},'delivered_id':5}");

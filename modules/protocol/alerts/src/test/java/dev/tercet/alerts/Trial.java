@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -93,7 +94,7 @@ final class Trial {
         List<StoredAlert> alerts = new ArrayList<>();
         for (long stamp = Traffic.START; stamp <= traffic.end; stamp += TUNING.stepMillis, scans++) {
             long oldest = stamp - TUNING.lookBackS * 1000L;
-            for (Ring ring : detector.scan(stamp, oldest, Lists.EMPTY, Backfills.Spans.NONE)) {
+            for (Ring ring : detector.scan(stamp, oldest, Lists.EMPTY, _ -> Set.of())) {
                 alerts.stream()
                         .filter(alert -> ring.isPartOf(alert.summary()))
                         .findFirst()

@@ -86,10 +86,11 @@ public record ClusterRecord(
 
     /** The number of parts is the layout's from now on, whatever the nodes become. */
     public static ClusterRecord first(long seed, long firstEpoch, Topology topology, Layout layout) {
-        return first(seed, firstEpoch, firstEpoch, topology, layout);
+        return first(seed, firstEpoch, firstEpoch, topology, layout, List.of());
     }
 
-    public static ClusterRecord first(long seed, long origin, long firstEpoch, Topology topology, Layout layout) {
+    public static ClusterRecord first(
+            long seed, long origin, long firstEpoch, Topology topology, Layout layout, List<Revocation> revocations) {
         List<Integer> lives = Collections.nCopies(topology.sites().size(), 0);
         Settings fixed = topology.settings()
                 .withParts(layout.parts(), topology.settings().shardsPerPart());
@@ -104,7 +105,7 @@ public record ClusterRecord(
                 List.of(),
                 layout,
                 Pending.NONE,
-                List.of(),
+                revocations,
                 List.of(new Rules(
                         0,
                         RetentionPolicy.first(fixed.retentionS(), firstEpoch == 0 ? 0 : firstEpoch + 1),

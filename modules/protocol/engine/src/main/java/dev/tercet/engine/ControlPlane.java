@@ -1,6 +1,7 @@
 package dev.tercet.engine;
 
 import dev.tercet.api.Operations;
+import dev.tercet.api.Privacy;
 import dev.tercet.api.Status;
 import dev.tercet.api.Token;
 import dev.tercet.cluster.AgreedClock;
@@ -59,6 +60,14 @@ final class ControlPlane implements Operations {
         platform.scope().spawn("reassigner", new Reassigner(platform, membership, editor, sizes, pace)::run);
         platform.scope().spawn("status logger", new StatusLogger(platform, state, peers, page::status)::run);
         platform.scope().spawn("token watch", revocations::follow);
+    }
+
+    @Override
+    public Identity identity() {
+        ClusterRecord record = state.record();
+        // A fingerprint, so that the name does not give the seed away.
+        return new Identity(
+                Privacy.fingerprint("cluster", record.seed()), record.settings().stampOf(record.firstEpoch()));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.tercet.engine;
 
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Revocation;
 import dev.tercet.model.Crc;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -16,6 +17,7 @@ import dev.tercet.platform.Owner;
 import dev.tercet.platform.Scheduler;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -29,7 +31,12 @@ public final class Founding {
 
     /** @param firstEpoch 0 for a cluster that starts empty */
     public static ClusterRecord record(Topology topology, long seed, long firstEpoch) {
-        return ClusterRecord.first(seed, 0, firstEpoch, topology, Planner.layout(topology, Traffic.expected(topology)));
+        return record(topology, seed, firstEpoch, List.of());
+    }
+
+    public static ClusterRecord record(Topology topology, long seed, long firstEpoch, List<Revocation> revocations) {
+        return ClusterRecord.first(
+                seed, 0, firstEpoch, topology, Planner.layout(topology, Traffic.expected(topology)), revocations);
     }
 
     public static Disk labelled(Disk disk, Scheduler scheduler, ClusterRecord record, String node) {
@@ -63,7 +70,8 @@ public final class Founding {
                 record.origin(),
                 record.firstEpoch(),
                 record.topology().withAddressesOf(configured),
-                record.layout()));
+                record.layout(),
+                record.revocations()));
     }
 
     /** Once the cluster exists, its files move on, and must never found it a second time. */

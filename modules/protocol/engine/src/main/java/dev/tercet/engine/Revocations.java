@@ -35,7 +35,7 @@ final class Revocations {
                     "nothing is revoked: no listed token has the name or id " + idOrName
                             + "; `tercet token list` shows those that do exist");
         }
-        // Listed tokens are revoked by id, which depends on no clock. The name covers those that were never used.
+        // Listed tokens are revoked by id, which depends on no clock. The text covers those that were never used.
         List<Revocation> added = Stream.concat(
                         covered.stream().map(token -> new Revocation(token.id(), null)),
                         Stream.of(new Revocation(idOrName, clock.nowMillis())))

@@ -261,7 +261,7 @@ class AlertsTest {
     void backfillsAndAllowedNumbersRaiseNothingAndAWatchedTriangleDoes() {
         start(9);
         long stamp = save(clique(ring(0, 12)));
-        world.machine("b-1").run(() -> engines.get("b-1").alerts().markBackfill(stamp));
+        world.machine("b-1").run(() -> engines.get("b-1").alerts().markBackfill(stamp, clique(ring(0, 12))));
         long allowed = ring(1, 8).getLast();
         ask("c-1", alerts -> alerts.add(ListName.ALLOW, allowed, "The switchboard", "nils"));
         ask("c-1", alerts -> alerts.add(ListName.WATCH, ring(2, 3).getFirst(), "", "nils"));
@@ -275,6 +275,31 @@ class AlertsTest {
                 .map(Alerts.Alert::members)
                 .containsExactly(ring(1, 8).subList(0, 7), ring(2, 3));
         assertThat(list("a-1").getLast().watched()).containsExactly(ring(2, 3).getFirst());
+    }
+
+    @Test
+    void aBackfillHidesNoRingThatSharesItsStamp() {
+        start(13);
+        Edges both = clique(ring(0, 12));
+        both.addAll(clique(ring(1, 12)));
+        long stamp = save(both);
+        world.machine("c-2").run(() -> engines.get("c-2").alerts().markBackfill(stamp, clique(ring(0, 12))));
+        world.machine("b-1").run(() -> engines.get("b-1").alerts().markBackfill(stamp, new Edges(0)));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("a-1")).map(Alerts.Alert::members).containsExactly(ring(1, 12));
+    }
+
+    @Test
+    void aBackfillRaisesNothingAlsoIfItsNodeHasForgottenIt() {
+        start(14);
+        long stamp = save(clique(ring(0, 12)));
+        world.machine("c-2").run(() -> engines.get("c-2").alerts().markBackfill(stamp, clique(ring(0, 12))));
+        boot(world.machine("c-2"));
+        world.runFor(SCANNED_MILLIS);
+        raise(1);
+
+        assertThat(list("a-1")).map(Alerts.Alert::members).containsExactly(ring(1, 8));
     }
 
     @Test

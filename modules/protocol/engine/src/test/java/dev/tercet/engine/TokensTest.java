@@ -64,6 +64,15 @@ class TokensTest {
     }
 
     @Test
+    void aTokenThatWasNeverUsedIsRevokedByItsId() {
+        cluster.operate(node -> node.revoke("7f", true));
+        cluster.world.runFor(2_000);
+        assertThat(List.of(token("7f", "ops"), token("80", "ops")))
+                .map(token -> at("d-2", node -> node.isRevoked(token)))
+                .containsExactly(true, false);
+    }
+
+    @Test
     void nodesThatReserveAtOnceShareOneQuotaWhichStartsAgainTheNextDay() {
         Token feed = new Token("1", "feed", Role.INGEST, 0, null, 1_000L);
         List<CompletableFuture<Long>> grants = cluster.world.machines().stream()

@@ -10,6 +10,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +28,13 @@ final class AlertEndpoints {
     private static final int MAX_BODY_BYTES = 16 << 10;
     private static final String ALERT = "/v1/alerts/{id}";
     private static final String WEBHOOK = "/v1/alert-webhook";
+
+    /** An edit as the audit log has it. A note's text is left out, since no erasure would reach it there. */
+    private record Edited(
+            String alert,
+            Alerts.@Nullable State state,
+            @Nullable String owner,
+            boolean note) {}
 
     private interface Call {
         Object serve(Exchange exchange, Parameters given) throws IOException;
@@ -98,21 +106,21 @@ final class AlertEndpoints {
         String state = fields.get("state");
         Alerts.Edit edit = new Alerts.Edit(
                 state == null ? null : state(state), fields.get("owner"), fields.get("note"), fields.get("if_owner"));
-        String action = "edit alert" + (state == null ? "" : " to " + state);
-        audit.lookUp(exchange.token(), exchange.client(), action, List.of(id));
+        Edited edited = new Edited(Long.toString(id), edit.state(), edit.owner(), edit.note() != null);
+        audit.recordWithinQuota(exchange.token(), exchange.client(), "edit alert", edited);
         return shown(exchange, alerts.edit(id, edit, exchange.token().name()));
     }
 
     private Object add(Exchange exchange, ListName list) throws IOException {
         long number = exchange.parameters().subscriber("number");
         String note = fields(exchange, "note").getOrDefault("note", "");
-        audit.lookUp(exchange.token(), exchange.client(), "add to " + id(list), List.of(number));
+        audit.recordWithinQuota(exchange.token(), exchange.client(), "add to " + id(list), List.of(number));
         return shown(exchange, alerts.add(list, number, note, exchange.token().name()));
     }
 
     private Object remove(Exchange exchange, ListName list) {
         long number = exchange.parameters().subscriber("number");
-        audit.lookUp(exchange.token(), exchange.client(), "remove from " + id(list), List.of(number));
+        audit.recordWithinQuota(exchange.token(), exchange.client(), "remove from " + id(list), List.of(number));
         return shown(exchange, alerts.remove(list, number));
     }
 
@@ -167,6 +175,9 @@ final class AlertEndpoints {
         if (!object.isObject() || fields.size() < object.size()) {
             throw Parameters.bad(
                     "the body must be an object whose fields are strings, of: " + String.join(", ", known));
+        }
+        if (!fields.values().stream().allMatch(StandardCharsets.UTF_8.newEncoder()::canEncode)) {
+            throw Parameters.bad("the body has half of a surrogate pair");
         }
         return fields;
     }

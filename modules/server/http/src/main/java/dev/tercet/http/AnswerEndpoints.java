@@ -106,7 +106,15 @@ final class AnswerEndpoints {
         int limit = Math.min(given.count("limit", PAGE, Integer.MAX_VALUE), Answers.MAX_LIMIT);
         String cursor = given.text("cursor");
         record(exchange, "triangles", List.of(number));
-        return answers.triangles(number, limit, cursor == null || cursor.isEmpty() ? null : cursor, moment);
+        Answers.TrianglePage page =
+                answers.triangles(number, limit, cursor == null || cursor.isEmpty() ? null : cursor, moment);
+        record(
+                exchange,
+                "shown triangles",
+                page.triangles().stream()
+                        .flatMap(triangle -> triangle.members().stream())
+                        .toList());
+        return page;
     }
 
     private Object contacts(Exchange exchange, Parameters given, Moment moment) {
@@ -114,7 +122,13 @@ final class AnswerEndpoints {
         int limit = Math.min(given.count("limit", PAGE, Integer.MAX_VALUE), Answers.MAX_LIMIT);
         String cursor = given.text("cursor");
         record(exchange, "contacts", List.of(number));
-        return answers.contacts(number, limit, cursor == null || cursor.isEmpty() ? null : cursor, moment);
+        Answers.ContactPage page =
+                answers.contacts(number, limit, cursor == null || cursor.isEmpty() ? null : cursor, moment);
+        record(
+                exchange,
+                "shown contacts",
+                page.contacts().stream().map(Answers.Contact::subscriber).toList());
+        return page;
     }
 
     private Object surges(Exchange exchange, Parameters given, Moment moment) {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * Who did what through this node, as one line of JSON each, in {@code DAY/NAME.log}.
  *
  * <p>Only age removes a line, so nobody can push one out by writing more. The disk is protected in another way: each
- * name has a daily quota of bytes, and a look-up beyond it is refused. Operators have no quota, because they must always
+ * name has a daily quota of bytes, and a look-up or an edit beyond it is refused. Operators have no quota, because they must always
  * be able to revoke a token.
  */
 final class AuditLog {
@@ -62,15 +62,20 @@ final class AuditLog {
         if (fresh.isEmpty()) {
             return;
         }
+        recordWithinQuota(token, client, action, fresh);
+        fresh.forEach(number -> recent.add(asker, number));
+    }
+
+    /** For a change that anybody may ask for. Unlike a look-up, it is recorded each time, since the order matters. */
+    synchronized void recordWithinQuota(Token token, String client, String action, Object about) {
         if (token.role() != Role.OPERATOR
                 && file(clock.instant(), token).toFile().length() >= bytesPerDay) {
             throw new TercetException(
                     ErrorCode.QUOTA_EXCEEDED,
-                    token.name() + " has looked up as many subscribers as this node's audit log takes in a day;"
+                    token.name() + " has looked up and changed as much as this node's audit log takes in a day;"
                             + " the quota starts again at midnight UTC");
         }
-        record(token, client, action, fresh);
-        fresh.forEach(number -> recent.add(asker, number));
+        record(token, client, action, about);
     }
 
     /**

@@ -73,7 +73,9 @@ final class Gate {
                     ErrorCode.UNAUTHENTICATED, "the token expired at " + Instant.ofEpochMilli(token.expires()));
         }
         if (operations.isRevoked(token)) {
-            throw new TercetException(ErrorCode.UNAUTHENTICATED, "the token has been revoked");
+            throw new TercetException(
+                    ErrorCode.UNAUTHENTICATED,
+                    "the token has been revoked, or is from before the cluster was restored");
         }
         if (listed.add(token.id())) {
             background.execute(() -> list(token));

@@ -50,12 +50,13 @@ final class IngestEndpoints {
 
     List<Route> routes() {
         return List.of(
-                Route.post(EDGES, exchange -> exchange.reply(save(exchange)), Role.INGEST)
+                Route.post(EDGES, exchange -> exchange.reply(save(exchange)), Role.INGEST, Role.BACKFILL)
                         .taking("producer", "sequence", "backfill"),
                 Route.get(
                         "/v1/batches/{site}/{producer}/{sequence}",
                         exchange -> exchange.reply(lookUp(exchange)),
                         Role.INGEST,
+                        Role.BACKFILL,
                         Role.ANALYST));
     }
 
@@ -64,16 +65,20 @@ final class IngestEndpoints {
         String producer = given.has("producer") ? given.name("producer") : null;
         long sequence = producer != null || given.has("sequence") ? sequence(given) : 0;
         boolean isBackfill = given.flag("backfill");
+        if (isBackfill && exchange.token().role() == Role.INGEST) {
+            throw new TercetException(
+                    ErrorCode.FORBIDDEN, "a backfill needs a token with the role backfill or operator");
+        }
         Format format = format(exchange);
         if (exchange.body().announcedBytes() > SMALL_BODY_BYTES) {
             ingest.checkRoom(producer, sequence);
         }
         try (Quota.Share share = memory.take(exchange.token().id(), REQUEST_BYTES)) {
-            Ingest.Receipt receipt =
-                    save(exchange, new Ingest.Batch(producer, sequence, format.read(exchange.body(), share::take)));
+            Ingest.Batch batch = new Ingest.Batch(producer, sequence, format.read(exchange.body(), share::take));
+            Ingest.Receipt receipt = save(exchange, batch);
             if (isBackfill) {
                 // If this fails the outcome is unknown, so the producer sends the batch again and it is marked then.
-                alerts.markBackfill(receipt.stamp());
+                alerts.markBackfill(receipt.stamp(), batch.records());
                 audit.backfilled(exchange.token(), exchange.client(), receipt.records());
             }
             return receipt;

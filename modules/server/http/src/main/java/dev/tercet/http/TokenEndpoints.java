@@ -35,6 +35,11 @@ final class TokenEndpoints {
     /** A token can list only itself, so nothing gets on the list that the issuer did not sign. */
     private void register(Exchange exchange) throws IOException {
         try (Quota.Share _ = registrations.take(exchange.token().id(), 1)) {
+            audit.recordWithinQuota(
+                    exchange.token(),
+                    exchange.client(),
+                    "register",
+                    exchange.token().role());
             operations.register(exchange.token());
         }
         exchange.reply(exchange.token());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Alerts.State;
+import dev.tercet.api.Role;
 import dev.tercet.model.Json;
 import java.io.IOException;
 import java.util.List;
@@ -26,7 +27,13 @@ class AlertsTest extends Served {
 
     @Test
     void refusesAnEditThatItDoesNotWhollyUnderstand() throws IOException {
-        for (String body : List.of("{\"state\": \"done\"}", "{\"notes\": \"x\"}", "{\"owner\": 3}", "[]", "{")) {
+        for (String body : List.of(
+                "{\"state\": \"done\"}",
+                "{\"notes\": \"x\"}",
+                "{\"owner\": 3}",
+                "{\"note\": \"\\ud800\"}",
+                "[]",
+                "{")) {
             assertThat(send("PATCH /v1/alerts/7", body).status()).as(body).isEqualTo(400);
         }
         assertThat(send("PATCH /v1/alerts/x", "{}").status()).isEqualTo(404);
@@ -42,6 +49,21 @@ class AlertsTest extends Served {
         assertThat(cluster.alerts.asked).containsExactly(FakeCluster.START);
         cluster.alerts.quorum = false;
         assertThat(send("POST /v1/edges?backfill=true", batch).field("outcome")).isEqualTo("unknown");
+    }
+
+    @Test
+    void aBackfillNeedsARoleOfItsOwn() throws IOException {
+        try (Wiretap wire = connect()) {
+            Wiretap.Reply refusal = wire.post("/v1/edges?backfill=true", token(Role.INGEST), BINARY, binary(1));
+            assertThat(refusal.status()).isEqualTo(403);
+            assertThat(refusal.field("outcome")).isEqualTo("refused");
+        }
+        assertThat(cluster.saved).isEmpty();
+        try (Wiretap wire = connect()) {
+            assertThat(wire.post("/v1/edges?backfill=true", token(Role.BACKFILL), BINARY, binary(1))
+                            .status())
+                    .isEqualTo(200);
+        }
     }
 
     @Test

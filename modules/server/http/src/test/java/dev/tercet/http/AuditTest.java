@@ -35,6 +35,7 @@ class AuditTest extends Served {
                 "subscribers/5",
                 "subscribers?numbers=6,7",
                 "subscribers/8/triangles",
+                "subscribers/20/contacts",
                 "history?number=9",
                 "surges",
                 "rings")) {
@@ -52,11 +53,31 @@ class AuditTest extends Served {
                         "subscribers[5]",
                         "subscribers[6,7]",
                         "triangles[8]",
+                        "shown triangles[1,2,8]",
+                        "contacts[20]",
+                        "shown contacts[21]",
                         "history[9]",
                         "surges[71]",
                         "rings[71,72,73]",
                         "watch[10]",
                         "retire\"oslo\"");
+    }
+
+    @Test
+    void recordsEveryChangeInItsOrder() throws IOException {
+        String anna = issuer.issue("anna", Role.ANALYST).token();
+        for (String change : List.of(
+                "PUT /v1/lists/allow/5",
+                "DELETE /v1/lists/allow/5",
+                "PUT /v1/lists/allow/5",
+                "PATCH /v1/alerts/7",
+                "PATCH /v1/alerts/7")) {
+            call(change, anna);
+        }
+        String edit = "edit alert{\"alert\":\"7\",\"note\":false}";
+        assertThat(entries("anna"))
+                .map(AuditTest::act)
+                .containsSubsequence("add to allow[5]", "remove from allow[5]", "add to allow[5]", edit, edit);
     }
 
     @Test

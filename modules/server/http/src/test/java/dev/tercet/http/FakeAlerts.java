@@ -1,6 +1,7 @@
 package dev.tercet.http;
 
 import dev.tercet.api.Alerts;
+import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.List;
@@ -67,7 +68,7 @@ final class FakeAlerts implements Alerts {
     }
 
     @Override
-    public void markBackfill(long stamp) {
+    public void markBackfill(long stamp, Edges records) {
         if (!quorum) {
             throw new TercetException(ErrorCode.NO_QUORUM, "no quorum");
         }

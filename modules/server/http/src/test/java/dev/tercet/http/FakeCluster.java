@@ -169,6 +169,11 @@ final class FakeCluster implements Ingest, Answers, Operations {
     }
 
     @Override
+    public Identity identity() {
+        return new Identity("c1", 0);
+    }
+
+    @Override
     public boolean isReady() {
         return ready;
     }

@@ -1,6 +1,7 @@
 package dev.tercet.node;
 
 import dev.tercet.api.Alerts;
+import dev.tercet.model.Edges;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +53,8 @@ record BridgedAlerts(Bridge bridge) implements Alerts {
     }
 
     @Override
-    public void markBackfill(long stamp) {
-        bridge.run(backend -> backend.alerts().markBackfill(stamp));
+    public void markBackfill(long stamp, Edges records) {
+        bridge.run(backend -> backend.alerts().markBackfill(stamp, records));
     }
 
     @Override

@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** {@link Operations} for HTTP threads. */
 record BridgedOperations(Bridge bridge, UnaryOperator<Status> amendStatus) implements Operations {
     @Override
+    public Identity identity() {
+        return bridge.call(backend -> backend.operations().identity());
+    }
+
+    @Override
     public Status status() {
         return amendStatus.apply(bridge.call(backend -> backend.operations().status()));
     }

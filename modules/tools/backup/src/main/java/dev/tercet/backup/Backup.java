@@ -24,7 +24,7 @@ public final class Backup {
         this.chain = chain;
     }
 
-    /** @param watermark null for the newest. If that one is partial it is refused, so an older one is never taken unasked. */
+    /** @param watermark null for the {@link #newest} */
     public static Backup open(Location location, @Nullable Long watermark) {
         List<Long> all = watermarks(location);
         if (all.isEmpty() || watermark != null && !all.contains(watermark)) {
@@ -33,11 +33,25 @@ public final class Backup {
                     "there is no backup in " + location.describe(watermark == null ? "" : watermark.toString()));
         }
         List<Manifest> chain = new ArrayList<>();
-        for (Long next = watermark == null ? all.getLast() : watermark; next != null; ) {
+        for (Long next = watermark == null ? newest(location, all) : watermark; next != null; ) {
             chain.addFirst(Manifest.read(location, next));
             next = chain.getFirst().previous();
         }
         return new Backup(location, chain);
+    }
+
+    /**
+     * Only backups from the future are passed over, since they would hide every later one. A partial or damaged backup is
+     * chosen and then refused, so that an older one is never taken in its place.
+     */
+    private static long newest(Location location, List<Long> all) {
+        long nowMillis = System.currentTimeMillis();
+        return all.reversed().stream()
+                .filter(watermark -> Manifest.find(location, watermark)
+                        .filter(found -> found.isFromTheFuture(nowMillis))
+                        .isEmpty())
+                .findFirst()
+                .orElse(all.getLast());
     }
 
     /** Of all backups there, whole or not, ascending. */
@@ -66,7 +80,16 @@ public final class Backup {
     void read(Progress progress, PairSink edges, PairSink counts) {
         progress.begin("reading the backup", tableBytes());
         read(Manifest::edgeTable, progress, edges);
-        read(Manifest::countTable, progress, counts);
+        // The contacts and the triangles of all subscribers.
+        long[] sums = new long[2];
+        read(Manifest::countTable, progress, (key, count) -> {
+            sums[(int) (key & 1)] += count;
+            counts.add(key, count);
+        });
+        if (sums[0] != 2 * manifest().edges() || sums[1] != 3 * manifest().triangles()) {
+            throw Manifest.refusal(
+                    location, Manifest.name(manifest().watermark()), "has other totals than its subscribers add up to");
+        }
         readAlerts(_ -> {});
     }
 

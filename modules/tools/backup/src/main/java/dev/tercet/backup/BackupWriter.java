@@ -1,6 +1,7 @@
 package dev.tercet.backup;
 
 import dev.tercet.api.AlertArchive;
+import dev.tercet.api.Operations;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.Numbers;
@@ -11,19 +12,18 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a cluster's edges and counts at one watermark, in any order, and stores them as a backup. It stores only their
- * difference from the newest earlier backup, which it verifies as it compares.
+ * difference from the cluster's newest earlier backup, which it verifies as it compares.
  */
 public final class BackupWriter implements AutoCloseable {
     /** A restore holds one file of each backup of a chain in memory. */
     private static final int FILE_BYTES = 8 << 20;
 
-    /** A longer chain has too many files that must all survive. */
-    private static final int MAX_CHAIN = 31;
-
     private final Location location;
+    private final Catalogue catalogue;
     private final Progress progress;
     private final Sorter edges;
     private final Sorter counts;
@@ -36,9 +36,18 @@ public final class BackupWriter implements AutoCloseable {
     /** The hashes of all edges' ends, according to the subscribers' contacts. */
     private long endHashes;
 
-    /** @param scratch a folder with room for about two full backups */
-    public BackupWriter(Location location, Path scratch, Progress progress) {
+    /** Files are numbered from here, so that none of a backup which is being replaced is overwritten. */
+    private int firstFileNumber;
+
+    /**
+     * Fails with CONFLICT if the location is another cluster's.
+     *
+     * @param scratch a folder with room for about two full backups
+     */
+    public BackupWriter(Location location, Operations.Identity cluster, Path scratch, Progress progress) {
         this.location = location;
+        this.catalogue = new Catalogue(location, cluster);
+        catalogue.requireNoStranger();
         this.progress = progress;
         this.edges = new Sorter(scratch);
         this.counts = new Sorter(scratch);
@@ -78,22 +87,27 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     /**
+     * If T has not moved since the last backup, this one takes its place, and keeps those of its files that still serve.
+     *
      * @param full whether to store everything, even if there is an earlier backup
      * @param warnings is told if an earlier backup is damaged, so that this one has to be full
      */
     public Manifest finish(long watermark, boolean full, Consumer<String> warnings) {
         requireEdgesToMatchContacts();
-        if (location.read(Manifest.name(watermark)).isPresent()) {
-            return existing(watermark);
-        }
+        Optional<Manifest> replaced = catalogue.at(watermark, countChecksum());
+        firstFileNumber = replaced.map(Manifest::nextFileNumber).orElse(0);
         try {
-            return store(watermark, full ? Optional.empty() : base(watermark));
+            if (replaced.isPresent() && (!full || replaced.get().previous() == null)) {
+                return storeAlertsBeside(replaced.get());
+            }
+            return store(
+                    watermark, full ? Optional.empty() : catalogue.base(watermark, ageCode.retentionS()), replaced);
         } catch (TercetException e) {
             if (e.code() != ErrorCode.CORRUPT) {
                 throw e;
             }
             warnings.accept("Taking a full backup instead of building on an earlier one, since " + e.getMessage());
-            return store(watermark, Optional.empty());
+            return store(watermark, Optional.empty(), replaced);
         }
     }
 
@@ -124,43 +138,64 @@ public final class BackupWriter implements AutoCloseable {
         }
     }
 
-    /** T has not moved since the last backup. That one is never overwritten, but it must be whole and the same. */
-    private Manifest existing(long watermark) {
-        Backup backup = Backup.open(location, watermark);
-        backup.verify(progress);
+    private long countChecksum() {
         Checksummed own = new Checksummed(counts.sorted());
         own.forEach((_, _) -> {});
-        if (own.checksum() != backup.manifest().countTable().checksum()) {
-            throw new TercetException(
-                    ErrorCode.CONFLICT, location.describe(Manifest.name(watermark)) + " is another cluster's backup");
-        }
-        return backup.manifest();
+        return own.checksum();
     }
 
-    /** The newest backup that was finished, unless its differences have outgrown the full backup below them. */
-    private Optional<Backup> base(long watermark) {
-        return Backup.watermarks(location).reversed().stream()
-                .filter(earlier -> earlier < watermark
-                        && location.read(Manifest.name(earlier)).isPresent())
-                .findFirst()
-                .map(earlier -> Backup.open(location, earlier))
-                .filter(base -> base.manifest().retentionS() == ageCode.retentionS()
-                        && base.chain().size() < MAX_CHAIN
-                        && base.tableBytes() <= 2 * base.chain().getFirst().tableBytes());
+    /** Analysts go on working while T is frozen, so the alerts may have changed although the graph has not. */
+    private Manifest storeAlertsBeside(Manifest replaced) {
+        Backup.open(location, replaced.watermark()).verify(progress);
+        return publish(
+                replaced.watermark(),
+                replaced.previous(),
+                replaced.retentionS(),
+                replaced.edgeTable(),
+                replaced.countTable(),
+                alerts.isEmpty() ? replaced.alertFiles() : storeAlerts(replaced.watermark()));
     }
 
-    private Manifest store(long watermark, Optional<Backup> base) {
+    private Manifest store(long watermark, Optional<Backup> base, Optional<Manifest> replaced) {
         progress.begin("storing the backup", ends / 2 + 2 * subscribers);
+        Manifest.Table edgeTable =
+                store(watermark, "edges", ageCode.join(edges.sorted(), ages.sorted()), Manifest::edgeTable, base);
+        // A second reading can give the edges other ages.
+        if (replaced.isPresent()
+                && replaced.get().edgeTable().checksum() != edgeTable.checksum()
+                && catalogue.isBuiltOn(watermark)) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "a later backup builds on the one at " + watermark + ", so it cannot be replaced");
+        }
+        return publish(
+                watermark,
+                base.map(earlier -> earlier.manifest().watermark()).orElse(null),
+                ageCode.retentionS(),
+                edgeTable,
+                store(watermark, "counts", counts.sorted(), Manifest::countTable, base),
+                storeAlerts(watermark));
+    }
+
+    private Manifest publish(
+            long watermark,
+            @Nullable Long previous,
+            long retentionS,
+            Manifest.Table edgeTable,
+            Manifest.Table countTable,
+            List<Manifest.File> alertFiles) {
         Manifest manifest = new Manifest(
-                ageCode.retentionS() == 0 && alerts.isEmpty() ? Manifest.FORMAT : Manifest.RICH_FORMAT,
+                Manifest.FORMAT,
                 watermark,
                 corners / 3,
                 ends / 2,
-                base.map(earlier -> earlier.manifest().watermark()).orElse(null),
-                ageCode.retentionS(),
-                store(watermark, "edges", ageCode.join(edges.sorted(), ages.sorted()), Manifest::edgeTable, base),
-                store(watermark, "counts", counts.sorted(), Manifest::countTable, base),
-                storeAlerts(watermark));
+                previous,
+                retentionS,
+                edgeTable,
+                countTable,
+                alertFiles,
+                catalogue.cluster().name(),
+                System.currentTimeMillis());
         location.write(Manifest.name(watermark), manifest.encode());
         return manifest;
     }
@@ -188,7 +223,8 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     private void storeFile(long watermark, String kind, byte[] bytes, List<Manifest.File> files) {
-        files.add(new Manifest.File(kind + "-" + files.size(), bytes.length, Manifest.sha256(bytes)));
+        files.add(
+                new Manifest.File(kind + "-" + (firstFileNumber + files.size()), bytes.length, Manifest.sha256(bytes)));
         location.write(watermark + "/" + files.getLast().name(), bytes);
     }
 

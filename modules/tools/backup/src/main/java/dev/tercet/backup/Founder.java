@@ -2,6 +2,7 @@ package dev.tercet.backup;
 
 import dev.tercet.alerts.FirstAlerts;
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Revocation;
 import dev.tercet.engine.Founding;
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.ErrorCode;
@@ -34,8 +35,18 @@ public final class Founder {
      * @param emptyDisks by the names of their nodes
      */
     public Founder(Topology topology, long seed, long watermark, Map<String, Disk> emptyDisks, Scheduler scheduler) {
+        this(topology, seed, watermark, List.of(), emptyDisks, scheduler);
+    }
+
+    Founder(
+            Topology topology,
+            long seed,
+            long watermark,
+            List<Revocation> revocations,
+            Map<String, Disk> emptyDisks,
+            Scheduler scheduler) {
         long firstEpoch = Math.max(FirstTally.LEAST_EPOCH, topology.settings().epochAt(watermark));
-        record = Founding.record(topology, seed, firstEpoch);
+        record = Founding.record(topology, seed, firstEpoch, revocations);
         homes = new Homes(topology, seed);
         files = new FirstFiles(record);
         emptyDisks.forEach((node, disk) -> {

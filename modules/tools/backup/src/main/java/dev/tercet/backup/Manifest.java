@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param edgeTable pairs of the smaller and the larger number
  * @param countTable for each subscriber n, the pairs (2n, contacts) and (2n + 1, triangles)
  * @param alertFiles each an {@link AlertArchive} as JSON. They are whole in every backup.
+ * @param cluster the name of the cluster that it was taken of; null before format 3
+ * @param taken when it was stored, by the clock of the machine that took it; null before format 3
  */
 public record Manifest(
         int format,
@@ -33,16 +36,21 @@ public record Manifest(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) long retentionS,
         Table edgeTable,
         Table countTable,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<File> alertFiles) {
-    static final int FORMAT = 1;
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<File> alertFiles,
+        @Nullable String cluster,
+        @Nullable Long taken) {
+    /** Format 2 added ages and alerts, and format 3 the cluster's name. All three are read. */
+    static final int FORMAT = 3;
 
-    /** For a backup with ages or alerts. An earlier release would take the ages for parts of the numbers. */
-    static final int RICH_FORMAT = 2;
+    /** Clocks that are right differ by less than this. */
+    private static final long CLOCK_ERROR_MILLIS = 300_000;
 
     /** @param checksum of all the pairs at this watermark, not only of those in these files */
     public record Table(long checksum, List<File> files) {}
 
-    public record File(String name, int bytes, String sha256) {}
+    public record File(String name, int bytes, String sha256) {
+        private static final String NAME = "(edges|counts|alerts)-\\d{1,9}";
+    }
 
     private record Sealed(String sha256, Manifest backup) {}
 
@@ -61,6 +69,22 @@ public record Manifest(
                 .sum();
     }
 
+    /** Files with this number or a higher one can be written into its folder without harming it. */
+    int nextFileNumber() {
+        return files().mapToInt(file -> Integer.parseInt(file.name.replaceAll("\\D", "")) + 1)
+                .max()
+                .orElse(0);
+    }
+
+    /** Whether the cluster's clocks had leapt ahead when it was taken. */
+    boolean isFromTheFuture(long nowMillis) {
+        return watermark > Math.min(nowMillis, Objects.requireNonNullElse(taken, nowMillis)) + CLOCK_ERROR_MILLIS;
+    }
+
+    private Stream<File> files() {
+        return Stream.of(edgeTable.files, countTable.files, alertFiles).flatMap(List::stream);
+    }
+
     AgeCode ageCode() {
         return new AgeCode(watermark, retentionS);
     }
@@ -73,13 +97,31 @@ public record Manifest(
         String name = name(watermark);
         byte[] bytes = location.read(name).orElseThrow(() -> refusal(location, name, "is missing"));
         Manifest manifest = parse(bytes);
-        if (manifest != null && manifest.format != FORMAT && manifest.format != RICH_FORMAT) {
+        if (manifest != null && (manifest.format < 1 || manifest.format > FORMAT)) {
             throw refusal(location, name, "is damaged, or has a format that this release cannot read");
         }
         if (manifest == null || manifest.watermark != watermark || !Arrays.equals(manifest.encode(), bytes)) {
             throw refusal(location, name, "is damaged");
         }
+        if (manifest.previous != null && manifest.previous >= watermark) {
+            throw refusal(location, name, "builds on a backup that is not an earlier one");
+        }
+        if (!manifest.files().allMatch(file -> file.name.matches(File.NAME))) {
+            throw refusal(location, name, "names a file that is not a backup's");
+        }
         return manifest;
+    }
+
+    /** Empty if the backup is partial, or its manifest damaged. */
+    static Optional<Manifest> find(Location location, long watermark) {
+        try {
+            return Optional.of(read(location, watermark));
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.CORRUPT) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     byte[] encode() {

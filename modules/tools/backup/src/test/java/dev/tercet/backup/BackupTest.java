@@ -4,15 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.api.AlertArchive;
+import dev.tercet.api.Alerts;
+import dev.tercet.api.Operations;
+import dev.tercet.model.Json;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class BackupTest {
@@ -124,7 +131,7 @@ class BackupTest {
     @Test
     void moreEdgesThanOneRunOrOneFileHolds() {
         long count = Sorter.RUN_PAIRS + 1_000;
-        try (BackupWriter writer = new BackupWriter(location, scratch, new Progress())) {
+        try (BackupWriter writer = new BackupWriter(location, graph.cluster, scratch, new Progress())) {
             for (long i = 0; i < count; i++) {
                 long smaller = 1 + i * 1_000_003 % count;
                 writer.toggleEdge(smaller, farFrom(smaller));
@@ -145,7 +152,7 @@ class BackupTest {
 
     @Test
     void edgesThatDoNotMatchTheTalliesAreNotStored() {
-        try (BackupWriter writer = new BackupWriter(location, scratch, new Progress())) {
+        try (BackupWriter writer = new BackupWriter(location, graph.cluster, scratch, new Progress())) {
             writer.toggleEdge(5, 301);
             writer.addSubscriber(5, 0, 1);
             writer.addSubscriber(300, 0, 1);
@@ -157,7 +164,7 @@ class BackupTest {
     /** A change here makes existing backups unreadable. */
     @Test
     void goldenBytes() throws IOException {
-        try (BackupWriter writer = new BackupWriter(location, scratch, new Progress())) {
+        try (BackupWriter writer = new BackupWriter(location, graph.cluster, scratch, new Progress())) {
             writer.toggleEdge(5, 300);
             writer.addSubscriber(5, 0, 1);
             writer.addSubscriber(300, 0, 1);
@@ -167,9 +174,103 @@ class BackupTest {
                 .isEqualTo("0ad804");
         assertThat(HexFormat.of().formatHex(Files.readAllBytes(folder.resolve("100/counts-0"))))
                 .isEqualTo("140202019a09020201");
-        assertThat(Manifest.sha256(
-                        Files.readString(folder.resolve("100/manifest.json")).getBytes(UTF_8)))
+        Manifest stored = Manifest.read(location, 100);
+        assertThat(new String(stored.encode(), UTF_8))
+                .endsWith(",\"cluster\":\"first\",\"taken\":" + stored.taken() + "}}");
+
+        byte[] firstFormat = new Manifest(
+                        1, 100, 0, 1, null, 0, stored.edgeTable(), stored.countTable(), List.of(), null, null)
+                .encode();
+        assertThat(Manifest.sha256(firstFormat))
                 .isEqualTo("f06b9bca1b407aeab5c98b7c6ecb9e2e8974e54e7b6f36ca91435758830f0145");
+        location.write(Manifest.name(100), firstFormat);
+        assertThat(Model.edgesOf(Backup.open(location, null))).containsExactly(List.of(5L, 300L));
+    }
+
+    @Test
+    void whileTStandsStillABackupHasTheLatestNotesAndAFullOneNeedsNoOther() throws IOException {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        graph.grow(10);
+        graph.backUp(location, 200, scratch);
+
+        graph.alerts.add(watching(7));
+        assertThat(graph.backUp(location, 200, scratch).previous()).isEqualTo(100);
+        assertThat(storedAlerts()).containsExactly(watching(7));
+
+        graph.alerts.set(0, watching(8));
+        assertThat(graph.backUp(location, 200, scratch, true).previous()).isNull();
+        Files.delete(folder.resolve("100/edges-0"));
+        assertThat(graph.backUp(location, 200, scratch).previous()).isNull();
+        assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
+        assertThat(storedAlerts()).containsExactly(watching(8));
+    }
+
+    @Test
+    void aReplacementThatIsInterruptedLeavesTheBackupAsItWas() throws IOException {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        graph.grow(10);
+        graph.backUp(location, 200, scratch);
+        Files.createDirectory(folder.resolve("200/manifest.json.partial"));
+
+        assertThatThrownBy(() -> graph.backUp(location, 200, scratch, true)).isInstanceOf(UncheckedIOException.class);
+        assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
+    }
+
+    @Test
+    void onlyAClusterThatWasRestoredFromAPlaceMayShareIt() {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        Operations.Identity first = graph.cluster;
+
+        graph.cluster = new Operations.Identity("stranger", 0);
+        assertThatThrownBy(() -> graph.backUp(location, 200, scratch)).hasMessageContaining("another cluster's");
+        graph.cluster = new Operations.Identity("restored", 100);
+        assertThat(graph.backUp(location, 200, scratch).previous()).isNull();
+        graph.cluster = first;
+        assertThat(graph.backUp(location, 300, scratch).previous()).isEqualTo(100);
+    }
+
+    @Test
+    void aBackupFromTheFutureHidesNoOtherAlsoOnceItsTimeHasCome() {
+        long tomorrow = System.currentTimeMillis() + 86_400_000;
+        graph.grow(100);
+        graph.backUp(location, tomorrow, scratch);
+        assertThat(Backup.open(location, null).manifest().watermark()).isEqualTo(tomorrow);
+
+        graph.backUp(location, 100, scratch);
+        assertThat(Backup.open(location, null).manifest().watermark()).isEqualTo(100);
+        assertThat(Manifest.read(location, tomorrow).isFromTheFuture(tomorrow + 1))
+                .isTrue();
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aManifestThatWasEditedAndSealedAgainMustStillMakeSense() throws IOException {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        Path file = folder.resolve("100/manifest.json");
+        String json =
+                Json.MAPPER.readTree(Files.readAllBytes(file)).get("backup").toString();
+
+        for (String edited : List.of(
+                json.replace("\"triangles\":", "\"triangles\":1"),
+                json.replace("\"edge_table\"", "\"previous\":100,\"edge_table\""),
+                json.replace("edges-0", "../100/edges-0"))) {
+            Files.write(file, Json.read(edited.getBytes(UTF_8), Manifest.class).encode());
+            assertRefused(file);
+        }
+    }
+
+    private static AlertArchive watching(long number) {
+        return new AlertArchive(List.of(), List.of(), List.of(new Alerts.Listed(number, "kari", 5, "")));
+    }
+
+    private List<AlertArchive> storedAlerts() {
+        List<AlertArchive> pieces = new ArrayList<>();
+        Backup.open(location, null).readAlerts(pieces::add);
+        return pieces;
     }
 
     private static long farFrom(long number) {

@@ -1,6 +1,7 @@
 package dev.tercet.backup;
 
 import dev.tercet.api.AlertArchive;
+import dev.tercet.api.Operations;
 import dev.tercet.model.Edges;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ final class Model {
     final Map<Long, Set<Long>> rows = new TreeMap<>();
     final List<AlertArchive> alerts = new ArrayList<>();
     final List<String> warnings = new ArrayList<>();
+    Operations.Identity cluster = new Operations.Identity("first", 0);
     private final Random random = new Random(1);
 
     Edges grow(int records) {
@@ -59,11 +61,15 @@ final class Model {
     }
 
     Manifest backUp(Location location, long watermark, Path scratch) {
-        try (BackupWriter writer = new BackupWriter(location, scratch, new Progress())) {
+        return backUp(location, watermark, scratch, false);
+    }
+
+    Manifest backUp(Location location, long watermark, Path scratch, boolean full) {
+        try (BackupWriter writer = new BackupWriter(location, cluster, scratch, new Progress())) {
             edges().reversed().forEach(edge -> writer.toggleEdge(edge.getFirst(), edge.getLast()));
             rows.forEach((number, row) -> writer.addSubscriber(number, triangles(number), row.size()));
             alerts.forEach(writer::addAlerts);
-            return writer.finish(watermark, false, warnings::add);
+            return writer.finish(watermark, full, warnings::add);
         }
     }
 

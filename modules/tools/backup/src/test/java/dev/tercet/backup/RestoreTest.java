@@ -9,7 +9,9 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.api.Role;
 import dev.tercet.api.Status;
+import dev.tercet.api.Token;
 import dev.tercet.engine.Engine;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
@@ -31,6 +33,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -115,7 +118,7 @@ class RestoreTest {
                     return ask(answers -> invoke(method, answers, arguments));
                 });
         Progress progress = new Progress();
-        try (BackupWriter writer = new BackupWriter(location, folder, progress)) {
+        try (BackupWriter writer = new BackupWriter(location, graph.cluster, folder, progress)) {
             long taken = new ClusterReader(List.of(growing, growing), Runnable::run, 4, () -> {}, progress)
                     .into(writer, moment, 0);
             writer.finish(taken, false, _ -> {});
@@ -194,7 +197,7 @@ class RestoreTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {Answers.class},
                 (_, method, arguments) -> ask(answers -> invoke(method, answers, arguments)));
-        try (BackupWriter writer = new BackupWriter(location, folder, new Progress())) {
+        try (BackupWriter writer = new BackupWriter(location, graph.cluster, folder, new Progress())) {
             ClusterReader reader =
                     new ClusterReader(List.of(cluster, cluster), Runnable::run, 300, () -> {}, new Progress());
             return writer.finish(reader.into(writer, moment, retentionS), false, _ -> {});
@@ -241,6 +244,28 @@ class RestoreTest {
                 .isEqualTo(watch);
         Files.write(folder.resolve("backups/" + (watermark + 100) + "/alerts-2"), new byte[1]);
         assertThatThrownBy(() -> restore(world.machine("a-1"), 8)).hasMessageContaining("/alerts-2 is cut short");
+    }
+
+    @Test
+    void aRestoredClusterAcceptsNoOlderTokenAndGivesNoAlertAnIdThatMayHaveBeenUsed() {
+        Token older = new Token("1", "nils", Role.OPERATOR, watermark + 1_000, null, null);
+        long restoredMillis = world.nowMillis();
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+        Token newer = new Token("2", "nils", Role.OPERATOR, world.nowMillis(), null, null);
+        assertThat(List.of(older, newer))
+                .map(engines.get("b-1").operations()::isRevoked)
+                .containsExactly(true, false);
+
+        world.machine("a-1")
+                .run(() -> engines.get("a-1").watchForRings((_, _) -> CompletableFuture.completedFuture(null)));
+        world.runFor(10_000);
+        Edges ring = new Edges(0);
+        LongStream.rangeClosed(1, 12).forEach(one -> LongStream.range(1, one).forEach(other -> ring.add(one, other)));
+        ingest(ring);
+        world.runFor(15_000);
+        assertThat(askAlerts("b-1", alerts -> alerts.feed(restoredMillis, 10)).alerts())
+                .hasSize(1);
     }
 
     private static Alerts.Details alert(long id) {

@@ -39,18 +39,25 @@ final class BackupCommand implements Callable<Void> {
     private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
 
     /** @param needs the watermarks of the earlier backups without which this one cannot be restored */
-    private record Result(long watermark, long triangles, long edges, long bytes, List<Long> needs) {
+    private record Result(
+            long watermark,
+            long triangles,
+            long edges,
+            long bytes,
+            List<Long> needs,
+            @Nullable String cluster) {
         static Result of(Backup backup) {
             Manifest own = backup.manifest();
             List<Long> needs = backup.chain().stream()
                     .map(Manifest::watermark)
                     .filter(earlier -> earlier < own.watermark())
                     .toList();
-            return new Result(own.watermark(), own.triangles(), own.edges(), own.bytes(), needs);
+            return new Result(own.watermark(), own.triangles(), own.edges(), own.bytes(), needs, own.cluster());
         }
 
         String text() {
-            return "backup at " + Words.watermark(watermark) + " has " + Words.number(triangles) + " triangles and "
+            return "backup " + (cluster == null ? "" : "of cluster " + cluster + " ") + "at "
+                    + Words.watermark(watermark) + " has " + Words.number(triangles) + " triangles and "
                     + Words.number(edges) + " edges, in " + Words.number(bytes) + " bytes"
                     + (needs.isEmpty() ? "." : " on top of the backups " + needs + ".");
         }
@@ -89,8 +96,6 @@ final class BackupCommand implements Callable<Void> {
             throw new TercetException(ErrorCode.BAD_REQUEST, "--streams must be at least 1");
         }
         try (Location location = Location.of(to)) {
-            // A place that cannot be reached should fail now, not after the cluster has been read.
-            location.folders();
             Result result = Result.of(Backup.open(location, take(location)));
             output.print(result, () -> "The " + result.text());
         }
@@ -104,11 +109,25 @@ final class BackupCommand implements Callable<Void> {
                     Long watermark,
             @Mixin Output out) {
         try (Location location = Location.of(from)) {
-            Backup backup = Backup.open(location, watermark);
+            Backup backup = open(location, watermark, out);
             showing(out, backup::verify);
             Result result = Result.of(backup);
             out.print(result, () -> "Every file is intact. The " + result.text());
         }
+    }
+
+    /** Says so if the newest backup is not the one with the highest watermark. */
+    static Backup open(Location location, @Nullable Long watermark, Output output) {
+        Backup backup = Backup.open(location, watermark);
+        List<Long> later = Backup.watermarks(location).stream()
+                .filter(other -> other > backup.manifest().watermark())
+                .toList();
+        if (watermark == null && !later.isEmpty()) {
+            output.note(
+                    "The backups " + later
+                            + " are passed over, because their watermarks were in the future. To use one, name it with --watermark.");
+        }
+        return backup;
     }
 
     static void showing(Output output, Consumer<Progress> job) {
@@ -138,7 +157,7 @@ final class BackupCommand implements Callable<Void> {
         Moment start = status.state() == Status.State.FRESH ? Moment.atLeast(status.now()) : Moment.LATEST;
         Progress progress = new Progress();
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-                BackupWriter writer = new BackupWriter(location, scratch.folder(), progress);
+                BackupWriter writer = new BackupWriter(location, watcher.identity(), scratch.folder(), progress);
                 JobProgress shown =
                         new JobProgress(output, progress::shareDone, progress::stage, progress::stageBeganNanos)) {
             shown.start();

@@ -33,7 +33,9 @@ final class IngestCommand implements Callable<Void> {
             description = "Batches under way at once. Default: ${DEFAULT-VALUE}.")
     private int inFlight = Producer.Options.DEFAULT.batchesInFlight();
 
-    @Option(names = "--backfill", description = "These are old records, so they raise no alerts.")
+    @Option(
+            names = "--backfill",
+            description = "These are old records, so they raise no alerts. Needs the role backfill or operator.")
     private boolean backfill;
 
     @Option(names = "--wait", description = "Return only once the records are counted, and show the count.")

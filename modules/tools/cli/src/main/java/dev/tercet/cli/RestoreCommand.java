@@ -66,7 +66,7 @@ final class RestoreCommand implements Callable<Void> {
         }
         Topology topology = TopologyFile.read(config);
         try (Location location = Location.of(from)) {
-            Backup backup = Backup.open(location, watermark);
+            Backup backup = BackupCommand.open(location, watermark, output);
             fill(
                     new Restore(backup, topology, Long.parseUnsignedLong(digits, 16), scratch.folder()),
                     Map.of(name, data),
@@ -87,6 +87,7 @@ final class RestoreCommand implements Callable<Void> {
         if (then != now) {
             output.note("The backup's cluster had retention_s = " + then + ", but the new one will have " + now + ".");
         }
+        output.note("The new cluster accepts only tokens that are created after this restore.");
         List<DataFolder> locked = new ArrayList<>();
         try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
             Map<String, Disk> disks = new TreeMap<>();

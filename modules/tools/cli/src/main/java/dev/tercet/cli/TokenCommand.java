@@ -42,7 +42,11 @@ final class TokenCommand {
         @Option(names = "--name", required = true, paramLabel = "NAME", description = "Whom the audit log names.")
         private String name;
 
-        @Option(names = "--role", required = true, paramLabel = "ROLE", description = "ingest, analyst or operator.")
+        @Option(
+                names = "--role",
+                required = true,
+                paramLabel = "ROLE",
+                description = "ingest, backfill, analyst or operator.")
         private Role role;
 
         @Option(
@@ -63,7 +67,7 @@ final class TokenCommand {
             refuseIf(
                     recordsPerDay != null && (recordsPerDay < 1 || role == Role.ANALYST),
                     "--records-per-day is 1 or more, and is for a token that may ingest");
-            Long quota = recordsPerDay == null && role == Role.INGEST
+            Long quota = recordsPerDay == null && (role == Role.INGEST || role == Role.BACKFILL)
                     ? Long.valueOf(DEFAULT_RECORDS_PER_DAY)
                     : recordsPerDay;
             return TokenIssuer.load(secretsFolder(cluster))
@@ -122,7 +126,7 @@ final class TokenCommand {
                     String idOrName,
             @Option(
                             names = "--unlisted",
-                            description = "Revoke a name that is not listed: its tokens were signed but never used.")
+                            description = "Revoke a name or id that is not listed, because its tokens were never used.")
                     boolean unlisted,
             @Mixin Target target,
             @Mixin Output output) {
@@ -130,7 +134,8 @@ final class TokenCommand {
         output.print(
                 new Revoked(idOrName, true, tokens),
                 () -> tokens.isEmpty()
-                        ? "No token of " + idOrName + " is listed. Any that was signed before now is revoked."
+                        ? "No such token is listed. The one with the id " + idOrName
+                                + " is revoked, and so is any that was signed for that name before now."
                         : tokens.stream()
                                 .map(token -> "Token " + token.id() + " of " + token.name() + " is revoked.")
                                 .collect(Collectors.joining("\n")));

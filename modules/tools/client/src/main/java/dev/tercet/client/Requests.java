@@ -132,6 +132,10 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return Json.read(change("PUT", "/v1/alert-webhook", json), Alerts.WebhookStatus.class);
     }
 
+    public Operations.Identity identity() {
+        return get("/v1/cluster", Operations.Identity.class);
+    }
+
     public Status status() {
         return get("/v1/status", Status.class);
     }

@@ -19,6 +19,9 @@ public final class AlertTuning extends DerivedSection {
     /** Dating an edge reads the log of all newer ones, so a scan looks back over no more than this many. */
     public final long lookBackEdges = 4_000_000;
 
+    /** A node remembers this many edges of its latest backfills, in 32 MB. That is twice what a scan looks back over. */
+    public final long backfilledEdges = 2 * lookBackEdges;
+
     /** A scan ranks this many of the top surgers against their own past. With 2,000, busy people crowded rings out. */
     public final int surgers = 10_000;
 

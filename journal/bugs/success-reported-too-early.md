@@ -1,0 +1,15 @@
+# Success that was reported, and not done
+
+**Found by** a review that ran each command on real processes, and then looked for what it had promised. [One page](../success-that-was-not.md) has the choices.
+
+| What happened | Cause | Test |
+|---|---|---|
+| A token that was revoked by its id before its first use still worked | The id was stored as a name | `TokensTest` |
+| A restore brought revoked tokens back, and gave alerts ids that Kafka already had | It went on from what the backup knew | `RestoreTest` |
+| `backup --full` at a frozen T returned the last incremental backup | A watermark that was there counted as done | `BackupTest` |
+| Another cluster built its backup on the first one's | A backup did not name its cluster | `BackupTest` |
+| A backup from the future stayed the newest | The highest watermark won | `BackupTest` |
+| `verify` passed a wrong total, and hung on a backup that built on itself | A manifest with a good checksum was believed | `BackupTest` |
+| Empty backfills from any producer switched off all alerts | A backfill needed no right, and marked a stamp instead of edges | `AlertsTest`, in `http` and in `engine` |
+| The audit log lacked the contacts that were shown, and the last of three changes | It recorded the question, and thinned changes out like look-ups | `AuditTest` |
+| A note with half a surrogate pair got a 500 | Nothing checked that text could be encoded | `AlertsTest` in `http` |

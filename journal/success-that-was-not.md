@@ -1,0 +1,33 @@
+# Commands that said they had succeeded
+
+A review of access, backups and forgetting found about twenty cases in which a command exited with 0, and the thing was not done. One rule came of it: a command does what it says, or fails, or
+says what is left. This page has the cases in which there was a choice. [The list of bugs](bugs/success-reported-too-early.md) has the rest. The choices were made by reasoning, and not by measuring.
+
+## Tokens after a restore
+
+The first idea was to put the revocations into the backup. That misses every token that is revoked after the last backup, and a stolen token is a likely reason for a restore.
+So a restored cluster is founded with one revocation, of all tokens that are older than the restore. It needs nothing from the backup, and so works for old ones too. The price is that everybody needs a new token.
+
+## The ids of alerts
+
+A backup cannot know how many alerts came after it. Ids could skip a fixed number, but two restores of one backup would then collide. They could begin with the cluster's name, but followers compare them as numbers.
+So a restored cluster goes on from the time in milliseconds. A scan raises far fewer than a thousand alerts a second. The ids become 13 digits long, which JavaScript still holds exactly.
+
+## A second backup at one watermark
+
+Folders are named by their watermark, and T stands still in an outage. Refusing the backup would be honest, but an outage is when people want one. So the new backup writes files with new numbers into the same folder,
+and replaces the manifest last. Until then the old one is whole.
+
+## A backfill
+
+An edge carries only its stamp, and every batch of an epoch has the same one.
+
+| Option | Against it |
+|---|---|
+| A flag on each edge | It would pass through lanes, messages, shards and their files, and cost every record something |
+| Epochs that are set aside for backfills | Live batches would wait for the next ordinary epoch |
+| Trusting the role alone | An honest load of a year's calls would still switch alerts off for hours |
+| The node that took the backfill remembers its edges | It forgets them when it stops, or after 8 million |
+
+The last was chosen, since it leaves the data's path alone. A scan asks only about the edges that it has read, and only while a backfill covers their stamps. When the node cannot say, the scan does what it always did,
+and takes the edges for old. The other way round, one restart would fill the inbox with a year's households.

@@ -1,0 +1,75 @@
+package dev.tercet.backup;
+
+import dev.tercet.api.Operations;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** The backups in one location, as one cluster that is about to add to them sees them. */
+record Catalogue(Location location, Operations.Identity cluster) {
+    /** A longer chain has too many files that must all survive. */
+    private static final int MAX_CHAIN = 31;
+
+    /** A restore rounds its backup's watermark down to an epoch, which is at most this long. */
+    private static final long ROUNDING_MILLIS = 1_000;
+
+    /** Fails with CONFLICT if the backups there are a stranger's, whose newest this cluster's would pass for. */
+    void requireNoStranger() {
+        if (finished().noneMatch(found -> isOwn(found) || isOrigin(found))) {
+            finished().filter(found -> found.cluster() != null).findFirst().ifPresent(found -> {
+                throw foreign(found);
+            });
+        }
+    }
+
+    /** The backup with this watermark, if T has not moved since that was taken. */
+    Optional<Manifest> at(long watermark, long countChecksum) {
+        Optional<Manifest> found = Manifest.find(location, watermark);
+        if (found.isPresent()
+                && (found.get().countTable().checksum() != countChecksum
+                        || (found.get().cluster() != null && !isOwn(found.get())))) {
+            throw foreign(found.get());
+        }
+        return found;
+    }
+
+    /** This cluster's newest backup before the watermark, unless its differences have outgrown the full backup below them. */
+    Optional<Backup> base(long watermark, long retentionS) {
+        return finished()
+                .filter(earlier -> earlier.watermark() < watermark && isOwn(earlier))
+                .findFirst()
+                .map(earlier -> Backup.open(location, earlier.watermark()))
+                .filter(base -> base.manifest().retentionS() == retentionS
+                        && base.chain().size() < MAX_CHAIN
+                        && base.tableBytes() <= 2 * base.chain().getFirst().tableBytes());
+    }
+
+    boolean isBuiltOn(long watermark) {
+        return finished()
+                .takeWhile(later -> later.watermark() > watermark)
+                .anyMatch(later -> Long.valueOf(watermark).equals(later.previous()));
+    }
+
+    /** Newest first. */
+    private Stream<Manifest> finished() {
+        return Backup.watermarks(location).reversed().stream()
+                .flatMap(watermark -> Manifest.find(location, watermark).stream());
+    }
+
+    private boolean isOwn(Manifest backup) {
+        return cluster.name().equals(backup.cluster());
+    }
+
+    private boolean isOrigin(Manifest backup) {
+        long rounding = backup.watermark() - cluster.firstStamp();
+        return cluster.firstStamp() > 0 && rounding >= 0 && rounding < ROUNDING_MILLIS;
+    }
+
+    private TercetException foreign(Manifest backup) {
+        return new TercetException(
+                ErrorCode.CONFLICT,
+                location.describe(Manifest.name(backup.watermark()))
+                        + " is another cluster's backup; give this cluster a place of its own");
+    }
+}
