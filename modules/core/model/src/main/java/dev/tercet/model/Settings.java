@@ -5,9 +5,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster-wide settings of the configuration file. One that is left out takes its default.
+ * The cluster-wide settings of the configuration file. One that is left out takes its default. {@link Mutability} says
+ * which may change.
  *
- * @param epochMs fixed for the cluster's life, as are {@code lanesPerSite}, {@code parts} and {@code shardsPerPart}
  * @param backlogMb how much a lane may save while T is frozen
  * @param historyS how far back subscribers can be asked about
  * @param delayWeight what 100 ms of round trip adds to the price of a byte, for the planner

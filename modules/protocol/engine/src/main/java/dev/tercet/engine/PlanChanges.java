@@ -146,7 +146,8 @@ final class PlanChanges {
     /** Adopts the configuration's nodes, addresses, links and settings. No duty changes its sites. */
     ClusterRecord adopt(Topology wanted) {
         return editor.change(record -> {
-            TopologyChange change = TopologyChange.of(record.topology(), wanted);
+            TopologyChange change = TopologyChange.of(
+                    record.topology(), record.newestRules().retention().seconds(), wanted);
             Pending pending = record.pending().withLeaving(change.leaving());
             if (change.topology().sites().size() > record.sites()) {
                 return withNewSite(record, change.topology(), pending);

@@ -1,6 +1,9 @@
 package dev.tercet.engine;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.Mutability;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -19,8 +22,12 @@ import java.util.stream.Stream;
  * @param leaving those nodes
  */
 record TopologyChange(Topology topology, List<String> leaving) {
-    /** Fails with CONFLICT if the configuration changes what cannot change. */
-    static TopologyChange of(Topology present, Topology wanted) {
+    /**
+     * Fails with CONFLICT if the configuration changes what its {@link Mutability} does not let it change.
+     *
+     * @param retentionS the one in force. A configuration may name that, or the one that founded the cluster.
+     */
+    static TopologyChange of(Topology present, long retentionS, Topology wanted) {
         TopologyFile.validate(wanted);
         int added = wanted.sites().size() - present.sites().size();
         refuseIf(added < 0, "a site cannot be taken out of the configuration; to do without it, retire it");
@@ -37,7 +44,8 @@ record TopologyChange(Topology topology, List<String> leaving) {
             refuseIf(wanted.sites().getLast().nodes().isEmpty(), "a new site needs a node");
             sites.add(wanted.sites().getLast());
         }
-        Topology topology = new Topology(sites, wanted.links(), merged(present.settings(), wanted.settings()));
+        Topology topology =
+                new Topology(sites, wanted.links(), merged(present.settings(), retentionS, wanted.settings()));
         refuseIf(
                 topology.nodeNames().stream().distinct().count()
                         < topology.nodeNames().size(),
@@ -60,12 +68,26 @@ record TopologyChange(Topology topology, List<String> leaving) {
         return new TopologyChange(topology, leaving);
     }
 
-    private static Settings merged(Settings present, Settings wanted) {
+    private static Settings merged(Settings present, long retentionS, Settings wanted) {
         Settings settings = wanted.parts() == 0 ? wanted.withParts(present.parts(), wanted.shardsPerPart()) : wanted;
-        refuseIf(
-                !settings.equals(settings.withEpochs(present.epochMs(), present.lanesPerSite())
-                        .withParts(present.parts(), present.shardsPerPart())),
-                "epoch_ms, lanes_per_site, parts and shards_per_part are fixed for the cluster's life");
+        if (settings.retentionS() == retentionS) {
+            settings = settings.withForgetting(present.retentionS(), settings.erasureS());
+        }
+        JsonNode before = Json.MAPPER.valueToTree(present);
+        JsonNode after = Json.MAPPER.valueToTree(settings);
+        for (Map.Entry<String, JsonNode> setting : before.properties()) {
+            String name = setting.getKey();
+            if (!setting.getValue().equals(after.get(name))) {
+                Mutability mutability = Mutability.of("settings." + name);
+                refuseIf(
+                        mutability == Mutability.FIXED,
+                        name + " is fixed for the cluster's life, at " + setting.getValue());
+                refuseIf(
+                        mutability == Mutability.AGREED,
+                        name + " only founds a cluster, and is " + retentionS
+                                + " now; change it with `tercet retention`");
+            }
+        }
         return settings;
     }
 

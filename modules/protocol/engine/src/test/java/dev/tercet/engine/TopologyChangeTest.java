@@ -16,17 +16,17 @@ class TopologyChangeTest {
 
     @Test
     void theVoterThatStaysKeepsItsPlace() {
-        TopologyChange change = TopologyChange.of(present, withFirstSite(present, 3, 2));
+        TopologyChange change = TopologyChange.of(present, 0, withFirstSite(present, 3, 2));
 
         assertThat(change.topology().voters()).containsExactly("a-1", "b-1", "a-2");
         assertThat(change.topology().withoutNode("a-1").voters()).containsExactly("a-3", "b-1", "a-2");
-        assertThatThrownBy(() -> TopologyChange.of(present, withFirstSite(present, 2, 3)))
+        assertThatThrownBy(() -> TopologyChange.of(present, 0, withFirstSite(present, 2, 3)))
                 .hasMessageContaining("list them as a-3, a-2");
     }
 
     @Test
     void bothVotersMayLeaveInOneChange() {
-        assertThat(TopologyChange.of(present, withFirstSite(present, 3, 4)).leaving())
+        assertThat(TopologyChange.of(present, 0, withFirstSite(present, 3, 4)).leaving())
                 .containsExactly("a-1", "a-2");
     }
 
@@ -34,9 +34,9 @@ class TopologyChangeTest {
     void theSecondVoterStaysAtItsSite() {
         Topology small = Topologies.of(List.of(1, 2), Settings.DEFAULT);
 
-        assertThatThrownBy(() -> TopologyChange.of(present, withFirstSite(present, 1)))
+        assertThatThrownBy(() -> TopologyChange.of(present, 0, withFirstSite(present, 1)))
                 .hasMessageContaining("second voter");
-        assertThatThrownBy(() -> TopologyChange.of(small, withFirstSite(small, 2)))
+        assertThatThrownBy(() -> TopologyChange.of(small, 0, withFirstSite(small, 2)))
                 .hasMessageContaining("second voter");
     }
 

@@ -1,6 +1,7 @@
 package dev.tercet.cli;
 
 import dev.tercet.client.TercetClient;
+import dev.tercet.model.Topology;
 import dev.tercet.model.TopologyFile;
 import java.nio.file.Path;
 import java.util.Map;
@@ -61,11 +62,22 @@ final class ReplanCommand implements Runnable {
 
     private int order(TercetClient client) {
         if (change.config != null) {
-            return client.replan(TopologyFile.read(change.config));
+            return adopt(client, TopologyFile.read(change.config));
         }
         if (change.keepsTriples) {
             return client.replan(null);
         }
         return change.cancels ? client.cancelReassignment() : client.reassign(change.owners);
+    }
+
+    /** The file may still have the founding retention, and nobody must think that this has brought it back. */
+    private int adopt(TercetClient client, Topology topology) {
+        long retentionS = client.retention().retentionS();
+        int moves = client.replan(topology);
+        if (retentionS != topology.settings().retentionS()) {
+            output.note("The file's retention_s only founded the cluster. It stays at " + retentionS
+                    + ", which was set with `tercet retention`.");
+        }
+        return moves;
     }
 }

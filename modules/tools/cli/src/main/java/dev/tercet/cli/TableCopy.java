@@ -62,7 +62,7 @@ final class TableCopy {
                     e.code(),
                     "the cluster no longer has this export's T (" + e.getMessage() + "). It was "
                             + (int) (100 * shareDone())
-                            + "% done, and nothing was written. Start it again; if it needs more time, raise history_s");
+                            + "% done, and nothing was written. Start it again; it must end within history_s");
         }
     }
 

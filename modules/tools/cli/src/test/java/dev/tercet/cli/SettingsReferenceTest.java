@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import dev.tercet.model.Json;
+import dev.tercet.model.Mutability;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -34,6 +36,15 @@ class SettingsReferenceTest {
         assertThat(rows("The configuration file").keySet())
                 .containsExactlyInAnyOrderElementsOf(
                         fields("", Json.MAPPER.constructType(Topology.class)).toList());
+    }
+
+    @Test
+    void everyFieldSaysWhetherItMayChange() throws IOException {
+        String page = Files.readString(ROOT.resolve("docs/settings.md"));
+        assertThat(rows("The configuration file"))
+                .allSatisfy((field, _) -> assertThat(page)
+                        .containsPattern(Pattern.quote("| `" + field + "` |") + "[^|]*\\| "
+                                + Mutability.of(field).name().toLowerCase(Locale.ROOT) + " \\|"));
     }
 
     @Test
