@@ -90,6 +90,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A full disk made a bookie drop acknowledged entries](bugs/full-disk-flush.md)
 - [While catching up, gateways fetched the same feeds again and again](bugs/gateway-fetched-again.md)
 - [Two good replicas gave themselves up to copy a damaged one](bugs/good-copies-given-up.md)
+- [A change of `history_s` made subscribers read as zero](bugs/history-changed-answers.md)
 - [Replicas gave up history that a peer still had](bugs/history-given-up-too-soon.md)
 - [T waited for a home that its shadow had long passed](bugs/home-behind-narrow-links.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
@@ -139,6 +140,8 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Leaders that had rewound waited for ever, and T with them](bugs/rewound-behind-the-archive.md)
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
 - [A change of plan never got to its next stage](bugs/sample-outlasted-the-history.md)
+- [One flipped bit in a scratch file gave a wrong answer](bugs/scratch-files-unchecked.md)
+- [Scrubs read new shard files from the page cache](bugs/scrub-by-the-old-name.md)
 - [The scrubber vouched for shard files that a restart would not find](bugs/scrub-through-an-open-handle.md)
 - [The end of a log lay in a file that was set aside, and nobody looked](bugs/set-aside-end-not-sought.md)
 - [A site that holds no edges never caught up](bugs/site-that-holds-nothing.md)

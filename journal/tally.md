@@ -111,7 +111,17 @@ number is gone from every file about four times `history_s` after its last edge,
 A node's tallies keep at most half of `--memory-mb`. Beyond that, new blocks of their tables and surge windows are mapped from nameless scratch files, and the operating system
 decides what stays in memory. A tally that is far ahead of a frozen T also needs about 200 bytes of heap for each epoch. After 150,000 of them, which is over four hours, it waits for T.
 
-Spilling costs about a quarter more CPU while the operating system has room to cache the files. We could not limit that cache here, so **paging itself is not measured**; it costs up to two
+A spilled page may come back from the disk at any read, so [every read is checked](bugs/scratch-files-unchecked.md). A checksum of the whole table, verified at each snapshot, would have served
+a wrong number until then. A check inside each record would have missed the index, the windows and a lost write. So each 64 bytes that spill have 4 bytes of checksum in memory, and what has not spilled has none.
+These are two runs each of `TallyBenchmark DIR 5000000 1000000 15 2 [64]` on a shared machine, in nanoseconds of CPU a row:
+
+| | All in memory | Mostly spilled |
+|---|--:|--:|
+| Unchecked | 439, 493 | 573, 624 |
+| Lines of 128 bytes, with a check before each addition too | 485, 493 | 1,100, 1,221 |
+| Lines of 64 bytes (chosen) | 413, 479 | 854, 901 |
+
+The figures below are from before that check. Spilling cost about a quarter more CPU while the operating system has room to cache the files. We could not limit that cache here, so **paging itself is not measured**; it costs up to two
 random reads for each row of credits. These are two runs each of `TallyBenchmark DIR 20000000 600000 70 4 MB`, with a table of 675 MB, at a load average of 70 to 100 on 32 cores.
 
 | Memory | CPU a row | Median epoch | Restart from the snapshot |

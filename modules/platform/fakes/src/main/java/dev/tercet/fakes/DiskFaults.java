@@ -1,6 +1,7 @@
 package dev.tercet.fakes;
 
 import java.util.EnumSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -12,6 +13,9 @@ import java.util.function.LongPredicate;
 public final class DiskFaults {
     private final Machine machine;
     private final Loop loop;
+    /** Those of the latest process. */
+    final Set<FakeScratch> scratches = new LinkedHashSet<>();
+
     private Set<DiskOperation> failing = Set.of();
     private int failingPercent;
     private long errors;
@@ -100,6 +104,12 @@ public final class DiskFaults {
     /** Flips bits in some files or cuts them short. At least one file is damaged. */
     public void damageFiles() {
         machine.drive.damage(loop.random);
+    }
+
+    /** Flips a bit in each of the process's scratch files, and returns how many there are. */
+    public int damageScratchFiles() {
+        scratches.forEach(scratch -> scratch.flipBit(loop.random));
+        return scratches.size();
     }
 
     /** About one ledger entry in eight fails its checksum from now on. */

@@ -6,6 +6,7 @@ import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.DiskError;
 import java.util.List;
+import java.util.Optional;
 
 /** One process's view of its machine's drive. A dead process changes nothing. */
 final class FakeDisk implements Disk {
@@ -63,6 +64,16 @@ final class FakeDisk implements Disk {
     @Override
     public long freeBytes() {
         return drive.freeBytes();
+    }
+
+    @Override
+    public Optional<Scratch> scratch(long bytes) {
+        if (bytes > drive.freeBytes() || !process.isAlive()) {
+            return Optional.empty();
+        }
+        FakeScratch scratch = new FakeScratch(bytes, machine.disk().scratches);
+        machine.disk().scratches.add(scratch);
+        return Optional.of(scratch);
     }
 
     private void beforeWrite() {

@@ -95,6 +95,7 @@ public final class Machine {
         boots++;
         haltReason = null;
         bookie.boot();
+        diskFaults.scratches.clear();
         runsBookie = bookie.opensFor(world.seed + " " + name);
         Arrays.fill(bytesSent, 0);
         process = new FakeScheduler(world.loop, name, () -> world.nowMillis() + clockOffsetMillis, this::halt);

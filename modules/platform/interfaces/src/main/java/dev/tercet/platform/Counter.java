@@ -67,6 +67,7 @@ public enum Counter {
     TALLY_QUERIES_REFUSED("Queries that a tally refused because too many were waiting"),
     TALLY_CATCH_UPS("Times that a tally caught up from another replica's log, because its next credits were gone"),
     TALLY_SPILLS("Blocks of a tally that went to scratch files, because the tallies had used their share of memory"),
+    TALLY_RELOADS("Tallies that were loaded again, because a scratch file came back damaged"),
     TALLY_FULL_DISK_WAITS("Writes that a tally put off because the disk was full"),
     TALLY_FILE_REPAIRS("Damaged snapshots and log files of tallies that were written again"),
     TALLY_HISTORY_FETCHES("Pieces of the global history that were fetched from another tally"),

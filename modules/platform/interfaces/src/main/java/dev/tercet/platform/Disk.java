@@ -40,7 +40,7 @@ public interface Disk {
         void close();
     }
 
-    /** Zeroed memory that the disk backs, and that no restart sees again. */
+    /** Zeroed memory that the disk backs, and that no restart sees again. Use it through Cells, which check each read. */
     interface Scratch extends AutoCloseable {
         MemorySegment bytes();
 

@@ -17,9 +17,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +47,9 @@ public final class FileDisk implements Disk {
 
     private final Path root;
 
+    /** So that each can be told its new name, by which it is dropped from the cache. */
+    private final Set<OpenFile> openFiles = Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
     /** Linux reports a lost write to one sync only. So after one has failed, no other may count as a success. */
     private volatile boolean aSyncHasFailed;
 
@@ -61,7 +67,9 @@ public final class FileDisk implements Disk {
         return attempt(path, () -> {
             try {
                 createFolder(parent(path));
-                return new OpenFile(path, Disk.holdsBlocks(name) && Rings.ARE_ALLOWED);
+                OpenFile file = new OpenFile(path, Disk.holdsBlocks(name) && Rings.ARE_ALLOWED);
+                openFiles.add(file);
+                return file;
             } catch (IOException e) {
                 throw Files.notExists(path) ? failedWrite(path, e) : failed(path, e);
             }
@@ -114,6 +122,7 @@ public final class FileDisk implements Disk {
             try (Syncer oldFolder = new Syncer(parent(source));
                     Syncer newFolder = new Syncer(parent(target))) {
                 write(target, () -> Files.move(source, target, StandardCopyOption.ATOMIC_MOVE));
+                openFiles.forEach(file -> file.renamed(source, target));
                 newFolder.sync();
                 if (!parent(source).equals(parent(target))) {
                     oldFolder.sync();
@@ -279,7 +288,7 @@ public final class FileDisk implements Disk {
     }
 
     private final class OpenFile implements File {
-        private final Path path;
+        private volatile Path path;
         private final RandomAccessFile file;
         private final Object syncing = new Object();
         private volatile boolean nameIsDurable;
@@ -291,6 +300,12 @@ public final class FileDisk implements Disk {
             this.path = path;
             this.file = new RandomAccessFile(path.toFile(), "rw");
             this.direct = readsDirectly ? Linux.openDirect(path) : Rings.NO_DESCRIPTOR;
+        }
+
+        void renamed(Path from, Path to) {
+            if (path.equals(from)) {
+                path = to;
+            }
         }
 
         @Override
@@ -355,6 +370,7 @@ public final class FileDisk implements Disk {
         @Override
         public synchronized void close() {
             closed = true;
+            openFiles.remove(this);
             int descriptor = direct;
             direct = Rings.NO_DESCRIPTOR;
             if (descriptor != Rings.NO_DESCRIPTOR) {

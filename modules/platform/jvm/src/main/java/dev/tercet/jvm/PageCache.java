@@ -8,6 +8,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,7 +38,12 @@ public final class PageCache {
         try {
             advise(file);
         } catch (Throwable failure) {
-            LOG.debug("Could not drop {} from the page cache", file, failure);
+            if (Files.exists(file)) {
+                LOG.warn(
+                        "Could not drop {} from the page cache, so its scrub may not reach the device: {}",
+                        file,
+                        failure.toString());
+            }
         }
     }
 

@@ -63,9 +63,7 @@ final class ChangeIndex {
         if (indexed > after) {
             mutex.run(() -> {
                 cover(store, after, indexed);
-                scheduler.offload(() -> runs.subMap(after, false, indexed, true).values().stream()
-                        .flatMap(List::stream)
-                        .forEach(run -> visits.forEach(run::showTo)));
+                showRuns(after, indexed, visits);
             });
         }
         Map<Integer, List<Visit>> byShard = visits.stream().collect(Collectors.groupingBy(Visit::shard));
@@ -74,6 +72,27 @@ final class ChangeIndex {
                 through,
                 byShard::containsKey,
                 changes -> byShard.getOrDefault(changes.shard(), List.of()).forEach(visit -> visit.see(changes)));
+    }
+
+    /** After damage the caller turns to another replica, and the next one here builds the index anew. */
+    private void showRuns(long after, long through, List<Visit> visits) {
+        try {
+            scheduler.offload(() -> runs.subMap(after, false, through, true).values().stream()
+                    .flatMap(List::stream)
+                    .forEach(run -> visits.forEach(run::showTo)));
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.CORRUPT) {
+                throw e;
+            }
+            clear();
+            throw new TercetException(ErrorCode.NOT_READY, "the index of changes was damaged: " + e.getMessage());
+        }
+    }
+
+    private void clear() {
+        drop(runs);
+        from = 0;
+        to = 0;
     }
 
     private void cover(PartStore store, long after, long through) {
@@ -123,9 +142,7 @@ final class ChangeIndex {
     /** Returns whether the index is still in use. */
     private boolean tidy() {
         if (oldestUsed == Long.MAX_VALUE) {
-            drop(runs);
-            from = 0;
-            to = 0;
+            clear();
             isTidying = false;
             return false;
         }

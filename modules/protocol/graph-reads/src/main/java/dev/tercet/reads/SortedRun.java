@@ -1,10 +1,10 @@
 package dev.tercet.reads;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
 import dev.tercet.model.KeyOrder;
+import dev.tercet.model.offheap.Cells;
+import dev.tercet.model.offheap.NativePool;
 import dev.tercet.platform.Disk;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -75,8 +75,8 @@ final class SortedRun implements AutoCloseable {
                 int[] order = KeyOrder.sort(keys, size);
                 SortedRun run = new SortedRun(disk, base, size);
                 for (int i = 0; i < size; i++) {
-                    run.entries.setAtIndex(JAVA_LONG, 2L * i, keys[i]);
-                    run.entries.setAtIndex(JAVA_LONG, 2L * i + 1, values[order[i]]);
+                    run.entries.setLong(2L * i, keys[i]);
+                    run.entries.setLong(2L * i + 1, values[order[i]]);
                 }
                 out.accept(base + blockEpochs, run);
                 size = 0;
@@ -87,25 +87,31 @@ final class SortedRun implements AutoCloseable {
     private final long base;
     private final int size;
     private final Optional<Disk.Scratch> scratch;
-    private final MemorySegment entries;
+    private final Optional<NativePool> checksums;
+    private final Cells entries;
 
     private SortedRun(Disk disk, long base, int size) {
-        long bytes = (long) size * ENTRY_BYTES;
+        long bytes = Cells.wholeLines((long) size * ENTRY_BYTES);
         this.base = base;
         this.size = size;
         this.scratch = bytes < SCRATCH_FROM_BYTES ? Optional.empty() : disk.scratch(bytes);
-        this.entries = scratch.map(Disk.Scratch::bytes).orElseGet(() -> MemorySegment.ofArray(new long[2 * size]));
+        this.checksums = scratch.map(_ -> new NativePool());
+        this.entries = scratch.isPresent()
+                ? Cells.inFile(
+                        scratch.get().bytes(), checksums.orElseThrow().allocate(Cells.checksumBytes(bytes)), () -> {})
+                : Cells.inMemory(MemorySegment.ofArray(new long[2 * size]));
     }
 
+    /** Fails with CORRUPT if the scratch file is damaged. */
     void showTo(Visit visit) {
         long shard = (long) visit.shard() << NUMBER_BITS;
         Excerpt excerpt = visit.excerpt();
         for (int i = lowerBound(shard | excerpt.after().key()); i < size; i++) {
-            long key = entries.getAtIndex(JAVA_LONG, 2L * i) - shard;
+            long key = entries.getLong(2L * i) - shard;
             if (key > Math.min(NUMBER_MASK, excerpt.through().key())) {
                 break;
             }
-            long value = entries.getAtIndex(JAVA_LONG, 2L * i + 1);
+            long value = entries.getLong(2L * i + 1);
             long when = value >>> NUMBER_BITS;
             if (excerpt.covers(key, value & NUMBER_MASK)) {
                 visit.see(base + (when >>> 2), (int) (when & 3) - 1, key, value & NUMBER_MASK);
@@ -116,13 +122,14 @@ final class SortedRun implements AutoCloseable {
     @Override
     public void close() {
         scratch.ifPresent(Disk.Scratch::close);
+        checksums.ifPresent(NativePool::close);
     }
 
     private int lowerBound(long key) {
         int low = 0;
         for (int high = size; low < high; ) {
             int middle = (low + high) >>> 1;
-            if (entries.getAtIndex(JAVA_LONG, 2L * middle) < key) {
+            if (entries.getLong(2L * middle) < key) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -31,6 +31,8 @@ import dev.tercet.platform.LabelledDisk;
 import dev.tercet.platform.Owner;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.Draw;
+import dev.tercet.platform.tuning.Tuning;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.tally.Tallies;
 import java.util.ArrayList;
@@ -38,6 +40,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -63,6 +66,7 @@ final class Rig implements AutoCloseable {
     private ClusterRecord record;
     private int boots;
     private boolean isFrozen;
+    private Tuning tuning = Tuning.SHIPPED;
 
     /** Its files have no labels, so that damage anywhere in one hits the tally's own bytes. */
     Rig(long seed) {
@@ -81,7 +85,7 @@ final class Rig implements AutoCloseable {
     }
 
     void boot(String node) {
-        Platform raw = world.machine(node).boot();
+        Platform raw = world.machine(node).boot(tuning);
         Platform platform = hasLabels ? raw.withDisk(new LabelledDisk(raw, new Owner(SEED, node))) : raw;
         Membership membership = new Membership(platform, node, ++boots, record, Progress.initial(record));
         Feeds feeds = new Feeds(platform, membership);
@@ -102,6 +106,12 @@ final class Rig implements AutoCloseable {
         if (node.equals("a-1")) {
             platform.scope().spawn("publisher", () -> publish(platform, membership));
         }
+    }
+
+    /** Nodes that boot from now on keep their tallies in scratch files. */
+    void spill() {
+        tuning = Tuning.from(Draw.random(new Random(1), true));
+        world.machines().forEach(machine -> machine.setMemoryBytes(1));
     }
 
     /** Gives each part of duty b these replicas. */

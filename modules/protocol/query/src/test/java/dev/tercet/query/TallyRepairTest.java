@@ -141,6 +141,27 @@ class TallyRepairTest {
         rig.checkAnswers("b-1", Moment.atLeast(rig.world.nowMillis()));
     }
 
+    @Test
+    void damageToASpilledTableIsNeverServedAndCostsOnlyALoad() {
+        rig.spill();
+        HOSTS.forEach(rig::boot);
+        rig.world.runFor(10_000);
+        for (int round = 0; round < 4; round++) {
+            SITE_B.forEach(node ->
+                    assertThat(machine(node).disk().damageScratchFiles()).isPositive());
+            rig.checkAnswers("b-1", Moment.asOf(rig.watermark()));
+            rig.checkExport("b-1", Moment.asOf(rig.watermark()));
+            rig.world.runFor(5_000);
+        }
+
+        List.of("c-2", "c-3").forEach(node -> machine(node).kill());
+        rig.checkAnswers("b-1", Moment.asOf(rig.watermark()));
+        for (String node : SITE_B) {
+            assertThat(count(node, Counter.TALLY_RELOADS)).isPositive();
+            assertThat(count(node, Counter.TALLY_REBUILDS)).isZero();
+        }
+    }
+
     private List<String> setAside(String node, String prefix) {
         return machine(node).disk().files().stream()
                 .filter(path -> path.startsWith(prefix) && path.contains(".aside-"))

@@ -1,9 +1,7 @@
 package dev.tercet.tally;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
 import dev.tercet.model.Numbers;
-import java.lang.foreign.MemorySegment;
+import dev.tercet.model.offheap.Cells;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -25,7 +23,7 @@ final class Index {
     private final Pool memory;
     private final Records records;
     private final long seed;
-    private MemorySegment cells;
+    private Cells cells;
     private int slots;
     private int idMask;
 
@@ -97,11 +95,11 @@ final class Index {
         for (int slot = next(gap); cell(slot) != 0; slot = next(slot)) {
             int home = home(hashOf(idIn(cell(slot))));
             if (Math.floorMod(slot - home, slots) >= Math.floorMod(slot - gap, slots)) {
-                cells.setAtIndex(JAVA_INT, gap, cell(slot));
+                cells.setInt(gap, cell(slot));
                 gap = slot;
             }
         }
-        cells.setAtIndex(JAVA_INT, gap, 0);
+        cells.setInt(gap, 0);
     }
 
     private boolean isCrowded() {
@@ -148,7 +146,7 @@ final class Index {
                 while (cell(slot) != 0) {
                     slot = next(slot);
                 }
-                cells.setAtIndex(JAVA_INT, slot, tag(hashes[i]) | (ids[i] + 1));
+                cells.setInt(slot, tag(hashes[i]) | (ids[i] + 1));
             }
         }
     }
@@ -158,7 +156,7 @@ final class Index {
     }
 
     private int cell(int slot) {
-        return cells.getAtIndex(JAVA_INT, slot);
+        return cells.getInt(slot);
     }
 
     private int home(long hash) {

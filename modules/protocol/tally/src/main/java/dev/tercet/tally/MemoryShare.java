@@ -15,12 +15,14 @@ final class MemoryShare {
     private final Disk disk;
     private final Counters counters;
     private final long limitBytes;
+    private final long spillsFromBytes;
     private final AtomicLong usedBytes = new AtomicLong();
 
     MemoryShare(Platform platform) {
         this.disk = platform.disk();
         this.counters = platform.counters();
-        this.limitBytes = (long) (platform.tuning().tally().memoryShare * platform.memoryBytes());
+        this.limitBytes = platform.memoryBytes() / platform.tuning().tally().memoryDivisor;
+        this.spillsFromBytes = platform.tuning().tally().spillsFromBytes;
     }
 
     boolean hasRoom(long bytes) {
@@ -32,9 +34,13 @@ final class MemoryShare {
         usedBytes.addAndGet(bytes);
     }
 
-    /** Nothing if the disk has no room either. Ingest is refused then, so the tally will not grow much further. */
+    /**
+     * Nothing if the piece should be kept in memory, or if the disk has no room either. Ingest is refused then, so the
+     * tally will not grow much further.
+     */
     Optional<Disk.Scratch> spill(long bytes) {
-        Optional<Disk.Scratch> scratch = disk.scratch(bytes);
+        Optional<Disk.Scratch> scratch =
+                bytes < spillsFromBytes || hasRoom(bytes) ? Optional.empty() : disk.scratch(bytes);
         scratch.ifPresent(_ -> counters.increment(Counter.TALLY_SPILLS));
         return scratch;
     }

@@ -1,38 +1,39 @@
 package dev.tercet.tally;
 
+import dev.tercet.model.offheap.Cells;
 import dev.tercet.model.offheap.NativePool;
 import dev.tercet.platform.Disk;
 import java.lang.foreign.MemorySegment;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Zeroed memory off the heap, which spills once the node's {@link MemoryShare} is used up. Nothing checks that a segment
- * is not used after it is freed. One thread at a time, inside an offload.
+ * Zeroed memory off the heap, which spills once the node's {@link MemoryShare} is used up. Nothing checks that cells are
+ * not used after they are freed. One thread at a time, inside an offload.
  */
 final class Pool implements AutoCloseable {
-    private static final long CACHE_LINE_BYTES = 64;
-
     /** Slabs double until they fill a huge page. */
     private static final long SLAB_BYTES = 2 << 20;
 
     /** Until it has handed out this much, a pool takes no slabs, so that a small table stays small. */
     private static final long SLABS_FROM_BYTES = 256 << 10;
 
-    /** Anything smaller is not worth a file. */
-    private static final long SPILLS_FROM_BYTES = 128 << 10;
-
     /** Each spilled slab adds this share to the pool, because a process can have only so many mappings. */
     private static final int GROWTH_DIVISOR = 8;
 
+    /** @param resident the cells themselves, or their checksums if they have spilled */
+    private record Backing(MemorySegment resident, Optional<Disk.Scratch> scratch) {}
+
     private final MemoryShare share;
     private final NativePool memory = new NativePool();
-    private final Map<Long, Disk.Scratch> spilled = new HashMap<>();
-    private MemorySegment slab = MemorySegment.NULL;
-    private long keptBytes;
+    private final Map<Cells, Backing> backings = new LinkedHashMap<>();
     private final AtomicLong residentBytes = new AtomicLong();
+    private Cells slab = Cells.EMPTY;
+    private long keptBytes;
+    private volatile boolean isDamaged;
 
     Pool(MemoryShare share) {
         this.share = share;
@@ -43,48 +44,51 @@ final class Pool implements AutoCloseable {
         return residentBytes.get();
     }
 
-    /** A segment that may be freed by itself. */
-    MemorySegment allocate(long bytes) {
-        Optional<Disk.Scratch> scratch =
-                bytes < SPILLS_FROM_BYTES || share.hasRoom(bytes) ? Optional.empty() : share.spill(bytes);
-        if (scratch.isPresent()) {
-            spilled.put(scratch.get().bytes().address(), scratch.get());
-            return scratch.get().bytes();
-        }
-        use(bytes);
-        return memory.allocate(bytes);
+    /** Whether a read of something that has spilled has failed its checksum. Any thread may ask. */
+    boolean isDamaged() {
+        return isDamaged;
     }
 
-    void free(MemorySegment segment) {
-        Disk.Scratch scratch = spilled.remove(segment.address());
-        if (scratch != null) {
-            scratch.close();
-        } else {
-            use(-segment.byteSize());
-            memory.free(segment);
-        }
+    /** Cells that may be freed by themselves. */
+    Cells allocate(long bytes) {
+        long size = Cells.wholeLines(bytes);
+        Optional<Disk.Scratch> scratch = share.spill(size);
+        MemorySegment resident = memory.allocate(scratch.isPresent() ? Cells.checksumBytes(size) : size);
+        use(resident.byteSize());
+        Cells cells = scratch.isPresent()
+                ? Cells.inFile(scratch.get().bytes(), resident, () -> isDamaged = true)
+                : Cells.inMemory(resident);
+        backings.put(cells, new Backing(resident, scratch));
+        return cells;
     }
 
-    /** A segment much smaller than a huge page, which shares a slab with others and lasts as long as the pool. */
-    MemorySegment keep(long bytes) {
+    void free(Cells cells) {
+        Backing backing = Objects.requireNonNull(backings.remove(cells));
+        backing.scratch.ifPresent(Disk.Scratch::close);
+        use(-backing.resident.byteSize());
+        memory.free(backing.resident);
+    }
+
+    /** Much less than a huge page, which shares a slab with others and lasts as long as the pool. */
+    Cells keep(long bytes) {
         keptBytes += bytes;
         if (keptBytes < SLABS_FROM_BYTES) {
             return allocate(bytes);
         }
-        long rounded = Math.ceilDiv(bytes, CACHE_LINE_BYTES) * CACHE_LINE_BYTES;
-        if (slab.byteSize() < rounded) {
+        long size = Cells.wholeLines(bytes);
+        if (slab.byteSize() < size) {
             long usual = Math.min(SLAB_BYTES, Long.highestOneBit(keptBytes));
             slab = allocate(share.hasRoom(usual) ? usual : Math.max(usual, keptBytes / GROWTH_DIVISOR));
         }
-        MemorySegment piece = slab.asSlice(0, bytes);
-        slab = slab.asSlice(rounded);
+        Cells piece = slab.slice(0, size);
+        slab = slab.slice(size, slab.byteSize() - size);
         return piece;
     }
 
     @Override
     public void close() {
-        spilled.values().forEach(Disk.Scratch::close);
-        spilled.clear();
+        backings.values().forEach(backing -> backing.scratch.ifPresent(Disk.Scratch::close));
+        backings.clear();
         use(-residentBytes.get());
         memory.close();
     }

@@ -22,8 +22,9 @@ record QuietMark(long entry, long through) {
     private static final int COPIES = 2;
 
     static QuietMark read(Disk disk, Identity identity) {
-        try {
-            byte[] stored = disk.readAll(identity.tablePath(FILE));
+        try (Disk.File file = disk.open(identity.tablePath(FILE))) {
+            file.dropCache();
+            byte[] stored = file.read(0, Math.toIntExact(file.size()));
             for (int offset = 0; offset + BYTES <= stored.length; offset += BYTES) {
                 ByteBuffer in = ByteBuffer.wrap(stored, offset, BYTES);
                 if (Checksums.isIntact(stored, offset, BYTES) && in.getInt() == VERSION) {

@@ -1,8 +1,6 @@
 package dev.tercet.tally;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
-import java.lang.foreign.MemorySegment;
+import dev.tercet.model.offheap.Cells;
 import java.util.Arrays;
 
 /**
@@ -29,7 +27,7 @@ final class Records {
     private static final int PAGE_RECORDS = 1 << PAGE_BITS;
 
     private final Pool memory;
-    private volatile MemorySegment[] pages = {MemorySegment.NULL};
+    private volatile Cells[] pages = {Cells.EMPTY};
     private int capacity;
     private int size;
 
@@ -46,11 +44,11 @@ final class Records {
     }
 
     long get(int id, int field) {
-        return pages[id >>> PAGE_BITS].get(JAVA_LONG, offset(id, field));
+        return pages[id >>> PAGE_BITS].getLong(index(id, field));
     }
 
     void set(int id, int field, long value) {
-        pages[id >>> PAGE_BITS].set(JAVA_LONG, offset(id, field), value);
+        pages[id >>> PAGE_BITS].setLong(index(id, field), value);
     }
 
     Counts counts(int id) {
@@ -58,13 +56,14 @@ final class Records {
     }
 
     boolean isZero(int id) {
-        return (get(id, TRIANGLES) | get(id, CONTACTS)) == 0;
+        return get(id, CONTACTS) == 0 && get(id, TRIANGLES) == 0;
     }
 
     void credit(int id, long epoch, long triangles, long contacts) {
-        set(id, TRIANGLES, get(id, TRIANGLES) + triangles);
-        set(id, CONTACTS, get(id, CONTACTS) + contacts);
-        set(id, CHANGED, epoch);
+        Cells page = pages[id >>> PAGE_BITS];
+        page.addLong(index(id, TRIANGLES), triangles);
+        page.addLong(index(id, CONTACTS), contacts);
+        page.setLong(index(id, CHANGED), epoch);
     }
 
     int add(long number) {
@@ -80,16 +79,16 @@ final class Records {
     private void grow() {
         if (capacity < PAGE_RECORDS) {
             capacity = Math.max(4, 2 * capacity);
-            pages = new MemorySegment[] {memory.keep(bytes()).copyFrom(pages[0])};
+            pages = new Cells[] {memory.keep(bytes()).copyFrom(pages[0])};
         } else {
-            MemorySegment[] more = Arrays.copyOf(pages, pages.length + 1);
+            Cells[] more = Arrays.copyOf(pages, pages.length + 1);
             more[pages.length] = memory.keep((long) PAGE_RECORDS * BYTES);
             capacity += PAGE_RECORDS;
             pages = more;
         }
     }
 
-    private static long offset(int id, int field) {
-        return (long) (id & (PAGE_RECORDS - 1)) * BYTES + (long) field * Long.BYTES;
+    private static long index(int id, int field) {
+        return (long) (id & (PAGE_RECORDS - 1)) * FIELDS + field;
     }
 }

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * loading  -> serving   its files give the counts at some epoch, however old
  * loading  -> loading   they are too damaged for that; an empty tally is merely a very old one
+ * serving  -> loading   a part of its table had spilled, and came back damaged
  * serving  -> copying   neither the graphs' credits nor the other replicas' logs reach back far enough
  * copying  -> loading   the pieces have arrived, or the attempt failed
  * </pre>
@@ -82,6 +83,12 @@ final class Replica implements HostedParts.Replica {
             } catch (TercetException e) {
                 if (e.code() != ErrorCode.CORRUPT) {
                     throw e;
+                }
+                if (store.table().isDamaged()) {
+                    LOG.warn("Loading {} again from its files: {}", identity.folder(), e.getMessage());
+                    platform.counters().increment(Counter.TALLY_RELOADS);
+                    scheduler.offload(this::release);
+                    continue;
                 }
                 LOG.warn("Setting aside {}: {}", identity.folder(), e.getMessage());
                 platform.counters().increment(Counter.TALLY_REBUILDS);

@@ -65,10 +65,13 @@ final class Session {
         scrubbed = scrubber.register(scope, identity.folder(), this::scrub);
     }
 
-    /** Returns as {@link Follower#run} does, or fails with CORRUPT if the table does not fit what it is sent. */
+    /** Returns as {@link Follower#run} does, or fails with CORRUPT if the table is damaged or does not fit what it is sent. */
     CopyPlan run() {
         spawn("apply", () -> outcome.complete(follower.run()));
-        repeat("sync", store::sync);
+        repeat("sync", () -> {
+            store.sync();
+            requireIntactTable();
+        });
         repeat("upkeep", new Upkeep(store, this::watermarkForTrimming)::run);
         repeat("surges", this::slideWindows);
         return scheduler.await(outcome);
@@ -246,8 +249,15 @@ final class Session {
     }
 
     private void reportIfDamage(TercetException failure) {
-        if (failure.code() == ErrorCode.CORRUPT) {
+        if (failure.code() == ErrorCode.CORRUPT && !store.table().isDamaged()) {
             scrubbed.damaged(failure.getMessage());
+        }
+    }
+
+    /** Whichever read found the damage has failed. A scrub can repair only files, so the table must be loaded again. */
+    private void requireIntactTable() {
+        if (store.table().isDamaged()) {
+            throw Checksums.corrupt("a scratch file fails its checksum");
         }
     }
 

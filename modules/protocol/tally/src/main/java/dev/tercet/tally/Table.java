@@ -84,6 +84,11 @@ final class Table implements AutoCloseable {
         return bytes;
     }
 
+    /** Whether something that has spilled has come back damaged. The files are none the worse. Called by a task. */
+    boolean isDamaged() {
+        return pools.stream().anyMatch(Pool::isDamaged);
+    }
+
     /** The table's size, spilled or not. */
     long bytes() {
         long bytes = 0;

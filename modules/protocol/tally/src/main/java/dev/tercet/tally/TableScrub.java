@@ -113,10 +113,7 @@ final class TableScrub {
 
     /** Opens the file afresh, as a restart would. The log's own handle would not notice a lost name or label. */
     private List<Stored> findDamaged(Segment segment, List<Stored> entries, LongConsumer throttle) {
-        // The newest file is left in the cache, since nearly every query reads it.
-        if (entries.getLast().epoch() < store.lastEntryEpoch()) {
-            scheduler.offload(segment.file()::dropCache);
-        }
+        scheduler.offload(segment.file()::dropCache);
         List<Stored> damaged = new ArrayList<>();
         for (List<Stored> left = entries; !left.isEmpty(); ) {
             List<Stored> step = Stored.firstBytes(left, store.tuning().stepBytes);

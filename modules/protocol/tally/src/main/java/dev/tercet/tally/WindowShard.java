@@ -1,8 +1,6 @@
 package dev.tercet.tally;
 
-import static java.lang.foreign.ValueLayout.JAVA_CHAR;
-
-import java.lang.foreign.MemorySegment;
+import dev.tercet.model.offheap.Cells;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,7 +20,7 @@ final class WindowShard {
 
     private final Map<Integer, Long> large = new HashMap<>();
     private final Pool memory;
-    private MemorySegment small = MemorySegment.NULL;
+    private Cells small = Cells.EMPTY;
     private long[] ceilings = {};
 
     WindowShard(Pool memory) {
@@ -40,7 +38,7 @@ final class WindowShard {
                 ids[i] = block.id(start + i);
             }
             for (int i = 0; i < count; i++) {
-                before[i] = small.getAtIndex(JAVA_CHAR, ids[i]);
+                before[i] = small.getChar(ids[i]);
             }
             for (int i = 0; i < count; i++) {
                 add(ids[i], before[i], sign * block.closed(start + i));
@@ -53,7 +51,7 @@ final class WindowShard {
         if (before == LARGE || closed >= LARGE) {
             closed = addLarge(id, change);
         } else {
-            small.setAtIndex(JAVA_CHAR, id, (char) closed);
+            small.setChar(id, (char) closed);
         }
         ceilings[id >>> PAGE_BITS] = Math.max(closed, ceilings[id >>> PAGE_BITS]);
     }
@@ -89,13 +87,13 @@ final class WindowShard {
     }
 
     private long closed(int id) {
-        char closed = small.getAtIndex(JAVA_CHAR, id);
+        char closed = small.getChar(id);
         return closed == LARGE ? Objects.requireNonNull(large.get(id)) : closed;
     }
 
     private long addLarge(int id, long change) {
         long closed = change + closed(id);
-        small.setAtIndex(JAVA_CHAR, id, (char) Math.min(closed, LARGE));
+        small.setChar(id, (char) Math.min(closed, LARGE));
         if (closed >= LARGE) {
             large.put(id, closed);
         } else {
@@ -107,7 +105,7 @@ final class WindowShard {
     private void reserve(int ids) {
         if (ids > (long) ceilings.length << PAGE_BITS) {
             int pages = ((ids + ids / 8) >>> PAGE_BITS) + 1;
-            MemorySegment old = small;
+            Cells old = small;
             small = memory.allocate((long) Character.BYTES * pages << PAGE_BITS).copyFrom(old);
             if (old.byteSize() > 0) {
                 memory.free(old);

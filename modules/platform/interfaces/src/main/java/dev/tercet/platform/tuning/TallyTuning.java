@@ -14,8 +14,11 @@ public final class TallyTuning extends DerivedSection {
     /** A snapshot is taken after this many entries, however small, since their headers stay in memory until then. */
     public final int maxEntriesSinceSnapshot = shrink(50_000, 12);
 
-    /** The tallies of a node keep at most this share of its memory. The graphs need the rest for deltas and pages. */
-    public final double memoryShare = 0.5;
+    /** A node's tallies keep at most its memory divided by this. The graphs need the rest for deltas and pages. */
+    public final int memoryDivisor = shrink(2, 4_096);
+
+    /** A smaller piece of a tally is not worth a scratch file, and stays in memory. */
+    public final long spillsFromBytes = shrink(128L << 10, 1L);
 
     /**
      * A tally that has this many entries past a frozen T waits, since each takes 200 bytes of heap. That is at least four
