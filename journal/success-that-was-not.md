@@ -31,3 +31,21 @@ An edge carries only its stamp, and every batch of an epoch has the same one.
 
 The last was chosen, since it leaves the data's path alone. A scan asks only about the edges that it has read, and only while a backfill covers their stamps. When the node cannot say, the scan does what it always did,
 and takes the edges for old. The other way round, one restart would fill the inbox with a year's households.
+
+## A leap of the time
+
+Nothing is computed beyond the horizon, and new rules start there. So it is enough to keep the horizon from following a leap: T stops, and `tercet retention 0` takes effect before the first edge is due.
+Making the agreed clock itself wait was the other way, but that would also have stopped clusters that have nothing to lose.
+
+The hard part is that an outage leaves the horizon behind too. Waiting at every gap beyond the slack would need an operator after any outage of half a minute, if the window is short.
+So a gap is a leap if a node saw the agreed time step over it, or if it is longer than an hour as well. That leaves one case open: all nodes restart with clocks that are ahead by less than an hour, and the window is under 30 hours.
+It also has a price: a cluster that really was stopped for that long needs one command.
+
+## What an erasure leaves
+
+Free text cannot be cleaned for certain. Dropping every note of an alert would lose the analysts' work on its other members, and still miss notes elsewhere. So the usual spellings are taken out, and the command says that names stay.
+
+Surges still name an erased number while their window reaches back before the erasure. They are defined as the exact top by closings, which departures do not undo, and clients recount them so.
+Leaving the number out would change that definition, so the command says it instead.
+
+A backup can have an erasure in its graph and not yet in its alerts. The backup could wait, but it cannot know of an erasure that is saved and not yet listed. So `erase --again` looks in the alerts for every erasure, whatever its stamp.

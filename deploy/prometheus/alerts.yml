@@ -140,6 +140,26 @@ groups:
         annotations:
           summary: "{{ $labels.site }} has acknowledged no record for 10 minutes. Its calls are not being counted; look at its producers."
 
+      # The check runs 24 times in erasure_s, which is every hour by default.
+      - alert: TercetErasureOverdue
+        expr: sum(increase(tercet_overdue_erasure_checks_total[2h])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "An erased number is not known to have left the disks in time; `tercet erasures` names the nodes."
+
+      - alert: TercetWebhookStuck
+        expr: sum(increase(tercet_webhook_retries_total[5m])) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Alerts are not reaching the webhook; `tercet webhook` says how many are waiting."
+
+      - alert: TercetScansSkipped
+        expr: sum(increase(tercet_alert_scan_gaps_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A stretch of time was not scanned for rings; the scanning node's log says which."
+
       - alert: TercetVersionsDiffer
         expr: count(count by (version) (tercet_build_info)) > 1
         for: 1d

@@ -13,3 +13,11 @@
 | Empty backfills from any producer switched off all alerts | A backfill needed no right, and marked a stamp instead of edges | `AlertsTest`, in `http` and in `engine` |
 | The audit log lacked the contacts that were shown, and the last of three changes | It recorded the question, and thinned changes out like look-ups | `AuditTest` |
 | A note with half a surrogate pair got a 500 | Nothing checked that text could be encoded | `AlertsTest` in `http` |
+| Eight of eleven notes kept an erased number, and so did owners | The pattern needed the country code, and only notes were searched | `SpellingsTest`, `AlertsTest` in `engine` |
+| An erasure of 400 numbers held T back, with long lists | Each number compiled a pattern for each entry, on the protocol's turn | None measures it |
+| A restored alert named a number that was erased before the backup | `erase --again` skipped earlier erasures | `ForgettingCommandsTest` |
+| `tercet retention 0` was accepted after a leap of the clocks, and the graph was deleted | The horizon had followed the leap, so the change came after it | `LeapTest` |
+| `cluster up --restore` stopped a cluster that was catching up | It waited for a fixed time | `WaitingTest` |
+| One analyst grew a page of alerts to 7 MB | Notes were limited one by one | `AlertsTest` in `engine` |
+| Nobody was told of an overdue erasure | Only a command looked | `PrivacyTest` |
+| `tercet retention 90 --yes` meant 90 seconds, and an owner's control characters reached the terminal | Neither was checked | `ForgettingCommandsTest` |

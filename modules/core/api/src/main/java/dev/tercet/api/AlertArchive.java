@@ -1,8 +1,6 @@
 package dev.tercet.api;
 
-import dev.tercet.model.Numbers;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -14,24 +12,22 @@ import java.util.stream.Stream;
 public record AlertArchive(List<Alerts.Details> alerts, List<Alerts.Listed> allow, List<Alerts.Listed> watch) {
     /** Every number that it may name, some more than once. */
     public LongStream mentions() {
-        List<Alerts.Listed> listed =
-                Stream.concat(allow.stream(), watch.stream()).toList();
-        Stream<String> notes = Stream.concat(
-                alerts.stream().flatMap(alert -> alert.notes().stream()).map(Alerts.Note::text),
-                listed.stream().map(Alerts.Listed::note));
-        Stream<Long> named = Stream.concat(
-                alerts.stream().flatMap(alert -> alert.alert().members().stream()),
-                listed.stream().map(Alerts.Listed::subscriber));
-        return LongStream.concat(named.mapToLong(number -> number), notes.flatMapToLong(AlertArchive::numbersIn));
+        return LongStream.concat(
+                alerts.stream().flatMapToLong(alert -> mentions(alert.alert().members(), textsOf(alert))),
+                Stream.concat(allow.stream(), watch.stream())
+                        .flatMapToLong(entry -> mentions(List.of(entry.subscriber()), Stream.of(entry.note()))));
     }
 
-    /** Any run of a text's digits may be a number, however they are grouped. */
-    public static LongStream numbersIn(String text) {
-        String digits = text.replaceAll("\\D", "");
-        int longest = Long.toString(Numbers.MAX).length();
-        return IntStream.range(0, digits.length())
-                .boxed()
-                .flatMapToLong(from -> IntStream.rangeClosed(from + 1, Math.min(digits.length(), from + longest))
-                        .mapToLong(to -> Long.parseLong(digits, from, to, 10)));
+    /** The numbers themselves, and those that the texts beside them may spell. */
+    public static LongStream mentions(List<Long> numbers, Stream<String> texts) {
+        return LongStream.concat(
+                numbers.stream().mapToLong(number -> number),
+                texts.flatMapToLong(text -> Spellings.numbersIn(text, numbers)));
+    }
+
+    private static Stream<String> textsOf(Alerts.Details alert) {
+        return Stream.concat(
+                Stream.ofNullable(alert.alert().owner()),
+                Stream.concat(alert.notes().stream(), alert.history().stream()).map(Alerts.Note::text));
     }
 }

@@ -76,6 +76,9 @@ public interface Privacy {
      */
     Retention setRetention(long retentionS, boolean confirmed);
 
+    /** Lets T follow a leap of the time, which retention has made it wait at. Fails with CONFLICT if there is none. */
+    void acceptLeap();
+
     /** Stands for a number in the list of erasures, which outlives the number. */
     static String fingerprint(String salt, long number) {
         try {

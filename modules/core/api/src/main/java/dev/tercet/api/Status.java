@@ -1,5 +1,6 @@
 package dev.tercet.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +48,16 @@ public record Status(
             String name,
             String detail,
             @Nullable String remedy) {
+        /** The name of the cause of kind clock that {@link Privacy#acceptLeap} ends. */
+        public static final String LEAP = "leap";
+
         public Cause(String kind, String name, String detail) {
             this(kind, name, detail, null);
+        }
+
+        @JsonIgnore
+        public boolean isLeap() {
+            return kind.equals("clock") && name.equals(LEAP);
         }
     }
 

@@ -11,6 +11,7 @@ public enum Counter {
     TRANSFER_PAUSES("Times that this node paused a change of plan, because T was late or a disk was nearly full"),
     DEAD_NODE_REPLACEMENTS("Neighbours that this node gave up, so that their replicas are made again elsewhere"),
     CLOCK_STEPS("Steps of the agreed time, after most clocks had jumped"),
+    LEAPS_HELD("Leaps of the time at which this node made T wait for an operator, because retention was on"),
     CLOCK_REFUSALS("Attempts to stamp a batch that were refused because the time was in doubt"),
 
     // Links and feeds.
@@ -81,6 +82,7 @@ public enum Counter {
     ALERT_PAGES_FETCHED("Pages of alerts that this node lacked or found damaged, and fetched from another"),
     ALERTS_DROPPED("Alerts that were deleted early, or not raised, because the store was full"),
     INTERRUPTED_ERASURES("Erasures that a lane had saved, but that the node which took them did not finish in time"),
+    OVERDUE_ERASURE_CHECKS("Checks which found that an erasure was not known to have left the disks within erasure_s"),
     WEBHOOK_RETRIES("Attempts to deliver an alert to the webhook that failed, and will be repeated"),
     ;
 

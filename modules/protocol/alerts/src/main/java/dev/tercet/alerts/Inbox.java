@@ -7,6 +7,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -25,6 +26,11 @@ final class Inbox implements Alerts {
     private static final int MAX_NOTE_LENGTH = 2_000;
     private static final int MAX_LISTED = 10_000;
     private static final int MAX_LABEL_LENGTH = 200;
+
+    /** Each edit copies the alert's whole page to every site. These keep the text of a page under 1 MB. */
+    private static final int MAX_NOTES_BYTES = 20_000;
+
+    private static final int MAX_HISTORY_BYTES = 4_000;
 
     private final Scheduler scheduler;
     private final Membership membership;
@@ -146,10 +152,12 @@ final class Inbox implements Alerts {
         List<Note> notes = new ArrayList<>(alert.notes());
         String text = edit.note();
         if (text != null && !text.isBlank() && !isLatestBy(author, text, notes)) {
-            if (notes.size() == MAX_NOTES) {
-                throw new TercetException(ErrorCode.CONFLICT, "an alert holds at most " + MAX_NOTES + " notes");
-            }
             notes.add(new Note(author, now, text));
+            if (notes.size() > MAX_NOTES || bytesOf(notes) > MAX_NOTES_BYTES) {
+                throw new TercetException(
+                        ErrorCode.CONFLICT,
+                        "an alert holds at most " + MAX_NOTES + " notes, of " + MAX_NOTES_BYTES + " bytes together");
+            }
         }
         State state = Objects.requireNonNullElse(edit.state(), before.state());
         List<Note> history = new ArrayList<>(alert.history());
@@ -159,11 +167,17 @@ final class Inbox implements Alerts {
         if (state != before.state()) {
             history.add(new Note(author, now, "Marked as " + state.id()));
         }
+        while (history.size() > MAX_NOTES || bytesOf(history) > MAX_HISTORY_BYTES) {
+            history.removeFirst();
+        }
         return new StoredAlert(
-                before.edited(state, owner.isEmpty() ? null : owner, now),
-                alert.links(),
-                notes,
-                List.copyOf(history.subList(Math.max(0, history.size() - MAX_NOTES), history.size())));
+                before.edited(state, owner.isEmpty() ? null : owner, now), alert.links(), notes, history);
+    }
+
+    private static int bytesOf(List<Note> notes) {
+        return notes.stream()
+                .mapToInt(note -> note.text().getBytes(StandardCharsets.UTF_8).length)
+                .sum();
     }
 
     /** Such a note is the retry of a request whose reply was lost. */

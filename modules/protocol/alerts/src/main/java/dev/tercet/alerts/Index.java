@@ -34,13 +34,11 @@ record Index(
 
     /** Every number that the store may name, some more than once. */
     LongStream mentions() {
-        return Stream.of(
-                        new AlertArchive(List.of(), lists.allow(), lists.watch()).mentions(),
-                        ranked.stream()
-                                .flatMap(alert -> alert.members().stream())
-                                .mapToLong(member -> member),
-                        pages.values().stream().map(Page.Outline::noteDigits).flatMapToLong(AlertArchive::numbersIn))
-                .flatMapToLong(numbers -> numbers);
+        return LongStream.concat(
+                new AlertArchive(List.of(), lists.allow(), lists.watch()).mentions(),
+                pages.values().stream()
+                        .flatMapToLong(
+                                page -> AlertArchive.mentions(page.members().toList(), Stream.of(page.skeleton()))));
     }
 
     /** In the order in which they were raised. */

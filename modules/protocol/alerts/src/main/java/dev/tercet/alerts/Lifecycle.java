@@ -5,10 +5,12 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -52,8 +54,9 @@ final class Lifecycle {
     }
 
     void forget(List<Erasure> erasures) {
+        Erasures erased = platform.scheduler().offload(() -> new Erasures(erasures));
         store.change(draft -> {
-            erasures.forEach(erasure -> forget(draft, erasure));
+            forget(draft, erased);
             return true;
         });
     }
@@ -74,14 +77,21 @@ final class Lifecycle {
                         .toList()));
     }
 
-    private void forget(Draft draft, Erasure erasure) {
-        draft.setLists(draft.lists().without(erasure));
-        platform.scheduler()
-                .offload(() -> draft.base().pages().entrySet().stream()
-                        .filter(page -> page.getValue().mayName(erasure.number()))
-                        .toList())
-                .forEach(page ->
-                        draft.rewrite(page.getKey().page(), alerts -> alerts.map(alert -> alert.without(erasure))));
+    private void forget(Draft draft, Erasures erased) {
+        Scheduler scheduler = platform.scheduler();
+        Index base = draft.base();
+        draft.setLists(scheduler.offload(() -> base.lists().without(erased)));
+        for (PageName name : scheduler.offload(() -> base.pages().entrySet().stream()
+                .filter(page -> erased.touch(page.getValue()))
+                .map(Map.Entry::getKey)
+                .toList())) {
+            draft.rewrite(
+                    name.page(),
+                    alerts -> scheduler
+                            .offload(() ->
+                                    alerts.map(alert -> alert.without(erased)).toList())
+                            .stream());
+        }
     }
 
     /** Deletes the alerts that are too old by the given time, and the erasures that the scans have passed. */

@@ -31,18 +31,20 @@ record Lists(List<Alerts.Listed> allow, List<Alerts.Listed> watch, List<Erasure>
         return new Lists(allow, watch, pending);
     }
 
-    Lists without(Erasure erasure) {
+    Lists without(Erasures erased) {
         return new Lists(
-                without(allow, erasure),
-                without(watch, erasure),
-                Stream.concat(erasures.stream(), Stream.of(erasure)).distinct().toList());
+                without(allow, erased),
+                without(watch, erased),
+                Stream.concat(erasures.stream(), erased.all().stream())
+                        .distinct()
+                        .toList());
     }
 
-    private static List<Alerts.Listed> without(List<Alerts.Listed> entries, Erasure erasure) {
+    private static List<Alerts.Listed> without(List<Alerts.Listed> entries, Erasures erased) {
         return entries.stream()
-                .filter(entry -> entry.subscriber() != erasure.number())
+                .filter(entry -> !erased.include(entry.subscriber()))
                 .map(entry -> new Alerts.Listed(
-                        entry.subscriber(), entry.author(), entry.stamp(), erasure.redact(entry.note())))
+                        entry.subscriber(), entry.author(), entry.stamp(), erased.redact(entry.note())))
                 .toList();
     }
 }

@@ -77,18 +77,24 @@ record StoredAlert(Summary summary, List<Link> links, List<Alerts.Note> notes, L
                 history);
     }
 
-    /** The number stays a member only if it has edges from after the erasure. */
-    StoredAlert without(Erasure erasure) {
-        List<Link> kept = links.stream().filter(link -> !erasure.covers(link)).toList();
-        boolean stays = kept.stream().anyMatch(link -> link.touches(erasure.number()));
+    /** All that analysts have typed into it. */
+    Stream<String> texts() {
+        return Stream.concat(
+                Stream.ofNullable(summary.owner()),
+                Stream.concat(notes.stream(), history.stream()).map(Alerts.Note::text));
+    }
+
+    /** A number stays a member only if it has edges from after its erasure. */
+    StoredAlert without(Erasures erased) {
+        List<Link> kept = links.stream().filter(link -> !erased.cover(link)).toList();
+        List<Long> members = summary.members().stream()
+                .filter(member -> !erased.include(member) || kept.stream().anyMatch(link -> link.touches(member)))
+                .toList();
+        String owner = summary.owner();
         return new StoredAlert(
-                summary.withMembers(summary.members().stream()
-                        .filter(member -> stays || member != erasure.number())
-                        .toList()),
+                summary.with(members, owner == null ? null : erased.redact(owner)),
                 kept,
-                notes.stream()
-                        .map(note -> new Alerts.Note(note.author(), note.stamp(), erasure.redact(note.text())))
-                        .toList(),
-                history);
+                erased.redact(notes),
+                erased.redact(history));
     }
 }

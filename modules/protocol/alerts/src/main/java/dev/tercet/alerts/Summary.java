@@ -35,8 +35,8 @@ record Summary(
                 members.stream().filter(watched::contains).toList());
     }
 
-    Summary withMembers(List<Long> others) {
-        return new Summary(id, others, formed, updated, score, closed, reason, state, owner);
+    Summary with(List<Long> others, @Nullable String newOwner) {
+        return new Summary(id, others, formed, updated, score, closed, reason, state, newOwner);
     }
 
     Summary edited(Alerts.State newState, @Nullable String newOwner, long stamp) {

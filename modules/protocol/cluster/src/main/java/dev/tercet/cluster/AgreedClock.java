@@ -36,6 +36,8 @@ public final class AgreedClock {
     private long offsetMillis;
     private long steppingSinceMillis;
     private long steppingUntilMillis = Long.MIN_VALUE;
+    private long steppedFromMillis;
+    private long steppedToMillis;
 
     AgreedClock(Platform platform) {
         this.scheduler = platform.scheduler();
@@ -98,12 +100,21 @@ public final class AgreedClock {
             }
             LOG.warn("Most clocks have jumped, so the agreed time steps by {} ms", corrected - now);
             counters.increment(Counter.CLOCK_STEPS);
+            if (corrected > now) {
+                steppedFromMillis = now;
+                steppedToMillis = corrected;
+            }
         }
         offsetMillis += corrected - now;
         steppingUntilMillis = Long.MIN_VALUE;
     }
 
-    private boolean isStepping() {
+    /** How much of the time after this stamp was skipped by the latest step forward that this process has seen. */
+    public long skippedMillisAfter(long stamp) {
+        return Math.max(0, steppedToMillis - Math.max(stamp, steppedFromMillis));
+    }
+
+    public boolean isStepping() {
         return scheduler.monotonicMillis() < steppingUntilMillis;
     }
 }

@@ -36,7 +36,7 @@ final class ControlPlane implements Operations {
     private final Revocations revocations;
 
     /** Starts its background tasks. */
-    ControlPlane(Platform platform, Topology configured, Membership membership, Lanes lanes) {
+    ControlPlane(Platform platform, Topology configured, Membership membership, Lanes lanes, Leaps leaps) {
         this.state = membership.state();
         this.clock = membership.clock();
         this.lanes = lanes;
@@ -52,7 +52,7 @@ final class ControlPlane implements Operations {
         disputes = new Disputes(platform, state, peers);
         redundancy = new Redundancy(
                 state, peers, membership.links(), platform.tuning().deadlines());
-        page = new StatusPage(lateMillis, configured, membership, redundancy, moves, lanes::shortages);
+        page = new StatusPage(lateMillis, configured, membership, redundancy, moves, leaps, lanes::shortages);
         changes = new PlanChanges(platform.scheduler(), state, editor, goals, sizes);
         tokens = new TokenRegistry(platform.scheduler(), platform.registry(), clock::nowMillis);
         revocations = new Revocations(state, clock, editor);

@@ -80,25 +80,30 @@ public final class Engine {
         platform.scope().spawn("interrupted erasures", interrupted::run);
         SetAsideFiles setAside = new SetAsideFiles(platform, membership);
         platform.scope().spawn("set-aside files", setAside::run);
+        Purges purges = new Purges(
+                platform,
+                membership,
+                List.of(
+                        new Purges.Keeper("graphs", stores::purgedThrough),
+                        new Purges.Keeper("tallies", tallies::purgedThrough),
+                        new Purges.Keeper("lanes", ledgerPurge::purgedThrough),
+                        new Purges.Keeper("alerts", interrupted::purgedThrough),
+                        new Purges.Keeper("files in set-aside/", setAside::purgedThrough)));
+        platform.scope().spawn("overdue erasures", new OverdueErasures(platform, membership, erasures, purges)::run);
+        Leaps leaps = new Leaps(platform, membership);
+        platform.scope().spawn("leaps", leaps::run);
         privacy = new PrivacyDesk(
                 new Eraser(platform, lanes, answerer, alerting.alerts(), erasures),
-                new Purges(
-                        platform,
-                        membership,
-                        List.of(
-                                new Purges.Keeper("graphs", stores::purgedThrough),
-                                new Purges.Keeper("tallies", tallies::purgedThrough),
-                                new Purges.Keeper("lanes", ledgerPurge::purgedThrough),
-                                new Purges.Keeper("alerts", interrupted::purgedThrough),
-                                new Purges.Keeper("files in set-aside/", setAside::purgedThrough))),
+                purges,
                 new RetentionChanges(
                         state,
                         new RecordEditor(platform, state),
                         answerer,
                         new AgeSurvey(platform, membership, stores),
-                        platform.tuning().deadlines().refusalMillis));
-        control = new ControlPlane(platform, configured, membership, lanes);
-        platform.scope().spawn("publisher", new Publisher(platform, membership)::run);
+                        platform.tuning().deadlines().refusalMillis),
+                leaps);
+        control = new ControlPlane(platform, configured, membership, lanes, leaps);
+        platform.scope().spawn("publisher", new Publisher(platform, membership, leaps)::run);
         platform.scope().spawn("retirement watch", () -> awaitRetirement(membership.state()));
         LOG.info("{} has joined the cluster", name);
     }

@@ -12,6 +12,7 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ForgettingTuning;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,15 +104,23 @@ final class ErasureList {
     /** Gives for any number the end of its last erasure in the stretch, or 0 if it has none. */
     LongUnaryOperator endsOf(Interrupted stretch) {
         Map<String, Long> ends = new HashMap<>();
-        Privacy.OrderPage page = null;
-        do {
-            page = page(stretch.from - 1, page == null ? null : page.next());
-            page.erasures().stream()
-                    .filter(order -> order.done() <= stretch.through)
-                    .forEach(order -> order.fingerprints().forEach(one -> ends.merge(one, order.done(), Math::max)));
-        } while (page.next() != null);
-        String salt = page.salt();
+        doneAfter(stretch.from - 1).stream()
+                .filter(order -> order.done() <= stretch.through)
+                .forEach(order -> order.fingerprints().forEach(one -> ends.merge(one, order.done(), Math::max)));
+        String salt = salt();
         return number -> ends.getOrDefault(Privacy.fingerprint(salt, number), 0L);
+    }
+
+    List<Privacy.Order> doneAfter(long stamp) {
+        List<Privacy.Order> orders = new ArrayList<>();
+        if (scheduler.await(registry.read(KEY)).version() != Registry.ABSENT) {
+            Privacy.OrderPage page = null;
+            do {
+                page = page(stamp, page == null ? null : page.next());
+                orders.addAll(page.erasures());
+            } while (page.next() != null);
+        }
+        return orders;
     }
 
     /** Does nothing if another order has been interrupted since, and may lose a race. Either way it is done again. */

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Privacy} at a node that has joined. */
-record PrivacyDesk(Eraser eraser, Purges purges, RetentionChanges changes) implements Privacy {
+record PrivacyDesk(Eraser eraser, Purges purges, RetentionChanges changes, Leaps leaps) implements Privacy {
     @Override
     public Receipt erase(List<Long> numbers) {
         return eraser.erase(numbers);
@@ -34,5 +34,10 @@ record PrivacyDesk(Eraser eraser, Purges purges, RetentionChanges changes) imple
     @Override
     public Retention setRetention(long retentionS, boolean confirmed) {
         return changes.set(retentionS, confirmed);
+    }
+
+    @Override
+    public void acceptLeap() {
+        leaps.accept();
     }
 }

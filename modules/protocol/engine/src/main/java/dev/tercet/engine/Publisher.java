@@ -38,13 +38,13 @@ final class Publisher {
     private final Horizon horizon;
     private long ownVersion = Long.MIN_VALUE;
 
-    Publisher(Platform platform, Membership membership) {
+    Publisher(Platform platform, Membership membership, Leaps leaps) {
         this.platform = platform;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().engine();
         this.state = membership.state();
         this.peers = membership.peers();
-        this.horizon = new Horizon(state, peers, membership.clock(), tuning.horizonMillis);
+        this.horizon = new Horizon(state, new LaneTime(state, peers, membership.clock()), leaps, tuning.horizonMillis);
     }
 
     void run() {

@@ -32,6 +32,7 @@ final class StatusPage {
     private final Diagnosis diagnosis;
     private final Redundancy redundancy;
     private final MoveReport moves;
+    private final Leaps leaps;
     private final Supplier<List<String>> ingestShortages;
 
     /** Status shows every part of the membership, so it is given the whole. */
@@ -41,6 +42,7 @@ final class StatusPage {
             Membership membership,
             Redundancy redundancy,
             MoveReport moves,
+            Leaps leaps,
             Supplier<List<String>> ingestShortages) {
         this.lateMillis = lateMillis;
         this.configured = configured;
@@ -52,6 +54,7 @@ final class StatusPage {
         this.diagnosis = membership.diagnosis();
         this.redundancy = redundancy;
         this.moves = moves;
+        this.leaps = leaps;
         this.ingestShortages = ingestShortages;
     }
 
@@ -77,7 +80,7 @@ final class StatusPage {
                 freshness,
                 state.self(),
                 record.topology().siteName(state.site()),
-                freshness == Status.State.FRESH ? List.of() : diagnosis.causes(comparable()),
+                freshness == Status.State.FRESH ? List.of() : causes(),
                 repairs.isEmpty(),
                 repairs,
                 shortages(),
@@ -95,6 +98,11 @@ final class StatusPage {
         return diagnosis.lagMillis() > lateMillis || diagnosis.refusesForTheClock()
                 ? Status.State.LAGGING
                 : Status.State.FRESH;
+    }
+
+    private List<Status.Cause> causes() {
+        return Stream.concat(leaps.cause().stream(), diagnosis.causes(comparable()).stream())
+                .toList();
     }
 
     private List<String> shortages() {

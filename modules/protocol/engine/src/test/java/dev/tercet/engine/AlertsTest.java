@@ -258,6 +258,41 @@ class AlertsTest {
     }
 
     @Test
+    void aForgottenNumberLeavesAllThatAnalystsHaveTyped() {
+        start(15);
+        raise(0);
+        ask(
+                "a-1",
+                alerts ->
+                        alerts.edit(1, new Alerts.Edit(null, "anna, on 4791234567", "Rang 912 34 567.", null), "anna"));
+        ask("a-1", alerts -> alerts.add(ListName.WATCH, 4_791_234_568L, "brother of +47 (0)91234567", "anna"));
+
+        world.machine("b-2").run(() -> engines.get("b-2").alerts().forget(List.of(4_791_234_567L), world.nowMillis()));
+
+        Alerts.Details details = ask("c-1", alerts -> alerts.get(1));
+        assertThat(details.alert().owner()).isEqualTo("anna, on [erased]");
+        assertThat(details.notes()).map(Alerts.Note::text).containsExactly("Rang [erased].");
+        assertThat(details.history()).map(Alerts.Note::text).containsExactly("Assigned to anna, on [erased]");
+        assertThat(ask("c-1", alerts -> alerts.numbers(ListName.WATCH)).numbers())
+                .map(Alerts.Listed::note)
+                .containsExactly("brother of [erased]");
+    }
+
+    @Test
+    void noEditsMakeAnAlertLarge() {
+        start(16);
+        raise(0);
+        for (int edit = 0; edit < 30; edit++) {
+            String text = edit + "\u4e00".repeat(190);
+            ask("a-1", alerts -> alerts.edit(1, new Alerts.Edit(null, text, text, null), "eve"));
+        }
+
+        assertThatThrownBy(() -> ask("a-1", alerts -> alerts.edit(1, note("\u4e00".repeat(2_000)), "eve")))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
+        assertThat(pages("a-1")).allMatch(page -> page.length() < 25_000);
+    }
+
+    @Test
     void backfillsAndAllowedNumbersRaiseNothingAndAWatchedTriangleDoes() {
         start(9);
         long stamp = save(clique(ring(0, 12)));

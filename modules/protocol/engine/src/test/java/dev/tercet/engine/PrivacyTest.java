@@ -14,6 +14,7 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
+import dev.tercet.platform.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,12 +33,7 @@ class PrivacyTest {
     @Test
     void anErasedNumberLeavesEveryFileWithinTheBoundAndIsNotSaidToBeGoneBefore() {
         try (Cluster cluster = cluster(0)) {
-            cluster.topology
-                    .nodeNames()
-                    .forEach(node -> cluster.call(node, engine -> {
-                        engine.watchForRings((_, _) -> CompletableFuture.completedFuture(null));
-                        return true;
-                    }));
+            watchForRings(cluster);
             cluster.world.runFor(10_000);
             save(cluster, clique(LongStream.concat(LongStream.rangeClosed(100, 107), LongStream.of(ERASED))));
             cluster.world.runFor(80_000);
@@ -72,6 +68,27 @@ class PrivacyTest {
             assertThat(filesWithTheNumber(cluster)).isEmpty();
             assertThat(NumberSearch.isIn(cluster.world.document("erasures").bytes()))
                     .isFalse();
+        }
+    }
+
+    @Test
+    void anErasureIsOverdueOnlyWhileSomeNodeMayStillHaveIt() {
+        Settings settings = new Settings(500, 1, null, 10, null).withParts(1, 2).withForgetting(0, ERASURE_S);
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, settings)).startAll()) {
+            watchForRings(cluster);
+            Machine absent = cluster.world.machine("c-2");
+            privacy(cluster, privacy -> privacy.erase(List.of(ERASED)));
+            absent.kill();
+            cluster.world.runFor(1_000 * ERASURE_S - 10_000);
+            assertThat(cluster.count(Counter.OVERDUE_ERASURE_CHECKS)).isZero();
+            cluster.world.runFor(30_000);
+            assertThat(cluster.count(Counter.OVERDUE_ERASURE_CHECKS)).isPositive();
+
+            cluster.start(absent);
+            cluster.world.runFor(1_000 * ERASURE_S);
+            cluster.startAll();
+            cluster.world.runFor(30_000);
+            assertThat(cluster.count(Counter.OVERDUE_ERASURE_CHECKS)).isZero();
         }
     }
 
@@ -152,6 +169,15 @@ class PrivacyTest {
             assertThat(count(cluster, cluster.world.nowMillis() - 2_000).edges())
                     .isEqualTo(4_000);
         }
+    }
+
+    private static void watchForRings(Cluster cluster) {
+        cluster.topology
+                .nodeNames()
+                .forEach(node -> cluster.call(node, engine -> {
+                    engine.watchForRings((_, _) -> CompletableFuture.completedFuture(null));
+                    return true;
+                }));
     }
 
     private static Cluster cluster(long retentionS) {

@@ -23,6 +23,12 @@ class TokenFormatTest {
                 {"reserved":[{"token_id":"id","day":20000,"records":7}]}""");
     }
 
+    @Test
+    void leapsAndPurges() {
+        assertFormat(new Leaps.Leap(7, true), "{\"to\":7,\"accepted\":true}");
+        assertFormat(new OverdueErasures.Purged(7), "{\"through\":7}");
+    }
+
     private static void assertFormat(Object document, String json) {
         assertThat(new String(Json.write(document), UTF_8)).isEqualTo(json);
         assertThat(Json.read(json.getBytes(UTF_8), document.getClass())).isEqualTo(document);

@@ -77,6 +77,10 @@ class YearTest {
         cluster.world.machines().forEach(Machine::kill);
         cluster.world.machines().forEach(machine -> machine.setClockOffset(month * MONTH_MILLIS));
         cluster.startAll();
+        cluster.call("a-1", engine -> {
+            engine.privacy().acceptLeap();
+            return true;
+        });
         cluster.topology
                 .nodeNames()
                 .forEach(node -> cluster.call(node, engine -> {

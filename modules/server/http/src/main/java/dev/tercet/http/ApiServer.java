@@ -83,7 +83,7 @@ public final class ApiServer implements AutoCloseable {
         routes.addAll(new AlertEndpoints(backend.alerts(), audit, metrics, limits).routes());
         routes.add(new WatchEndpoint(backend.answers(), ticker, status, gate, audit, metrics, limits).route());
         routes.addAll(new OperatorEndpoints(backend.operations(), status, gate, audit, metrics).routes());
-        routes.addAll(new PrivacyEndpoints(backend.privacy(), audit).routes());
+        routes.addAll(new PrivacyEndpoints(backend.privacy(), backend.alerts(), audit).routes());
         routes.addAll(new TokenEndpoints(backend.operations(), audit, metrics).routes());
 
         server = new Server(threads());

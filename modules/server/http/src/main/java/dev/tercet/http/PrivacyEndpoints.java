@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import dev.tercet.api.Alerts;
 import dev.tercet.api.Privacy;
 import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.TercetException;
@@ -9,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Erasure and retention. All of it is for operators only. */
-record PrivacyEndpoints(Privacy privacy, AuditLog audit) {
+record PrivacyEndpoints(Privacy privacy, Alerts alerts, AuditLog audit) {
     private static final String SUBSCRIBER = "/v1/subscribers/{number}";
     private static final String ERASURES = "/v1/erasures";
     private static final String RETENTION = "/v1/retention";
@@ -31,8 +32,10 @@ record PrivacyEndpoints(Privacy privacy, AuditLog audit) {
                                         erase(exchange, exchange.parameters().subscribers("numbers")))
                         .taking("numbers"),
                 Route.get(ERASURES, this::list).taking("since", "cursor"),
+                Route.post(ERASURES + "/alerts", this::eraseFromAlerts).taking("numbers", "through"),
                 Route.get("/v1/purge", exchange -> exchange.reply(privacy.purge())),
                 Route.get(RETENTION, exchange -> exchange.reply(privacy.retention())),
+                Route.post(RETENTION + "/accept-leap", this::acceptLeap),
                 Route.get(RETENTION + "/estimate", exchange -> exchange.reply(privacy.estimate(seconds(exchange))))
                         .taking(SECONDS),
                 new Route("PUT", RETENTION, true, Set.of(), Set.of(SECONDS, "confirm"), this::setRetention));
@@ -54,6 +57,20 @@ record PrivacyEndpoints(Privacy privacy, AuditLog audit) {
             exchange.mayBeSaved(e.code().mayHaveLanded());
             throw e;
         }
+    }
+
+    private void eraseFromAlerts(Exchange exchange) throws IOException {
+        List<Long> numbers = exchange.parameters().subscribers("numbers");
+        long through = exchange.parameters().integer("through", 0, System.currentTimeMillis());
+        audit.record(exchange.token(), exchange.client(), "erase from alerts", numbers);
+        alerts.forget(numbers, through);
+        exchange.reply(Map.of("through", through));
+    }
+
+    private void acceptLeap(Exchange exchange) throws IOException {
+        audit.record(exchange.token(), exchange.client(), "accept-leap", "the time");
+        privacy.acceptLeap();
+        exchange.reply(Map.of("accepted", true));
     }
 
     private void list(Exchange exchange) throws IOException {

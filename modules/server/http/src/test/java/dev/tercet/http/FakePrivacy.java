@@ -44,4 +44,7 @@ final class FakePrivacy implements Privacy {
     public Retention setRetention(long retentionS, boolean confirmed) {
         return retention();
     }
+
+    @Override
+    public void acceptLeap() {}
 }

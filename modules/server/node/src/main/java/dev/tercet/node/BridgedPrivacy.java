@@ -35,4 +35,9 @@ record BridgedPrivacy(Bridge bridge) implements Privacy {
     public Retention setRetention(long retentionS, boolean confirmed) {
         return bridge.call(backend -> backend.privacy().setRetention(retentionS, confirmed));
     }
+
+    @Override
+    public void acceptLeap() {
+        bridge.run(backend -> backend.privacy().acceptLeap());
+    }
 }

@@ -135,9 +135,9 @@ final class AlertsCommand implements Callable<Void> {
                         edge.stamp() == 0 ? "earlier" : Instant.ofEpochMilli(edge.stamp()),
                         Words.numbers(edge.members())));
         return headline(alert) + "\nState: " + alert.state().id() + ". Owner: "
-                + Objects.requireNonNullElse(alert.owner(), "nobody") + ".\n\n" + edges
+                + Words.printable(Objects.requireNonNullElse(alert.owner(), "nobody")) + ".\n\n" + edges
                 + details.notes().stream()
-                        .map(note -> "\n" + note.author() + ": " + note.text().replaceAll("\\p{Cc}", " "))
+                        .map(note -> "\n" + note.author() + ": " + Words.printable(note.text()))
                         .collect(Collectors.joining());
     }
 }

@@ -1,5 +1,6 @@
 package dev.tercet.cli;
 
+import dev.tercet.api.Status;
 import dev.tercet.client.ClusterFile;
 import dev.tercet.local.LocalCluster;
 import java.nio.file.Path;
@@ -37,9 +38,12 @@ final class ClusterCommand {
                         ? "Starting the cluster in " + place.directory
                                 + " again, with the layout and data that it has..."
                         : "Starting a new cluster in " + place.directory + "...");
-        ClusterFile cluster = LocalCluster.up(
-                        place.directory, shape.topology(), shape.options(false), restore.filler(place.output))
-                .describe();
+        LocalCluster started =
+                LocalCluster.up(place.directory, shape.topology(), shape.options(false), restore.filler(place.output));
+        started.client().status().heldBackBy().stream()
+                .filter(Status.Cause::isLeap)
+                .forEach(cause -> place.output.note("T stands still: " + cause.detail() + "; " + cause.remedy() + "."));
+        ClusterFile cluster = started.describe();
         Table table = new Table("NODE", ">PID", "URL");
         cluster.nodes().forEach(node -> table.row(node.name(), node.pid(), node.url()));
         place.output.print(

@@ -13,11 +13,16 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.function.LongConsumer;
-import java.util.stream.Collectors;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -49,7 +54,8 @@ final class EraseCommand implements Callable<Integer> {
                 names = "--since",
                 required = true,
                 paramLabel = "STAMP",
-                description = "With --again: the backup's watermark. Erasures that were done by then are left out.")
+                description =
+                        "With --again: the backup's watermark. Erasures that were done by then are applied only to the alerts.")
         private long since;
     }
 
@@ -85,10 +91,12 @@ final class EraseCommand implements Callable<Integer> {
         output.print(
                 result,
                 () -> result.subscribers == 0
-                        ? "There is nobody to erase."
+                        ? "There is nobody to erase from the graph."
                         : "Subscribers erased: " + Words.number(result.subscribers)
-                                + ". No answer counts them from stamp " + result.done
-                                + ".\n`tercet erasures` says when they have left the disks.");
+                                + ". No count includes them from stamp " + result.done
+                                + ".\nSurges and rings can name them for as long as their windows reach back before that stamp,"
+                                + " and so can questions about earlier times.\n" + ErasuresCommand.WHAT_STAYS
+                                + "\n`tercet erasures` says when the rest has left the disks.");
         return 0;
     }
 
@@ -140,27 +148,39 @@ final class EraseCommand implements Callable<Integer> {
             output.note(
                     "This list has lost its oldest erasures. Apply an earlier export too, if the backup is that old.");
         }
-        Set<String> wanted = list.erasures().stream()
-                .filter(order -> order.done() > since)
-                .flatMap(order -> order.fingerprints().stream())
-                .collect(Collectors.toSet());
+        Map<String, Long> done = new HashMap<>();
+        list.erasures().forEach(order -> order.fingerprints().forEach(one -> done.merge(one, order.done(), Math::max)));
+        LongUnaryOperator erasedAt = number -> done.getOrDefault(Privacy.fingerprint(list.salt(), number), 0L);
         List<Long> found = new ArrayList<>();
-        LongConsumer look = number -> {
-            if (wanted.contains(Privacy.fingerprint(list.salt(), number))) {
-                found.add(number);
-            }
-        };
         String cursor = null;
         do {
             Answers.ExportPage page =
                     client.export(ExportTable.SUBSCRIBERS, Answers.MAX_EXPORT_ROWS, cursor, Moment.LATEST);
             for (long[] row : page.rows()) {
-                look.accept(row[0]);
+                if (erasedAt.applyAsLong(row[0]) > since) {
+                    found.add(row[0]);
+                }
             }
             cursor = page.next();
         } while (cursor != null);
         // An alert outlasts its members' edges.
-        new AlertCopy(client).into(piece -> piece.mentions().forEach(look));
+        NavigableMap<Long, Set<Long>> named = new TreeMap<>();
+        new AlertCopy(client)
+                .into(piece -> piece.mentions()
+                        .filter(number -> erasedAt.applyAsLong(number) > 0)
+                        .forEach(number -> named.computeIfAbsent(erasedAt.applyAsLong(number), _ -> new TreeSet<>())
+                                .add(number)));
+        named.tailMap(since, false).values().forEach(found::addAll);
+        named.headMap(since, true).forEach((stamp, numbers) -> eraseFromAlerts(client, numbers, stamp));
         return found;
+    }
+
+    /** The alerts can follow an erasure late, so a backup may have one in its graph and not in its alerts. */
+    private void eraseFromAlerts(TercetClient client, Set<Long> numbers, long stamp) {
+        numbers.stream()
+                .gather(Gatherers.windowFixed(NUMBERS_AT_A_TIME))
+                .forEach(some -> client.eraseFromAlerts(some, stamp));
+        output.note("Numbers that were erased at " + stamp + " and are now taken out of the alerts too: "
+                + Words.number(numbers.size()) + ".");
     }
 }

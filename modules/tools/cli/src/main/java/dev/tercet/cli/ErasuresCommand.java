@@ -18,6 +18,9 @@ import picocli.CommandLine.Option;
         name = "erasures",
         description = "Say whether erased numbers have left the disks, or export the list of erasures.")
 final class ErasuresCommand implements Callable<Integer> {
+    static final String WHAT_STAYS =
+            "The audit logs, backups and exports keep the numbers. Notes lose them as they are usually written, but keep names.";
+
     /** @param due when the last of those that are left should be gone, or null if none is left */
     private record Result(
             long erased, long purged, @Nullable Long due, long purgedThrough, List<Privacy.Holder> holders) {}
@@ -86,8 +89,9 @@ final class ErasuresCommand implements Callable<Integer> {
     }
 
     private static String describe(Result result) {
-        String summary = "Erasures: " + Words.number(result.erased) + ". Gone from every disk: "
-                + Words.number(result.purged) + ".";
+        String summary = "Erasures: " + Words.number(result.erased)
+                + ". Gone from every node's graph, tallies, lanes and alerts: " + Words.number(result.purged) + ".\n"
+                + WHAT_STAYS;
         if (result.due == null) {
             return summary;
         }
@@ -96,6 +100,6 @@ final class ErasuresCommand implements Callable<Integer> {
                 holder.node(),
                 holder.what(),
                 holder.through() == 0 ? "not known yet" : Instant.ofEpochMilli(holder.through())));
-        return summary + " The rest are due by " + Instant.ofEpochMilli(result.due) + ". Furthest behind:\n" + table;
+        return summary + "\nThe rest are due by " + Instant.ofEpochMilli(result.due) + ". Furthest behind:\n" + table;
     }
 }

@@ -88,6 +88,10 @@ final class RestoreCommand implements Callable<Void> {
             output.note("The backup's cluster had retention_s = " + then + ", but the new one will have " + now + ".");
         }
         output.note("The new cluster accepts only tokens that are created after this restore.");
+        if (now > 0) {
+            output.note(
+                    "With retention on, T goes through the time since the backup step by step, which takes minutes for each day.");
+        }
         List<DataFolder> locked = new ArrayList<>();
         try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
             Map<String, Disk> disks = new TreeMap<>();

@@ -6,23 +6,43 @@ import dev.tercet.model.TercetException;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 @Command(name = "retention", description = "Show or change how long an edge stays after its last record.")
 final class RetentionCommand implements Runnable {
+    /** A window that is meant in days or months, and read in seconds or minutes, would delete the graph. */
+    static final class PlainSpan implements ITypeConverter<Integer> {
+        @Override
+        public Integer convert(String text) {
+            if (text.matches("[\\d.]*[1-9][\\d.]*m?")) {
+                throw new TypeConversionException(
+                        "'" + text + "' is easily misread; give days, hours or seconds, as in 90d, 12h or 180s");
+            }
+            return new Span.Seconds().convert(text);
+        }
+    }
+
     @Parameters(
             arity = "0..1",
             paramLabel = "SPAN",
-            converter = Span.Seconds.class,
+            converter = PlainSpan.class,
             description = "The new setting, such as 90d. With 0, edges stay for ever.")
     private @Nullable Integer seconds;
 
     @Option(
             names = "--yes",
-            description = "Confirm a change that makes edges leave sooner. Without it, you are told how many.")
+            description = "Confirm a change that makes edges leave sooner. Without it, you are only told how many.")
     private boolean confirmed;
+
+    @Option(
+            names = "--accept-leap",
+            description =
+                    "Let T follow a leap of the time that status reports. The edges that are then due leave for good.")
+    private boolean acceptsLeap;
 
     @Mixin
     private Target target;
@@ -32,6 +52,14 @@ final class RetentionCommand implements Runnable {
 
     @Override
     public void run() {
+        if (acceptsLeap) {
+            if (seconds != null) {
+                throw new TercetException(
+                        ErrorCode.BAD_REQUEST, "change the setting and accept the leap in two commands");
+            }
+            target.client().acceptLeap();
+            output.note("T now follows the leap.");
+        }
         Privacy.Retention retention = seconds == null ? target.client().retention() : change(seconds);
         output.print(
                 retention,
@@ -45,6 +73,11 @@ final class RetentionCommand implements Runnable {
     }
 
     private Privacy.Retention change(int wanted) {
+        if (confirmed && wanted > 0) {
+            Privacy.Estimate estimate = target.client().estimate(wanted);
+            output.note("About " + Words.number(estimate.leaving()) + " of " + Words.number(estimate.edges())
+                    + " edges are older than " + Words.number(wanted) + " s.");
+        }
         try {
             return target.client().setRetention(wanted, confirmed);
         } catch (TercetException e) {

@@ -18,7 +18,9 @@ final class Table {
     }
 
     void row(@Nullable Object... cells) {
-        rows.add(Stream.of(cells).map(cell -> Objects.toString(cell, "-")).toList());
+        rows.add(Stream.of(cells)
+                .map(cell -> Words.printable(Objects.toString(cell, "-")))
+                .toList());
     }
 
     @Override

@@ -51,6 +51,11 @@ final class Words {
         return stamp == 0 ? "no T yet" : "T = " + stamp + " (" + clock(stamp) + ", " + span(now - stamp) + " ago)";
     }
 
+    /** Control characters in text that somebody else wrote could steer the terminal. */
+    static String printable(String text) {
+        return text.replaceAll("\\p{Cc}", " ");
+    }
+
     static String numbers(List<Long> numbers) {
         return numbers.stream().map(String::valueOf).collect(Collectors.joining(" "));
     }

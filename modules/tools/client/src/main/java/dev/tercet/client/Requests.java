@@ -197,6 +197,11 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return Json.read(post("/v1/erasures?numbers=" + joined(numbers), new byte[0]), Privacy.Receipt.class);
     }
 
+    /** See {@link Alerts#forget}. */
+    public void eraseFromAlerts(List<Long> numbers, long through) {
+        post("/v1/erasures/alerts?numbers=" + joined(numbers) + "&through=" + through, new byte[0]);
+    }
+
     /** See {@link Privacy#erasures}. */
     public Privacy.OrderPage erasures(long since, @Nullable String cursor) {
         return get(
@@ -221,6 +226,15 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
 
     public Privacy.Retention retention() {
         return get("/v1/retention", Privacy.Retention.class);
+    }
+
+    /** See {@link Privacy#acceptLeap}. */
+    public void acceptLeap() {
+        post("/v1/retention/accept-leap", new byte[0]);
+    }
+
+    public Privacy.Estimate estimate(long retentionS) {
+        return get("/v1/retention/estimate?retention_s=" + retentionS, Privacy.Estimate.class);
     }
 
     /** See {@link Privacy#setRetention}. */

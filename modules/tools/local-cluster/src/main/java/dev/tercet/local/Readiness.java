@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** Waits for a cluster's nodes, and fails as soon as one of them has stopped. */
@@ -28,6 +29,7 @@ final class Readiness {
     private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
     private static final long FRESH_MS = 5_000;
+    private static final Duration CATCH_UP_SAMPLE = Duration.ofSeconds(30);
 
     private final Launcher launcher;
     private final Map<String, NodeClient> clients = new LinkedHashMap<>();
@@ -47,7 +49,7 @@ final class Readiness {
         await(node + " is not ready", List.of(node), client(node)::isReady);
     }
 
-    /** Until every node outside retired sites is ready, and T is fresh and has moved. */
+    /** Until every node outside retired sites is ready, and T is fresh and has moved, or waits at a leap of the time. */
     void awaitCluster() throws IOException {
         Set<String> needed = new LinkedHashSet<>(clients.keySet());
         for (String node : clients.keySet()) {
@@ -64,12 +66,28 @@ final class Readiness {
             await(
                     "T does not advance at " + node,
                     needed,
-                    () -> watermark(node) >= Math.max(least, System.currentTimeMillis() - FRESH_MS));
+                    () -> watermark(node) >= Math.max(least, System.currentTimeMillis() - FRESH_MS)
+                            || waitsAtALeap(node));
         }
     }
 
     private NodeClient client(String node) {
         return requireNonNull(clients.get(node), node);
+    }
+
+    /** With retention on, T goes through an old backup's days step by step, which can take longer than any limit. */
+    private boolean isCatchingUp(Collection<String> nodes) throws IOException {
+        LongSupplier lagMs = () -> System.currentTimeMillis()
+                - nodes.stream().mapToLong(this::watermark).max().orElse(0);
+        long before = lagMs.getAsLong();
+        return Waiting.atMost(CATCH_UP_SAMPLE, () -> lagMs.getAsLong() < before - FRESH_MS);
+    }
+
+    /** Only an operator can end that wait, and needs a running cluster to do so. */
+    private boolean waitsAtALeap(String node) {
+        return status(List.of(node)).stream()
+                .flatMap(status -> status.heldBackBy().stream())
+                .anyMatch(Status.Cause::isLeap);
     }
 
     private long watermark(String node) {
@@ -103,7 +121,7 @@ final class Readiness {
     }
 
     private void await(String failure, Collection<String> mustRun, Waiting.Condition condition) throws IOException {
-        boolean held = Waiting.atMost(TIMEOUT, () -> {
+        boolean held = Waiting.whileGaining(TIMEOUT, () -> isCatchingUp(mustRun), () -> {
             for (String node : mustRun) {
                 launcher.node(node).requireRunning();
             }

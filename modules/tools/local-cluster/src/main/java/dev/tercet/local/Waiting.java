@@ -14,6 +14,16 @@ final class Waiting {
 
     private Waiting() {}
 
+    /** Waits for one more limit after each at whose end the work is still gaining ground. */
+    static boolean whileGaining(Duration limit, Condition isGaining, Condition condition) throws IOException {
+        while (!atMost(limit, condition)) {
+            if (!isGaining.holds()) {
+                return condition.holds();
+            }
+        }
+        return true;
+    }
+
     static boolean atMost(Duration limit, Condition condition) throws IOException {
         long deadline = System.nanoTime() + limit.toNanos();
         for (long pauseMs = 5; !condition.holds(); pauseMs = Math.min(pauseMs * 3 / 2, LONGEST_PAUSE_MS)) {

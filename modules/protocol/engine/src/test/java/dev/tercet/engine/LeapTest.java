@@ -1,0 +1,92 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Moment;
+import dev.tercet.api.Status;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Settings;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Edges stay for five minutes, and the clocks go wrong by more than that. */
+class LeapTest {
+    private static final long MINUTE_MILLIS = 60_000;
+    private static final Settings SETTINGS =
+            new Settings(500, 1, null, 10, null).withParts(1, 2).withForgetting(300, 86_400);
+
+    private final Cluster cluster = new Cluster(5, Topologies.of(3, 2, SETTINGS)).startAll();
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void turningRetentionOffAfterALeapKeepsEveryEdgeAlsoIfAllNodesRestartFirst() {
+        cluster.grow(3);
+        setClocks(20 * MINUTE_MILLIS);
+        cluster.world.runFor(20_000);
+        setClocks(0);
+        cluster.startAll();
+        cluster.world.runFor(20_000);
+        assertWaitsWithEveryEdge();
+
+        cluster.call("b-1", engine -> engine.privacy().setRetention(0, false));
+        cluster.await(status -> status.watermark() > cluster.world.nowMillis() + 15 * MINUTE_MILLIS, 30_000);
+        cluster.assertExact();
+    }
+
+    @Test
+    void aColdStartHoursLaterDeletesNothingUntilAnOperatorAgrees() {
+        cluster.grow(3);
+        assertThatThrownBy(this::accept).hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
+        stopFor(360 * MINUTE_MILLIS);
+        cluster.world.runFor(20_000);
+        assertWaitsWithEveryEdge();
+
+        accept();
+        assertGoesOnWithoutEdges();
+    }
+
+    @Test
+    void aShorterStopNeedsNobody() {
+        cluster.grow(3);
+        stopFor(20 * MINUTE_MILLIS);
+        assertGoesOnWithoutEdges();
+    }
+
+    private void assertWaitsWithEveryEdge() {
+        cluster.assertExact();
+        Status.Cause cause = cluster.status().heldBackBy().getFirst();
+        assertThat(cause.name()).isEqualTo(Status.Cause.LEAP);
+        assertThat(cause.remedy()).contains("--accept-leap");
+    }
+
+    private void assertGoesOnWithoutEdges() {
+        cluster.await(status -> status.state() == Status.State.FRESH, 60_000);
+        assertThat(cluster.call("a-1", engine -> engine.answers().count(Moment.LATEST))
+                        .edges())
+                .isZero();
+    }
+
+    private void accept() {
+        cluster.call("c-2", engine -> {
+            engine.privacy().acceptLeap();
+            return true;
+        });
+    }
+
+    private void stopFor(long millis) {
+        cluster.world.machines().forEach(Machine::kill);
+        setClocks(millis);
+        cluster.startAll();
+    }
+
+    private void setClocks(long offsetMillis) {
+        cluster.world.machines().forEach(machine -> machine.setClockOffset(offsetMillis));
+    }
+}

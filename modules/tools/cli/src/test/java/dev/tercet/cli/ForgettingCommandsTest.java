@@ -1,0 +1,105 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tercet.api.Alerts;
+import dev.tercet.api.Privacy;
+import dev.tercet.client.ClusterFile;
+import dev.tercet.model.Json;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Against a stand-in for a restored node. Its graph has lost subscriber 47, but its one alert has not. */
+class ForgettingCommandsTest {
+    private static final Alerts.Alert ALERT =
+            new Alerts.Alert("1", List.of(47L, 48L), 1, 1, 3, 1, "Sudden.", Alerts.State.OPEN, "eve\033[2J", List.of());
+
+    @TempDir
+    Path folder;
+
+    private final List<String> changes = new CopyOnWriteArrayList<>();
+    private HttpServer node;
+
+    @BeforeEach
+    void start() throws IOException {
+        node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        node.createContext("/", exchange -> {
+            if (!exchange.getRequestMethod().equals("GET")) {
+                changes.add(exchange.getRequestURI().toString());
+            }
+            byte[] body = Json.write(reply(exchange.getRequestURI()));
+            try (exchange) {
+                exchange.sendResponseHeaders(200, body.length);
+                exchange.getResponseBody().write(body);
+            }
+        });
+        node.start();
+        String url = "http://127.0.0.1:" + node.getAddress().getPort();
+        new ClusterFile("t", null, List.of(new ClusterFile.Node("a-1", "a", null, url, ""))).write(folder);
+    }
+
+    @AfterEach
+    void stop() {
+        node.stop(0);
+    }
+
+    @Test
+    void anErasureFromBeforeTheBackupIsAppliedToItsAlertsAlone() throws IOException {
+        Path list = folder.resolve("erasures.json");
+        Privacy.Order order = new Privacy.Order(400, 500, List.of(Privacy.fingerprint("salt", 47)));
+        new ErasureFile(list).add(new Privacy.OrderPage("salt", true, List.of(order), null));
+
+        assertThat(tercet("erase", "--again", list, "--since", 900).exitCode()).isZero();
+        assertThat(changes).containsExactly("/v1/erasures/alerts?numbers=47&through=500");
+    }
+
+    @Test
+    void anErasureSaysWhatIsLeft() {
+        assertThat(tercet("erase", 47).out()).contains("Surges", "audit logs", "backups", "names");
+    }
+
+    @Test
+    void aWindowThatIsEasilyMisreadIsRefusedAndAConfirmedOneIsStillEstimated() {
+        for (String window : List.of("90", "3m")) {
+            assertThat(tercet("retention", window, "--yes").err()).contains("90d");
+        }
+        assertThat(changes).isEmpty();
+        assertThat(tercet("retention", "90s", "--yes").err()).contains("About 3 of 10 edges");
+        assertThat(tercet("retention", 0).exitCode()).isZero();
+    }
+
+    @Test
+    void anOwnerCannotSteerTheTerminal() {
+        assertThat(List.of(tercet("alerts").out(), tercet("alerts", 1).out()))
+                .allSatisfy(shown -> assertThat(shown).contains("eve [2J"));
+    }
+
+    private Run tercet(Object... arguments) {
+        return Run.tercet(
+                Stream.concat(Stream.of(arguments), Stream.of("-c", folder)).toArray());
+    }
+
+    private static Object reply(URI target) {
+        return switch (target.getPath()) {
+            case "/v1/export/subscribers" -> Map.of("watermark", 900, "rows", List.of(List.of(48, 0, 1)));
+            case "/v1/lists/allow", "/v1/lists/watch" -> new Alerts.Numbers(List.of());
+            case "/v1/alert-feed" ->
+                new Alerts.Feed(target.getQuery().contains("after=0") ? List.of(ALERT) : List.of(), "1");
+            case "/v1/alerts" -> new Alerts.Page(900, List.of(ALERT), null, Map.of());
+            case "/v1/alerts/1" -> new Alerts.Details(900, ALERT, List.of(), List.of(), List.of());
+            case "/v1/retention/estimate" -> new Privacy.Estimate(10, 3);
+            default -> Map.of("stamp", 900);
+        };
+    }
+}
