@@ -57,7 +57,7 @@ public record Settings(
             @Nullable Integer shardsPerPart,
             @Nullable Long retentionS,
             @Nullable Long erasureS) {
-        this.epochMs = Objects.requireNonNullElse(epochMs, 100);
+        this.epochMs = Objects.requireNonNullElse(epochMs, 250);
         this.lanesPerSite = Objects.requireNonNullElse(lanesPerSite, 2);
         this.backlogMb = Objects.requireNonNullElse(backlogMb, 4096L);
         this.historyS = Objects.requireNonNullElse(historyS, 960);

@@ -15,6 +15,7 @@ import dev.tercet.platform.tuning.Deadlines;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Spreads reports, progress and the time.
@@ -74,15 +75,33 @@ final class Gossip {
 
     void start() {
         network.serve(TELL, this::receive);
-        long roundMillis = Math.clamp(
-                state.record().settings().epochMs() / 2, tuning.shortestRoundMillis, tuning.longestRoundMillis);
+
         platform.scope().spawn("gossip", () -> {
             for (long round = 0; !state.isRemoved(); round++) {
+                long told = tallied();
                 gossip(round);
-                scheduler.sleep(roundMillis);
+                scheduler.sleep(tuning.shortestRoundMillis);
+                state.changed().await(() -> tallied() > told, tuning.longestRoundMillis - tuning.shortestRoundMillis);
             }
         });
         platform.scope().spawn("record watch", this::followRecord);
+    }
+
+    /**
+     * The news that T waits for: the epoch that this node's tallies have finished, or for a site leader those of its site.
+     * Tallies that are behind T are left out.
+     */
+    private long tallied() {
+        long watermark = state.progress().watermark();
+        LongStream neighbours = isLeading
+                ? peers.neighbourReports()
+                        .flatMap(report -> report.tallies().stream())
+                        .mapToLong(TallyReport::applied)
+                : LongStream.empty();
+        return LongStream.concat(reporter.tallied(), neighbours)
+                .filter(epoch -> epoch >= watermark)
+                .min()
+                .orElse(watermark);
     }
 
     private void gossip(long round) {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The failure detector, and the latest {@link Report} of every node, this one included. {@link Gossip} keeps it fresh.
@@ -111,6 +112,13 @@ public final class Peers {
 
     public List<Report> liveReports() {
         return heard.values().stream().filter(this::isAlive).map(Heard::report).toList();
+    }
+
+    /** Of the other live nodes at this site. */
+    Stream<Report> neighbourReports() {
+        return heard.values().stream()
+                .filter(last -> last.site == state.site() && !last.report.node().equals(state.self()) && isAlive(last))
+                .map(Heard::report);
     }
 
     /** The report of the lane's leader with the highest term, even if that node has since fallen silent. */

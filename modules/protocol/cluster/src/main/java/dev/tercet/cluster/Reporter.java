@@ -1,12 +1,15 @@
 package dev.tercet.cluster;
 
 import dev.tercet.model.Build;
+import dev.tercet.model.Part;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scrubber;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Composes this node's {@link Report} from what its roles say. */
@@ -17,6 +20,7 @@ public final class Reporter {
     private final LinkHealth links;
     private final Scrubber scrubber;
     private final int boot;
+    private final Map<Part, Long> talliedByPart = new HashMap<>();
     private Supplier<List<LaneReport>> lanes = List::of;
     private Supplier<List<LaneWait>> laneWaits = List::of;
     private Supplier<List<GraphReport>> graphs = List::of;
@@ -48,6 +52,21 @@ public final class Reporter {
 
     public void tallies(Supplier<List<TallyReport>> supplier) {
         tallies = supplier;
+    }
+
+    /** Lets gossip pass the news on at once. */
+    public void noteTallied(Part part, long epoch) {
+        long least = tallied().min().orElse(0);
+        talliedByPart.put(part, epoch);
+        talliedByPart.values().removeIf(other -> other < state.progress().watermark());
+        if (tallied().min().orElse(0) > least) {
+            state.changed().fire();
+        }
+    }
+
+    /** How far each of this node's tallies has got. It is much cheaper than a report, and may omit those behind T. */
+    LongStream tallied() {
+        return talliedByPart.values().stream().mapToLong(Long::longValue);
     }
 
     void watchDisk() {

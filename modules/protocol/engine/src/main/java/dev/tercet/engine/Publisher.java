@@ -105,8 +105,10 @@ final class Publisher {
                                 frontier.finished(platform.tuning().deadlines().lateMillis)));
         long slack = state.record().epochs(tuning.laneSlackMillis);
         long archived = Math.max(present.archived(), Math.min(watermark, frontier.durable()) - slack);
-        boolean isSame =
-                watermark == present.watermark() && archived == present.archived() && disputed == present.disputed();
+        // While T moves, the archived epoch goes along with it. A write of its own would make the next T wait.
+        boolean isArchivedDue =
+                archived > present.archived() && state.watermarkStillMillis() >= tuning.archiveAloneMillis;
+        boolean isSame = watermark == present.watermark() && !isArchivedDue && disputed == present.disputed();
         return isSame && !horizon.isDue(present)
                 ? Optional.empty()
                 : Optional.of(

@@ -43,6 +43,7 @@ final class Lane {
     private final ReplicatedLog log;
     private final CompletableFuture<?> permitted;
     private final SavedErasures erasures;
+    private final Coarseness coarseness;
     private final Stamper stamper;
     private final LaneFeed feed;
     private final LaneGate gate;
@@ -79,7 +80,8 @@ final class Lane {
         this.log = log;
         this.permitted = permitted;
         this.erasures = erasures;
-        stamper = new Stamper(platform, clock, record, log);
+        coarseness = new Coarseness(platform, settings);
+        stamper = new Stamper(platform, clock, record, coarseness, log);
         feed = new LaneFeed(platform, record.epochs(tuning.feedCacheMillis), peers::liveNodes, log);
         long configuredPerS = record.topology().sites().get(id.site()).recordsPerS() / settings.lanesPerSite();
         gate = new LaneGate(platform, health.controller, health.throughput, id, configuredPerS, stamper);
@@ -97,6 +99,7 @@ final class Lane {
             CompletableFuture<?> keeping = scope.async(() -> keepReceipts(scheduler.await(loading)));
             while (!log.isClosed() && !hasNewerLeader()) {
                 gate.observe(state.watermarkMillis());
+                coarseness.observe(state.progress().watermark() > state.record().firstEpoch() ? health.lagMillis() : 0);
                 // The lane ends with the failure of any of its tasks.
                 Stream.of(permitted, confirming, keeping)
                         .filter(CompletableFuture::isDone)

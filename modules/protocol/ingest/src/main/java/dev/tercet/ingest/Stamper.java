@@ -35,13 +35,15 @@ final class Stamper {
     private final long lateMillis;
     private final AgreedClock clock;
     private final Settings settings;
+    private final Coarseness coarseness;
     private final ReplicatedLog log;
     private final Deque<Append> unconfirmed = new ArrayDeque<>();
     private final Signal appended;
     private CompletableFuture<Void> nextDone = new CompletableFuture<>();
     private long mark;
 
-    Stamper(Platform platform, AgreedClock clock, ClusterRecord record, ReplicatedLog log) {
+    Stamper(Platform platform, AgreedClock clock, ClusterRecord record, Coarseness coarseness, ReplicatedLog log) {
+        this.coarseness = coarseness;
         this.scheduler = platform.scheduler();
         this.lateMillis = platform.tuning().deadlines().lateMillis;
         this.clock = clock;
@@ -51,10 +53,10 @@ final class Stamper {
         mark = Math.max(log.mark(), record.firstEpoch());
     }
 
-    /** Puts the batch into the epoch that is running now, or into the first that is not sealed. Never waits. */
+    /** Puts the batch into the epoch that is open now, or into the first that is not sealed. Never waits. */
     Append stamp(StoredBatch batch) {
         clock.checkFitToStamp(settings.stampOf(mark + 1));
-        mark = Math.max(mark, settings.epochAt(clock.nowMillis()));
+        mark = Math.max(mark, coarseness.sealable(settings.epochAt(clock.nowMillis())));
         return append(batch, batch.bytes());
     }
 
@@ -81,8 +83,9 @@ final class Stamper {
     void sealOnTime() {
         while (true) {
             long ended = settings.epochAt(clock.nowMillis());
-            if (clock.isKnown() && ended > mark && stalledMillis() < lateMillis) {
-                mark = ended;
+            long sealable = coarseness.sealable(ended);
+            if (clock.isKnown() && sealable > mark && stalledMillis() < lateMillis) {
+                mark = sealable;
                 append(null, StoredBatch.SEAL);
             }
             scheduler.sleep(Math.max(1, settings.stampOf(ended + 1) - clock.nowMillis()));

@@ -13,6 +13,7 @@ import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.TallyTuning;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,11 +36,13 @@ final class Follower {
     private final Store store;
     private final Scope scope;
     private final Signal advanced;
+    private final LongConsumer onAdvance;
     private long announced;
     private long advancedMillis;
     private boolean stuck;
 
-    Follower(Platform platform, Feeds feeds, OtherTallies others, Store store, Scope scope) {
+    Follower(Platform platform, Feeds feeds, OtherTallies others, Store store, Scope scope, LongConsumer onAdvance) {
+        this.onAdvance = onAdvance;
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().tally();
         this.counters = platform.counters();
@@ -137,6 +140,7 @@ final class Follower {
             advancedMillis = scheduler.monotonicMillis();
             stuck = false;
             advanced.fire();
+            onAdvance.accept(announced);
         }
     }
 }

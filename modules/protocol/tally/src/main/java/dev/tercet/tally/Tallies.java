@@ -70,7 +70,13 @@ public final class Tallies {
         OtherTallies others = new OtherTallies(
                 platform, state, membership.peers(), membership.network(), membership.copyThrottle(), identity);
         return new Replica(platform, share, identity, others, scope, (store, serving) -> {
-            Follower follower = new Follower(platform, feeds, others, store, serving);
+            Follower follower = new Follower(
+                    platform,
+                    feeds,
+                    others,
+                    store,
+                    serving,
+                    epoch -> membership.reporter().noteTallied(part, epoch));
             return new Session(platform, store, follower, others, membership.scrubber(), serving);
         });
     }

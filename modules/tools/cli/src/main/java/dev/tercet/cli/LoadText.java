@@ -8,7 +8,6 @@ import dev.tercet.workload.RingScore;
 import dev.tercet.workload.Verdict;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +62,7 @@ final class LoadText {
                 Graph: %s edges, %s triangles (%s an edge), largest watched degree %s, %s repeats
                 %s
                 %s""".formatted(
-                        run.workload().name().toLowerCase(Locale.ROOT),
+                        run.workload(),
                         Words.number(run.records()),
                         Words.number(run.recordsPerS()),
                         Words.number(run.unsavedRecords()),

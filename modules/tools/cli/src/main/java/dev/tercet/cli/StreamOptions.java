@@ -19,7 +19,8 @@ final class StreamOptions {
             names = "--workload",
             paramLabel = "NAME",
             description = "carrier (the default); warm, a carrier with 200 contacts each and 95%% repeats; kronecker;"
-                    + " hubs; lattice, whose counts are known in closed form; sorted, the same graph by caller; or aged,"
+                    + " hubs; storm, in which a third of the records bring a hub a new contact; one-region; steady, for a"
+                    + " retention of 60 s; lattice, whose counts are known in closed form; sorted, the same graph by caller; or aged,"
                     + " which is like warm, but for a cluster that was founded on its graph.")
     private Spec.Kind kind = Spec.Kind.CARRIER;
 

@@ -33,6 +33,7 @@ final class Carrier implements Workload {
     public void fill(int site, long firstRecord, long[] ends) {
         long key = Dice.roll(Dice.key(spec.seed(), "records"), site);
         double newShare = spec.newShare();
+        long workingSet = spec.partOf(site, spec.workingSet());
         double roamingAmongRepeats = ROAMING_SHARE / (1 - newShare);
         for (int at = 0; at < ends.length; at += 2) {
             long record = firstRecord + at / 2;
@@ -40,7 +41,7 @@ final class Carrier implements Workload {
             long edgesSoFar = (long) Math.ceil(record * newShare);
             boolean repeat = (long) Math.ceil((record + 1) * newShare) == edgesSoFar;
             int home = site;
-            long edge = repeat ? repeated(Dice.roll(roll, 0), edgesSoFar) : edgesSoFar;
+            long edge = repeat ? repeated(Dice.roll(roll, 0), edgesSoFar, workingSet) : edgesSoFar;
             if (repeat && Dice.fraction(roll) < roamingAmongRepeats) {
                 home = (site
                                 + 1
@@ -60,13 +61,18 @@ final class Carrier implements Workload {
     }
 
     /** A society's edges come in random order, so an edge's place among them serves as its rank for both ends. */
-    private long repeated(long roll, long edgesSoFar) {
-        if (spec.kind() != Spec.Kind.WARM) {
-            return Dice.below(roll, edgesSoFar);
-        }
+    private long repeated(long roll, long edgesSoFar, long workingSet) {
+        return switch (spec.kind()) {
+            case WARM -> byRank(roll, edgesSoFar);
+            case STEADY -> edgesSoFar - 1 - byRank(roll, Math.min(edgesSoFar, workingSet));
+            default -> Dice.below(roll, edgesSoFar);
+        };
+    }
+
+    private static long byRank(long roll, long edges) {
         // StrictMath, because every machine must generate the same records.
         double rank = StrictMath.exp(Dice.fraction(roll) * LOG_RANKS);
-        return (long) (edgesSoFar * (rank - 1) / RANKS);
+        return (long) (edges * (rank - 1) / RANKS);
     }
 
     @Override

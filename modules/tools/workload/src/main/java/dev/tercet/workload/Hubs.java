@@ -10,6 +10,8 @@ import java.util.stream.Stream;
  * {@link Carrier} plus ten hubs. They gain their neighbours over the first 70% of the stream, each a random 45% of one
  * pool. At 75% the 45 edges between them arrive within nine seconds, and then keep repeating. From 300M records on a
  * hub has its full 5M neighbours; in a shorter stream it has a sixtieth of the records.
+ *
+ * <p>In {@code storm} they grow through the whole stream, and without a limit, so that over a third of the records touch one.
  */
 final class Hubs implements Workload {
     static final int HUBS = 10;
@@ -21,6 +23,7 @@ final class Hubs implements Workload {
     private static final double GROWN_AT = 0.70;
     private static final double JOINED_AT = 0.75;
     private static final int JOINING_S = 9;
+    private static final int STORM_RECORDS_PER_NEIGHBOUR = 28;
     private static final int REPEAT_EVERY_RECORDS = 1_000;
 
     private final Spec spec;
@@ -66,10 +69,15 @@ final class Hubs implements Workload {
     }
 
     private void grow(int site, long firstRecord, long[] ends) {
-        long wanted = spec.partOf(site, Math.min(FULL_DEGREE, spec.records() / RECORDS_PER_NEIGHBOUR));
+        boolean isStorm = spec.kind() == Spec.Kind.STORM;
+        long wanted = spec.partOf(
+                site,
+                isStorm
+                        ? spec.records() / STORM_RECORDS_PER_NEIGHBOUR
+                        : Math.min(FULL_DEGREE, spec.records() / RECORDS_PER_NEIGHBOUR));
         long pool = Math.min(society.people(site), (long) (wanted * POOL_PER_NEIGHBOUR));
         long edges = HUBS * Math.min(wanted, pool);
-        double stride = GROWN_AT * spec.partOf(site, spec.records()) / edges;
+        double stride = (isStorm ? 1 : GROWN_AT) * spec.partOf(site, spec.records()) / edges;
         long untilEdge = Math.min(edges, (long) ((firstRecord + ends.length / 2 + 2) / stride) + 1);
         for (long edge = (long) (firstRecord / stride); edge < untilEdge; edge++) {
             int hub = (int) (edge % HUBS);

@@ -14,6 +14,7 @@ final class Numbering {
     private final long range;
     private final long key;
     private final Homes homes;
+    private final boolean isOneRegion;
 
     Numbering(Spec spec) {
         int longestPrefix = spec.sites().stream()
@@ -26,9 +27,15 @@ final class Numbering {
                 .toArray();
         key = Dice.key(spec.seed(), "numbers");
         homes = spec.homes();
+        isOneRegion = spec.kind() == Spec.Kind.ONE_REGION;
     }
 
     long at(int home, long index) {
+        // In one region, the homes and the outsiders take turns at the first site's numbers.
+        return isOneRegion ? inRange(0, index * (firstNumbers.length + 1) + home) : inRange(home, index);
+    }
+
+    private long inRange(int home, long index) {
         if (index >= range) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "a prefix has room for only " + range + " subscribers");
         }
@@ -42,8 +49,11 @@ final class Numbering {
         return at((int) ((index + (Dice.roll(key, row) >>> 8)) % sites), row);
     }
 
-    /** A number of any length that matches no prefix. */
+    /** A number of any length that matches no prefix, unless all numbers are of one region. The least index is -1. */
     long outside(long index) {
+        if (isOneRegion) {
+            return at(firstNumbers.length, index + 1);
+        }
         long roll = Dice.roll(~key, index);
         while (homes.hasPrefix(1 + Dice.below(roll, Numbers.MAX))) {
             roll = Dice.roll(key, roll);

@@ -42,18 +42,23 @@ final class Society {
         density = spec.density();
         local = spec.local();
         key = Dice.key(spec.seed(), "society");
-        long subscribers = spec.subscribers() > 0
-                ? spec.subscribers()
-                : Math.round(spec.records()
-                        * LOADED_SUBSCRIBERS_PER_RECORD
-                        * spec.newShare()
-                        / Spec.DEFAULT_NEW_SHARE
-                        / density);
+        long subscribers = spec.subscribers() > 0 ? spec.subscribers() : loadedSubscribers(spec);
         long unit = (long) WHOLE_BLOCKS * density;
         people = IntStream.range(0, spec.sites().size())
                 .mapToLong(site -> Math.max(1, spec.partOf(site, subscribers) / unit) * unit)
                 .toArray();
         outsiders = Arrays.stream(people).sum() / PEOPLE_PER_BUSINESS;
+    }
+
+    /** As many as have all their edges at the end of the stream, or in the working set. */
+    private static long loadedSubscribers(Spec spec) {
+        return spec.kind() == Spec.Kind.STEADY
+                ? spec.workingSet() / EDGES_PER_PERSON / spec.density()
+                : Math.round(spec.records()
+                        * LOADED_SUBSCRIBERS_PER_RECORD
+                        * spec.newShare()
+                        / Spec.DEFAULT_NEW_SHARE
+                        / spec.density());
     }
 
     long people(int home) {

@@ -7,6 +7,7 @@ import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Everything that decides a stream of records. A site's n-th record depends on this and n alone, so any machine can
@@ -34,6 +35,11 @@ public record Spec(
 
     public static final long DEFAULT_PACE = 100_000;
 
+    /** The retention that {@code steady} is meant for. An edge of its working set is seldom silent for this long. */
+    public static final int STEADY_RETENTION_S = 60;
+
+    private static final int WORKING_SET_S = 5;
+
     public enum Kind {
         @JsonProperty("carrier")
         CARRIER,
@@ -43,6 +49,12 @@ public record Spec(
         KRONECKER,
         @JsonProperty("hubs")
         HUBS,
+        @JsonProperty("storm")
+        STORM,
+        @JsonProperty("one-region")
+        ONE_REGION,
+        @JsonProperty("steady")
+        STEADY,
         @JsonProperty("lattice")
         LATTICE,
         @JsonProperty("sorted")
@@ -51,11 +63,21 @@ public record Spec(
         AGED;
 
         public double usualNewShare() {
-            return this == WARM || this == AGED ? 0.05 : DEFAULT_NEW_SHARE;
+            return switch (this) {
+                case WARM, AGED, STEADY -> 0.05;
+                case STORM, ONE_REGION -> 0.9;
+                default -> DEFAULT_NEW_SHARE;
+            };
         }
 
         public int usualDensity() {
-            return this == WARM ? 10 : 1;
+            return this == WARM || this == STEADY ? 10 : 1;
+        }
+
+        /** As the command line and the histories spell it. */
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', '-');
         }
     }
 
@@ -97,9 +119,9 @@ public record Spec(
 
     public Workload workload() {
         return switch (kind) {
-            case CARRIER, WARM -> new Carrier(this);
+            case CARRIER, WARM, ONE_REGION, STEADY -> new Carrier(this);
             case KRONECKER -> new Kronecker(this);
-            case HUBS -> new Hubs(this);
+            case HUBS, STORM -> new Hubs(this);
             case AGED -> new Aged(this);
             case LATTICE, SORTED -> new Lattice(this);
         };
@@ -110,6 +132,11 @@ public record Spec(
         return Math.round(amount
                 * sites.get(site).weight()
                 / sites.stream().mapToDouble(Site::weight).sum());
+    }
+
+    /** How many of the newest edges {@code steady} repeats, over all sites: one for each record of a few seconds. */
+    long workingSet() {
+        return WORKING_SET_S * paceRecordsPerS;
     }
 
     /** Numbers without a prefix get other homes than in a cluster, whose seed differs. */

@@ -2,6 +2,7 @@ package dev.tercet.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tercet.model.Homes;
 import dev.tercet.model.Json;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Topology;
@@ -119,6 +120,42 @@ class WorkloadsTest {
         assertThat(shareAmong(calls, Arrays.copyOfRange(edges, 0, 20_000))).isBetween(0.5, 0.56);
         assertThat(shareAmong(calls, Arrays.copyOfRange(edges, 180_000, 200_000)))
                 .isBetween(0.012, 0.06);
+    }
+
+    @Test
+    void aStormIsMostlyNewEdgesAndAThirdTouchAHub() {
+        Spec spec = Spec.of(Kind.STORM, HALVARD, 2_000_000, 1);
+        assertThat(GraphShape.of(spec, 0, spec.records()).repeats()).isLessThan(0.15);
+        Hubs workload = new Hubs(spec);
+        List<Long> hubs = IntStream.range(0, Hubs.HUBS).mapToObj(workload::hub).toList();
+        for (long first : new long[] {0, 380_000}) {
+            assertThat(Arrays.stream(workload.batch(1, first, 9_000))
+                            .filter(hubs::contains)
+                            .count())
+                    .isGreaterThan(3_000);
+        }
+    }
+
+    @Test
+    void oneRegionHasOnlyTheFirstPrefixAtEverySite() {
+        Spec spec = Spec.of(Kind.ONE_REGION, HALVARD, 1_000_000, 1);
+        assertThat(GraphShape.of(spec, 0, spec.records()).repeats()).isLessThan(0.2);
+        Homes homes = spec.homes();
+        for (int site = 0; site < SITES.size(); site++) {
+            assertThat(Arrays.stream(spec.workload().batch(site, 0, 50_000)))
+                    .allMatch(number -> homes.hasPrefix(number) && homes.of(number) == 0);
+        }
+    }
+
+    @Test
+    void steadyRepeatsAWorkingSetThatTurnsOver() {
+        Spec spec = new Spec(Kind.STEADY, 1, SITES, 1, 0, 40_000, 0.05, true, 10);
+        long window = Spec.STEADY_RETENTION_S * spec.paceRecordsPerS();
+        long early = GraphShape.of(spec, 2 * window, 3 * window).edges();
+        long late = GraphShape.of(spec, 20 * window, 21 * window).edges();
+        assertThat((double) late / early).isBetween(0.9, 1.1);
+        long arrived = GraphShape.of(spec, 20 * window, 22 * window).edges() - late;
+        assertThat((double) arrived / window).isBetween(0.03, 0.1);
     }
 
     @Test

@@ -2,10 +2,10 @@ package dev.tercet.platform.tuning;
 
 /** Gossip, failure detection and the agreed clock. */
 public final class ClusterTuning extends DerivedSection {
-    /** The shortest pause between rounds of gossip. T waits for several hops, so a round must not outlast an epoch. */
-    public final long shortestRoundMillis = 100;
+    /** A round of gossip starts as soon as the tallies have finished an epoch, but no sooner than this after the last. */
+    public final long shortestRoundMillis = 40;
 
-    /** With long epochs there is less news, but the failure detector still needs several rounds a second. */
+    /** Without such news it starts after this long, since the failure detector needs several rounds a second. */
     public final long longestRoundMillis = deadlines.nodeSilenceMillis / 6;
 
     /** Nodes tell their site leader in every round, and other neighbours only this often, to save messages. */

@@ -8,6 +8,9 @@ public final class EngineTuning extends DerivedSection {
     /** How often the publisher looks for progress. This adds to the age of every answer, so it is short. */
     public final long publishPollMillis = 20;
 
+    /** The archived epoch is published by itself only once T has stood still for this long, which is over a step. */
+    public final long archiveAloneMillis = 1_000;
+
     /**
      * How far ahead the rules of each epoch are settled, and so how long a change of rules takes. It outlasts a failover
      * of the publisher or an election in the registry, so the graphs do not stop for those.

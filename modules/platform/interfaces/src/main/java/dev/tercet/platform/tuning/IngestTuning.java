@@ -35,6 +35,15 @@ public final class IngestTuning extends DerivedSection {
     /** The lanes of a site that is out of reach go to its partner after this long. A short cut is not worth two moves. */
     public final long siteAwayMillis = shrink(12_000, 1_000);
 
+    /** Once T is this old, lanes stamp only one epoch in each step. A cluster with time to spare stays below it. */
+    public final long coarseFromMillis = deadlines.lateMillis * 2 / 3;
+
+    /** They go on doing so until T has been younger for this long. */
+    public final long coarseForMillis = deadlines.freshMillis * 2 / 3;
+
+    /** With so many parts they always do, since each part writes to every other in every round. */
+    public final int alwaysCoarseFromParts = 16;
+
     /** A lane starts a new ledger this often, since only whole ledgers can be trimmed. */
     public final long ledgerMillis = shrink(30_000, 3_000);
 
