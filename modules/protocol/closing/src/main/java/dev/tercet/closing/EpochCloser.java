@@ -14,6 +14,7 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.Sections;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
+import dev.tercet.platform.Stage;
 import dev.tercet.store.PartStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,6 +36,7 @@ final class EpochCloser implements Forgetting.Team {
     private final PartStore store;
     private final Exchange exchange;
     private final CreditCodec codec;
+    private final Stopwatch stopwatch;
     private final int index;
     private final long epoch;
     private int rounds;
@@ -45,6 +47,7 @@ final class EpochCloser implements Forgetting.Team {
             PartStore store,
             Exchange exchange,
             CreditCodec codec,
+            Stopwatch stopwatch,
             int index,
             long epoch) {
         this.scheduler = scheduler;
@@ -52,6 +55,7 @@ final class EpochCloser implements Forgetting.Team {
         this.store = store;
         this.exchange = exchange;
         this.codec = codec;
+        this.stopwatch = stopwatch;
         this.index = index;
         this.epoch = epoch;
     }
@@ -75,12 +79,12 @@ final class EpochCloser implements Forgetting.Team {
         if (hasTransfer || forgetting.takesRound(arrivals.changes())) {
             forgetting.finish(arrivals.changes());
             sections.addAll(transfers.step(this, calendar, forgetting.agenda(), epoch));
-            sections.addFirst(credits.get());
+            sections.addFirst(stopwatch.during(Stage.CREDITING, credits));
         } else {
             // The next epoch waits for both of these, so they run side by side.
             CompletableFuture<byte[]> sum = scope.async(credits);
             forgetting.finish(arrivals.changes());
-            sections.add(scheduler.await(sum));
+            sections.add(stopwatch.during(Stage.CREDITING, () -> scheduler.await(sum)));
         }
         return new Closed(Sections.select(sections, Sections.ALL), forgetting.agenda());
     }
@@ -92,12 +96,14 @@ final class EpochCloser implements Forgetting.Team {
 
     @Override
     public List<byte[]> swap(List<byte[]> messages) {
-        return exchange.swap(new Round(epoch, rounds++), messages);
+        return stopwatch.during(Stage.EXCHANGING, () -> exchange.swap(new Round(epoch, rounds++), messages));
     }
 
     @Override
     public void apply(List<Changes> changes) {
+        stopwatch.enter(Stage.APPLYING);
         store.stage(changes);
+        stopwatch.enter(Stage.COMPUTING);
     }
 
     @Override

@@ -24,6 +24,7 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
+import dev.tercet.platform.Stage;
 import dev.tercet.store.PartStore;
 import java.util.List;
 import java.util.Optional;
@@ -55,6 +56,7 @@ final class Leader {
     private final CreditLog credits;
     private final CreditCodec codec;
     private final Signal started;
+    private final Stopwatch stopwatch;
 
     /** Empty while this replica does not lead. */
     private List<String> team = List.of();
@@ -78,6 +80,7 @@ final class Leader {
         this.codec =
                 new CreditCodec(state.homes(), record.seed(), record.settings().parts());
         this.started = new Signal(platform.scheduler());
+        this.stopwatch = new Stopwatch(platform);
     }
 
     /** Returns after {@link #stop}. Fails with TRIMMED if the others have left this team so far behind that lanes are gone. */
@@ -87,13 +90,16 @@ final class Leader {
         try {
             while (!team.isEmpty()) {
                 long from = start;
+                stopwatch.enter(Stage.SEEKING);
                 store.seek(from);
+                stopwatch.enter(Stage.IDLE);
                 if (!team.isEmpty() && start == from) {
                     computeFromPosition();
                 }
             }
         } finally {
             team = List.of();
+            stopwatch.enter(null);
         }
     }
 
@@ -228,8 +234,9 @@ final class Leader {
 
     private void close(Stint stint, Merge.Epoch next) {
         long epoch = next.epoch();
+        stopwatch.enter(Stage.COMPUTING);
         EpochCloser.Closed closed = new EpochCloser(
-                        platform.scheduler(), scope, store, stint.exchange, codec, part.index(), epoch)
+                        platform.scheduler(), scope, store, stint.exchange, codec, stopwatch, part.index(), epoch)
                 .close(next.payloads(), agenda, stint.calendar, stint.transfers);
         agenda = closed.agenda();
         byte[] sum = closed.credits();
@@ -239,8 +246,10 @@ final class Leader {
 
     /** The credits go first, because the tallies are waiting for them. */
     private void commit(Chunk epochCredits) {
+        stopwatch.enter(Stage.LOGGING);
         credits.append(epochCredits);
         store.commit(epochCredits.through());
+        stopwatch.enter(Stage.IDLE);
     }
 
     /** Every reader at a site asks for the same classes, so that a lane crosses the link to that site only once. */

@@ -3,6 +3,7 @@ package dev.tercet.http;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.platform.Counters;
+import dev.tercet.platform.Stage;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -65,6 +66,12 @@ final class Metrics {
             String name = "tercet." + counter.name().toLowerCase(Locale.ROOT).replace('_', '.');
             FunctionCounter.builder(name, counters, all -> all.get(counter))
                     .description(counter.description())
+                    .register(registry);
+        }
+        for (Stage stage : Stage.values()) {
+            FunctionCounter.builder("tercet.leader.seconds", counters, all -> all.spentMillis(stage) / 1000.0)
+                    .description("The time that the graph's leaders on this node have spent in each stage")
+                    .tag("stage", stage.name().toLowerCase(Locale.ROOT))
                     .register(registry);
         }
     }
