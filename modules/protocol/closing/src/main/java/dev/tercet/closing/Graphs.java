@@ -22,7 +22,8 @@ public final class Graphs {
                 membership.peers(),
                 membership.network(),
                 feeds,
-                membership.copyThrottle());
+                membership.copyThrottle(),
+                membership.diagnosis());
         this.replicas = new HostedParts<>(
                 platform,
                 membership.state(),
