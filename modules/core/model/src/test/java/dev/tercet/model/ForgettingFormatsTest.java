@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ForgettingFormatsTest {
-    private static final Settings SETTINGS = Settings.DEFAULT;
+    private static final Settings SETTINGS = Settings.DEFAULT.withEpochs(100, 2);
 
     @Test
     void erasuresKeepTheirBytes() {

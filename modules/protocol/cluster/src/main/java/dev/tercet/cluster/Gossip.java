@@ -48,6 +48,8 @@ final class Gossip {
     private final List<SiteContact> contacts;
     private int newestRecordVersion;
     private long lastReplyMillis;
+    private long nextBroadcastMillis = Long.MIN_VALUE;
+    private long nextForwardingMillis = Long.MIN_VALUE;
     private boolean isLeading;
 
     Gossip(
@@ -77,9 +79,9 @@ final class Gossip {
         network.serve(TELL, this::receive);
 
         platform.scope().spawn("gossip", () -> {
-            for (long round = 0; !state.isRemoved(); round++) {
+            while (!state.isRemoved()) {
                 long told = tallied();
-                gossip(round);
+                gossip();
                 scheduler.sleep(tuning.shortestRoundMillis);
                 state.changed().await(() -> tallied() > told, tuning.longestRoundMillis - tuning.shortestRoundMillis);
             }
@@ -104,7 +106,8 @@ final class Gossip {
                 .orElse(watermark);
     }
 
-    private void gossip(long round) {
+    private void gossip() {
+        long now = scheduler.monotonicMillis();
         peers.tick();
         String leader = peers.siteLeader();
         updateLeadership(leader);
@@ -112,14 +115,22 @@ final class Gossip {
                 reporter.next(isLeading ? summary() : null), state.record().version());
         hear(List.of(own));
 
-        if (round % tuning.roundsBetweenBroadcasts == 0) {
+        if (now >= nextBroadcastMillis) {
+            long nodes = state.record().topology().nodeNames().size();
+            nextBroadcastMillis = now
+                    + Math.clamp(
+                            nodes * tuning.broadcastMillisPerNode,
+                            tuning.shortestBroadcastMillis,
+                            tuning.longestBroadcastMillis);
             broadcast(leader, own);
         } else {
             tellNeighbours(node -> isLeading || node.equals(leader), List.of(own));
         }
         if (isLeading) {
             clocks.correctClock();
-            tellOtherSites(round % tuning.roundsBetweenForwarding == 0);
+            boolean forwards = now >= nextForwardingMillis;
+            nextForwardingMillis = forwards ? now + tuning.forwardingMillis : nextForwardingMillis;
+            tellOtherSites(forwards);
         }
     }
 

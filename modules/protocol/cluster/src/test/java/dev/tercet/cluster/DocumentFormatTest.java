@@ -8,6 +8,7 @@ import dev.tercet.model.Json;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
+import dev.tercet.model.Settings;
 import dev.tercet.model.Transfer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,8 @@ class DocumentFormatTest {
     void clusterRecord() {
         Plan plan = new Plan(List.of(0, 0, 1, 1), List.of(0, 1), List.of(1, 0), List.of(List.of(1), List.of(0)));
         Layout layout = new Layout(plan, List.of(List.of(List.of("a-1")), List.of(List.of("b-1"))));
-        ClusterRecord first = ClusterRecord.first(42, 0, Topologies.of(2, 1), layout);
+        ClusterRecord first =
+                ClusterRecord.first(42, 0, Topologies.of(2, 1, Settings.DEFAULT.withEpochs(100, 2)), layout);
         Move move = new Move(new Part(1, 0), List.of("b-1", "a-1"), List.of("b-1"));
         ClusterRecord record = first.with(
                         first.topology(),

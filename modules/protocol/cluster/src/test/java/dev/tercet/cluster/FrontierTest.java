@@ -8,6 +8,7 @@ import dev.tercet.fakes.World;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
+import dev.tercet.model.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,7 +50,9 @@ class FrontierTest {
     @ParameterizedTest
     @CsvSource({"b-1, 1, 90", "c-1, 2, 50"})
     void aShadowIsWaitedForOnlyAtASiteThatIsNoHome(String shadow, int site, long finished) {
-        try (World world = new World(1, Topologies.withoutLastRegion(Topologies.of(3, 2))).bootAll()) {
+        try (World world = new World(
+                        1, Topologies.withoutLastRegion(Topologies.of(3, 2, Settings.DEFAULT.withEpochs(100, 2))))
+                .bootAll()) {
             Layout usual = Topologies.layout(List.of(List.of(List.of("a-1", shadow)), List.of(List.of("b-2"))));
             Plan plan = usual.plan();
             Layout layout = usual.with(new Plan(plan.owners(), plan.homes(), List.of(site, 0), plan.partners()));

@@ -10,6 +10,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Sections;
+import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
@@ -25,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class FeedsTest {
     private static final FeedId LANE = FeedId.lane(0, 0);
 
-    private final Topology topology = Topologies.of(3, 2);
+    private final Topology topology = Topologies.of(3, 2, Settings.DEFAULT.withEpochs(100, 2));
     private final World world = new World(7, topology).bootAll();
     private final Map<String, Long> cursors = new TreeMap<>();
     private long sealed;

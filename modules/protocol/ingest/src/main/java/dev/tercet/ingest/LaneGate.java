@@ -129,9 +129,12 @@ final class LaneGate {
         return backlog.hasRoom(nowMillis) || (controller.hasAllowance() && allowance.hasTokens(nowMillis));
     }
 
+    private boolean isPaced() {
+        return scheduler.monotonicMillis() < pacedUntilMillis;
+    }
+
     private boolean isOnPace() {
-        long nowMillis = scheduler.monotonicMillis();
-        return nowMillis >= pacedUntilMillis || pace.hasTokens(nowMillis);
+        return !isPaced() || pace.hasTokens(scheduler.monotonicMillis());
     }
 
     private boolean logHasRoom() {
@@ -139,7 +142,7 @@ final class LaneGate {
     }
 
     private TercetException refusal() {
-        return countingHasRoom() && isOnPace()
+        return countingHasRoom() && !isPaced()
                 ? new TercetException(
                         ErrorCode.BUFFERS_FULL,
                         "batches arrive faster than " + stamper.partner() + " takes their second copies")

@@ -205,9 +205,10 @@ class AdmissionTest {
         }
     }
 
+    /** The pause lasts 2.5 s for each batch of one epoch, so its length depends on the epoch's. */
     @Test
     void aPauseThatGossipCannotExplainRefusesNothing() {
-        try (Cluster cluster = new Cluster(11, Topologies.of(3, 2))) {
+        try (Cluster cluster = new Cluster(11, Topologies.of(3, 2, Settings.DEFAULT.withEpochs(100, 2)))) {
             Senders senders = new Senders(cluster, 4_000, 1);
             senders.offer(12, "a-1", 10, "b-1", 10);
             cluster.millisPerBatch = 2_500;

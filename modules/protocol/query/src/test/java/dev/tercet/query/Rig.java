@@ -75,7 +75,7 @@ final class Rig implements AutoCloseable {
 
     Rig(long seed, boolean hasLabels) {
         this.hasLabels = hasLabels;
-        Topology topology = Topologies.of(3, 3, new Settings(null, null, null, HISTORY_S, null).withParts(2, 1));
+        Topology topology = Topologies.of(3, 3, new Settings(100, null, null, HISTORY_S, null).withParts(2, 1));
         world = new World(seed, topology);
         long firstEpoch = topology.settings().epochAt(world.nowMillis());
         record = ClusterRecord.first(SEED, firstEpoch, topology, layout());

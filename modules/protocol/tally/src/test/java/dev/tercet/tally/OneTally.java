@@ -18,7 +18,7 @@ final class OneTally {
     private OneTally() {}
 
     static Identity identity(String folder, int historyS) {
-        return new Identity(PART, folder, 5, ORIGIN, new Settings(null, null, null, historyS, null));
+        return new Identity(PART, folder, 5, ORIGIN, new Settings(100, null, null, historyS, null));
     }
 
     static Store store(Platform platform, Identity identity) {

@@ -8,14 +8,20 @@ public final class ClusterTuning extends DerivedSection {
     /** Without such news it starts after this long, since the failure detector needs several rounds a second. */
     public final long longestRoundMillis = deadlines.nodeSilenceMillis / 6;
 
-    /** Nodes tell their site leader in every round, and other neighbours only this often, to save messages. */
-    public final int roundsBetweenBroadcasts = 3;
+    /** Nodes tell their site leader in every round, and other neighbours after a pause of this much for each node of the cluster. */
+    public final long broadcastMillisPerNode = 10;
+
+    /** That pause is at least this, so that a small cluster does not broadcast in rounds that come early. */
+    public final long shortestBroadcastMillis = 200;
+
+    /** It is at most this. The broadcast may then wait for one more round. */
+    public final long longestBroadcastMillis = 2 * longestRoundMillis;
 
     /** So many nodes of a site gossip with all the others. If all of them die at once, the rest seem dead for a round. */
     public final int gossipSeeds = 4;
 
     /** How often a site leader forwards third sites' reports. That matters only while a link is dead. */
-    public final int roundsBetweenForwarding = 6;
+    public final long forwardingMillis = 2 * longestRoundMillis;
 
     /** A reply to gossip that takes longer than this is too old to be of use. */
     public final long gossipTimeoutMillis = 2_000;
@@ -72,12 +78,12 @@ public final class ClusterTuning extends DerivedSection {
         super(draw, deadlines);
         requireOrder(
                 "one lost broadcast does not make a node seem dead, and a settled node has heard all that live",
-                2 * roundsBetweenBroadcasts * longestRoundMillis,
+                2 * (longestBroadcastMillis + longestRoundMillis),
                 deadlines.nodeSilenceMillis,
                 settleMillis);
         requireOrder(
                 "a dead link is noticed before the site behind it is given up",
-                roundsBetweenForwarding * longestRoundMillis,
+                forwardingMillis + longestRoundMillis,
                 gossipTimeoutMillis,
                 linkSilenceMillis,
                 deadlines.siteSilenceMillis);
