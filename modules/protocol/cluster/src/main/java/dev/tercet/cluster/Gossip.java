@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Spreads reports, progress and the time.
@@ -81,29 +82,41 @@ final class Gossip {
         platform.scope().spawn("gossip", () -> {
             while (!state.isRemoved()) {
                 long told = tallied();
+                long toldTerms = laneTerms();
                 gossip();
                 scheduler.sleep(tuning.shortestRoundMillis);
-                state.changed().await(() -> tallied() > told, tuning.longestRoundMillis - tuning.shortestRoundMillis);
+                state.changed()
+                        .await(
+                                () -> tallied() > told || laneTerms() != toldTerms,
+                                tuning.longestRoundMillis - tuning.shortestRoundMillis);
             }
         });
         platform.scope().spawn("record watch", this::followRecord);
     }
 
     /**
-     * The news that T waits for: the epoch that this node's tallies have finished, or for a site leader those of its site.
+     * T waits for this news: the epoch that this node's tallies have finished, or for a site leader those of its site.
      * Tallies that are behind T are left out.
      */
     private long tallied() {
         long watermark = state.progress().watermark();
-        LongStream neighbours = isLeading
-                ? peers.neighbourReports()
-                        .flatMap(report -> report.tallies().stream())
-                        .mapToLong(TallyReport::applied)
-                : LongStream.empty();
+        LongStream neighbours =
+                passedOn().flatMap(report -> report.tallies().stream()).mapToLong(TallyReport::applied);
         return LongStream.concat(reporter.tallied(), neighbours)
                 .filter(epoch -> epoch >= watermark)
                 .min()
                 .orElse(watermark);
+    }
+
+    /** It changes when a lane has a new leader, which all readers of that lane are waiting to hear of. */
+    private long laneTerms() {
+        return Stream.concat(reporter.lanes().stream(), passedOn().flatMap(report -> report.lanes().stream()))
+                .mapToLong(LaneReport::term)
+                .sum();
+    }
+
+    private Stream<Report> passedOn() {
+        return isLeading ? peers.neighbourReports() : Stream.empty();
     }
 
     private void gossip() {

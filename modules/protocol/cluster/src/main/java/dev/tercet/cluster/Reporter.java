@@ -69,6 +69,10 @@ public final class Reporter {
         return talliedByPart.values().stream().mapToLong(Long::longValue);
     }
 
+    List<LaneReport> lanes() {
+        return lanes.get();
+    }
+
     void watchDisk() {
         while (true) {
             diskFreeBytes = platform.scheduler().offload(() -> platform.disk().freeBytes());

@@ -165,6 +165,7 @@ final class Leadership {
         Lane lane = factory.create(id, log, scope.async(this::awaitPermission));
         led.put(id, lane);
         feeds.offer(scope, FeedId.lane(id.site(), id.index()), lane.feed());
+        state.changed().fire();
         platform.counters().increment(Counter.LANE_TAKEOVERS);
         LOG.info(
                 "Took over lane {} in {} ms; its second copy goes to {}",

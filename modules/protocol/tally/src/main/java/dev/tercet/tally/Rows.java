@@ -38,19 +38,37 @@ final class Rows {
         add(key, from.closed[row], from.opened[row], from.contacts[row]);
     }
 
-    /** A new list in the order of the keys, in which rows that have the same key are summed. Spoils this list. */
-    Rows sorted() {
-        Rows sorted = new Rows(size);
-        int[] order = size == 0 ? new int[0] : KeyOrder.sort(keys, size);
-        for (int i = 0; i < size; i++) {
-            if (i > 0 && keys[i] == keys[i - 1]) {
-                sorted.closed[sorted.size - 1] += closed[order[i]];
-                sorted.opened[sorted.size - 1] += opened[order[i]];
-                sorted.contacts[sorted.size - 1] += contacts[order[i]];
-            } else {
-                sorted.add(keys[i], this, order[i]);
-            }
+    /** Some rows of a list, each under a new key. */
+    static final class Selection {
+        private final long[] keys;
+        private final int[] rows;
+        private int size;
+
+        Selection(int capacity) {
+            keys = new long[capacity];
+            rows = new int[capacity];
         }
-        return sorted;
+
+        void add(long key, int row) {
+            keys[size] = key;
+            rows[size++] = row;
+        }
+
+        /** Copies them in the order of their keys, and sums those that have the same key. May be called only once. */
+        Rows sortedFrom(Rows list) {
+            Rows sorted = new Rows(size);
+            int[] order = size == 0 ? new int[0] : KeyOrder.sort(keys, size);
+            int last = -1;
+            for (int i = 0; i < size; i++) {
+                int row = rows[order[i]];
+                last += i > 0 && keys[i] == keys[i - 1] ? 0 : 1;
+                sorted.keys[last] = keys[i];
+                sorted.closed[last] += list.closed[row];
+                sorted.opened[last] += list.opened[row];
+                sorted.contacts[last] += list.contacts[row];
+            }
+            sorted.size = last + 1;
+            return sorted;
+        }
     }
 }

@@ -63,16 +63,16 @@ final class Shard {
         for (int id : ids) {
             missing += id >>> 31;
         }
-        Rows known = new Rows(credits.size - missing);
-        Rows unknown = new Rows(missing);
+        Rows.Selection known = new Rows.Selection(credits.size - missing);
+        Rows.Selection unknown = new Rows.Selection(missing);
         for (int i = 0; i < credits.size; i++) {
             if (ids[i] >= 0) {
-                known.add(ids[i], credits, i);
+                known.add(ids[i], i);
             } else {
-                unknown.add(credits.keys[i], credits, i);
+                unknown.add(credits.keys[i], i);
             }
         }
-        return merge(epoch, known.sorted(), unknown.sorted());
+        return merge(epoch, known.sortedFrom(credits), unknown.sortedFrom(credits));
     }
 
     void commit(long epoch, Block block) {
@@ -84,7 +84,7 @@ final class Shard {
                 newcomers[next++] = id;
                 vacant.clear(id);
             }
-            if (records.isZero(id)) {
+            if (block.contacts(row) <= 0 && block.triangles(row) <= 0 && records.isZero(id)) {
                 noteEmptied(id);
             }
         }
@@ -159,14 +159,21 @@ final class Shard {
 
     /** Gives the newcomers their ids, and puts their rows among the others. */
     private byte[] merge(long epoch, Rows returning, Rows newcomers) {
+        // In a loop of their own, these cache misses overlap.
+        long[] changed = new long[returning.size];
+        for (int row = 0; row < changed.length; row++) {
+            changed[row] = records.get((int) returning.keys[row], Records.CHANGED);
+        }
         Rows rows = new Rows(returning.size + newcomers.size);
         long[] backs = new long[returning.size + newcomers.size];
         int free = nextFree(0);
         for (int known = 0, fresh = 0; rows.size < backs.length; ) {
             if (fresh == newcomers.size || (known < returning.size && returning.keys[known] < free)) {
                 int id = (int) returning.keys[known];
-                requireNotNegative(records.counts(id), returning, known);
-                backs[rows.size] = Math.min(Block.MAX_BACK, epoch - records.get(id, Records.CHANGED));
+                if (returning.opened[known] > 0 || returning.contacts[known] < 0) {
+                    requireNotNegative(records.counts(id), returning, known);
+                }
+                backs[rows.size] = Math.min(Block.MAX_BACK, epoch - changed[known]);
                 rows.add(id, returning, known++);
             } else {
                 requireNotNegative(Counts.ZERO, newcomers, fresh);

@@ -2,7 +2,7 @@ package dev.tercet.platform.tuning;
 
 /** Gossip, failure detection and the agreed clock. */
 public final class ClusterTuning extends DerivedSection {
-    /** A round of gossip starts as soon as the tallies have finished an epoch, but no sooner than this after the last. */
+    /** A round of gossip starts as soon as there is news that T waits for, but no sooner than this after the last. */
     public final long shortestRoundMillis = 40;
 
     /** Without such news it starts after this long, since the failure detector needs several rounds a second. */
