@@ -17,26 +17,9 @@ record Election(ClusterState state, Peers peers, Part part) {
      * others cannot compute without it.
      */
     List<String> team() {
-        return teamAt(state.site());
-    }
-
-    boolean hasOtherReadyReplicaHere() {
-        return readyAt(state.site(), part).anyMatch(node -> !node.equals(state.self()));
-    }
-
-    boolean hasTeamElsewhere() {
-        return ready(part)
-                .map(From::node)
-                .map(peers::siteOf)
-                .distinct()
-                .anyMatch(site -> site != state.site() && !teamAt(site).isEmpty());
-    }
-
-    private List<String> teamAt(int site) {
         List<String> team = new ArrayList<>();
         for (int index = 0; index < state.record().settings().parts(); index++) {
-            Optional<String> leader =
-                    readyAt(site, new Part(part.duty(), index)).findFirst();
+            Optional<String> leader = readyHere(new Part(part.duty(), index)).findFirst();
             if (leader.isEmpty()) {
                 return List.of();
             }
@@ -45,14 +28,19 @@ record Election(ClusterState state, Peers peers, Part part) {
         return team;
     }
 
+    boolean hasOtherReadyReplicaHere() {
+        return readyHere(part).anyMatch(node -> !node.equals(state.self()));
+    }
+
     /** How far the epoch trails the most advanced replica that is ready, at any site. */
     long behindMillis(long epoch) {
         long best = ready(part).mapToLong(replica -> replica.report().applied()).reduce(epoch, Math::max);
         return (best - epoch) * state.record().settings().epochMs();
     }
 
-    private Stream<String> readyAt(int site, Part of) {
-        return ready(of).map(From::node).filter(node -> peers.siteOf(node) == site);
+    private Stream<String> readyHere(Part of) {
+        List<String> neighbours = state.record().topology().nodeNames(state.site());
+        return ready(of).map(From::node).filter(neighbours::contains);
     }
 
     private Stream<From<GraphReport>> ready(Part of) {

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * LOADING      some shard is not loaded yet, or is being repaired
- * CATCHING_UP  it is too far behind to lead, leaves that to a faster site for now, or its last attempt has just failed
+ * CATCHING_UP  it is too far behind to lead, or its last attempt has just failed
  * READY        it leads, or could
  * DISAGREEING  its entries differ from another replica's
  * </pre>
@@ -46,7 +46,6 @@ final class GraphReplica implements HostedParts.Replica {
     private final Leader leader;
     private final Election election;
     private final Readiness readiness;
-
     private State reported = State.LOADING;
     private boolean isResting;
 
@@ -190,17 +189,10 @@ final class GraphReplica implements HostedParts.Replica {
             return State.LOADING;
         }
         long applied = Math.min(store.logged(), credits.through());
-        boolean isNear = readiness.isReady(
-                election.behindMillis(applied), !election.hasOtherReadyReplicaHere(), this::isCovered);
-
+        boolean isNear = readiness.isReady(election.behindMillis(applied), !election.hasOtherReadyReplicaHere());
         boolean canCompute = applied >= state.progress().archived() && !isResting && !creditFiles.isDamaged();
         // A node that has just started has not heard yet how far the others are. One that was ready stays so.
         boolean knowsOthers = reported == State.READY || node.peers().isSettled();
         return isNear && canCompute && knowsOthers ? State.READY : State.CATCHING_UP;
-    }
-
-    private boolean isCovered() {
-        return node.diagnosis().lagMillis() < platform.tuning().closing().reliefEndsMillis
-                && election.hasTeamElsewhere();
     }
 }

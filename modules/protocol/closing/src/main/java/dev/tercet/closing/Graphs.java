@@ -22,8 +22,7 @@ public final class Graphs {
                 membership.peers(),
                 membership.network(),
                 feeds,
-                membership.copyThrottle(),
-                membership.diagnosis());
+                membership.copyThrottle());
         this.replicas = new HostedParts<>(
                 platform,
                 membership.state(),

@@ -2,7 +2,6 @@ package dev.tercet.closing;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.CopyThrottle;
-import dev.tercet.cluster.Diagnosis;
 import dev.tercet.cluster.Peers;
 import dev.tercet.feed.Feeds;
 import dev.tercet.platform.Network;
@@ -10,10 +9,4 @@ import dev.tercet.platform.Platform;
 
 /** What all the graph replicas of one node share. */
 record Surroundings(
-        Platform platform,
-        ClusterState state,
-        Peers peers,
-        Network network,
-        Feeds feeds,
-        CopyThrottle copyThrottle,
-        Diagnosis diagnosis) {}
+        Platform platform, ClusterState state, Peers peers, Network network, Feeds feeds, CopyThrottle copyThrottle) {}

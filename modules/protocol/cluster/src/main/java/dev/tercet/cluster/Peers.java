@@ -169,7 +169,7 @@ public final class Peers {
     }
 
     /** The site of a node that has just been returned by {@link #graphs} or {@link #tallies}, without a search. */
-    public int siteOf(String node) {
+    int siteOf(String node) {
         return Objects.requireNonNull(heard.get(node)).site;
     }
 

@@ -43,8 +43,9 @@ final class BacklogLimit {
     /**
      * @param watermark T, as a stamp
      * @param share this lane's recent rate, as a share of the busiest lane's
+     * @param overdueMillis how much longer than usual T has stood still, which makes the speed fade sooner
      */
-    void observe(long nowMillis, long watermark, double share) {
+    void observe(long nowMillis, long watermark, double share, long overdueMillis) {
         if (backlog() > 0) {
             busyMillis = nowMillis;
         }
@@ -52,7 +53,7 @@ final class BacklogLimit {
             newestCounted = totalsByStamp.pollFirstEntry().getValue();
         }
         double backlogMillis = share * tuning.busiestBacklogMillis + (1 - share) * tuning.quietestBacklogMillis;
-        long measuredMillis = Math.max(tuning.minMeasureMillis, nowMillis - newestCounted.atMillis);
+        long measuredMillis = Math.max(tuning.minMeasureMillis, nowMillis - newestCounted.atMillis + overdueMillis);
         limit = (long) ((newestCounted.admitted - newestCounted.counted) * backlogMillis / measuredMillis);
         turnoverPerS = 1_000.0 * Math.max(limit, tuning.minBacklogRecords) / measuredMillis;
     }

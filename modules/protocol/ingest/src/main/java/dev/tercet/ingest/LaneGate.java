@@ -110,9 +110,11 @@ final class LaneGate {
         wakeFirst();
     }
 
-    /** To be called several times a second, with T as a stamp. */
-    void observe(long watermark) {
-        backlog.observe(scheduler.monotonicMillis(), watermark, throughput.shareOfBusiest(id));
+    /** To be called several times a second, with T as a stamp, and how long it has stood still. */
+    void observe(long watermark, long stillMillis) {
+        // In an overload, T moves in large steps anyway.
+        long overdueMillis = isPaced() ? 0 : Math.max(0, stillMillis - tuning.usualStillMillis);
+        backlog.observe(scheduler.monotonicMillis(), watermark, throughput.shareOfBusiest(id), overdueMillis);
         if (controller.isRefusing() && !countingHasRoom()) {
             pacedUntilMillis = scheduler.monotonicMillis() + tuning.periodMillis;
         }

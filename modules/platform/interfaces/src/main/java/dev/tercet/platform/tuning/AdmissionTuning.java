@@ -41,8 +41,11 @@ public final class AdmissionTuning extends DerivedSection {
     /** The controller's one period: how long it remembers a refusal or a rate, and how often it checks T's progress. */
     public final long periodMillis = deadlines.freshMillis / 3;
 
-    /** T moves in steps of about half a second, so it counts as stalled only after two. */
-    public final long stalledMillis = 1_000;
+    /** T usually moves at least this often. */
+    public final long usualStillMillis = 500;
+
+    /** It counts as stalled only when it has missed a step. */
+    public final long stalledMillis = 2 * usualStillMillis;
 
     /** T has caught up when it is younger than this. */
     public final long caughtUpMillis = 2_000;

@@ -2,8 +2,11 @@ package dev.tercet.platform.tuning;
 
 /** The leaders and followers of the graph's replicas, and the messages between them. */
 public final class ClosingTuning extends DerivedSection {
-    /** A replica that trails the most advanced one by more than this stops leading, and copies epochs instead. */
-    public final long fallenBehindMillis = deadlines.lateMillis * 2 / 3;
+    /**
+     * A replica that trails the most advanced one by more than this stops leading, and copies epochs instead. Changes are
+     * three times the size of the records, and crowd the links, so it first rides out any passing overload.
+     */
+    public final long fallenBehindMillis = deadlines.freshMillis / 2;
 
     /** It may lead again once it is this near. A follower at another site trails by a round trip or two. */
     public final long caughtUpMillis = 1_000;
@@ -13,15 +16,6 @@ public final class ClosingTuning extends DerivedSection {
 
     /** That time doubles up to this, since every change of role makes the whole team start again. */
     public final long maxComputingAnywayMillis = 4 * deadlines.freshMillis;
-
-    /** A replica that has fallen behind leaves the computing to the other site for this long, if that has a team. */
-    public final long reliefMillis = deadlines.freshMillis * 2 / 3;
-
-    /** That time doubles up to this while it keeps falling behind. */
-    public final long maxReliefMillis = 8 * deadlines.freshMillis;
-
-    /** Both sites compute once T is this old. An overload holds it lower, so the other site may be stuck. */
-    public final long reliefEndsMillis = 2 * deadlines.lateMillis;
 
     /** How long a replica stands aside after a failure: long enough for gossip to make another one the leader. */
     public final long restMillis = 500;
@@ -50,7 +44,6 @@ public final class ClosingTuning extends DerivedSection {
                 "a replica does not switch back and forth between leading and following",
                 deadlines.pollMillis,
                 caughtUpMillis,
-                fallenBehindMillis,
-                gainMillis);
+                fallenBehindMillis);
     }
 }
