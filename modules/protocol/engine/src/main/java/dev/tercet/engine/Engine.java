@@ -93,7 +93,13 @@ public final class Engine {
         Leaps leaps = new Leaps(platform, membership);
         platform.scope().spawn("leaps", leaps::run);
         privacy = new PrivacyDesk(
-                new Eraser(platform, lanes, answerer, alerting.alerts(), erasures),
+                new Eraser(
+                        platform,
+                        lanes,
+                        answerer,
+                        alerting.alerts(),
+                        erasures,
+                        membership.state().record().settings()),
                 purges,
                 new RetentionChanges(
                         state,

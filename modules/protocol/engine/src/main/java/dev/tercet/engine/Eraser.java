@@ -7,6 +7,7 @@ import dev.tercet.api.Privacy;
 import dev.tercet.ingest.Lanes;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.List;
  * Carries out an operator's erasure: in a lane, which reaches the graphs and tallies, in the alerts, and in the list.
  * Once the lane has it, the rest follows even if this node dies: see {@link InterruptedErasures}.
  */
-record Eraser(Platform platform, Lanes lanes, Answers answers, Alerts alerts, ErasureList list) {
+record Eraser(Platform platform, Lanes lanes, Answers answers, Alerts alerts, ErasureList list, Settings settings) {
     Privacy.Receipt erase(List<Long> given) {
         List<Long> numbers = given.stream().distinct().toList();
         if (numbers.isEmpty() || numbers.size() > Privacy.MAX_NUMBERS) {
@@ -37,6 +38,7 @@ record Eraser(Platform platform, Lanes lanes, Answers answers, Alerts alerts, Er
                 numbers.stream().map(number -> new Erasure(number, steps)).toList();
         Privacy.Order order =
                 list.orderOf(salt, erasures, lanes.erase(producer, 0, erasures).stamp());
+        long savedMillis = platform.scheduler().monotonicMillis();
         try {
             alerts.forget(numbers, order.done());
             list.addFinished(order);
@@ -45,6 +47,9 @@ record Eraser(Platform platform, Lanes lanes, Answers answers, Alerts alerts, Er
                     ErrorCode.IN_DOUBT,
                     "the erasure is saved, but may not have reached its list or the alerts yet: " + e.getMessage());
         }
+        // Lanes may give one stamp to a whole step, and a record that is sent after the reply should count.
+        long waitedMillis = platform.scheduler().monotonicMillis() - savedMillis;
+        platform.scheduler().sleep(Math.max(0, settings.stampOf(settings.stepEpochs()) - waitedMillis));
         return new Privacy.Receipt(order.stamp(), steps == 1 ? null : order.done());
     }
 

@@ -87,11 +87,11 @@ final class Sources {
     }
 
     /**
-     * A follower gains nothing by being ahead of its own site's leader, and changes are three times the size of the records.
+     * A follower gains nothing by being ahead of its own site's leader, and it would cost the link a second copy.
      * So it stays with the first ready replica here, which stops being ready if it falls far behind.
      */
     private Optional<String> leaderToFollow() {
-        if (want.feed().kind() != FeedId.Kind.CHANGES || want.servesAs() != null) {
+        if (!want.fromOthers() || want.servesAs() != null) {
             return Optional.empty();
         }
         return peers.graphs(want.feed().part()).stream()
