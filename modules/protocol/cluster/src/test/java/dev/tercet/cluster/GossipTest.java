@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.fakes.World;
+import dev.tercet.model.Part;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -64,6 +65,24 @@ class GossipTest {
             large.world.runFor(3_000);
             assertThat(large.running())
                     .allMatch(node -> node.peers().liveNodes(0).size() == 8);
+        }
+    }
+
+    @Test
+    void aFinishedEpochReachesTheOtherSitesWithoutWaitingForARound() {
+        Part part = new Part(1, 0);
+        long[] applied = {0};
+        Reporter reporter = cluster.at("b-3").reporter();
+        reporter.tallies(() -> List.of(new TallyReport(part, applied[0], 0, false, 0, new byte[0])));
+        for (int pause = 300; pause < 550; pause += 10) {
+            world.runFor(pause);
+            long epoch = ++applied[0];
+            world.machine("b-3").run(() -> reporter.noteTallied(part, epoch));
+            // Each of the two hops may have to keep the least pause between rounds, and the link takes 20 ms.
+            world.runFor(110);
+            assertThat(cluster.at("a-1").peers().report("b-3").orElseThrow().tallies())
+                    .map(TallyReport::applied)
+                    .containsExactly(epoch);
         }
     }
 

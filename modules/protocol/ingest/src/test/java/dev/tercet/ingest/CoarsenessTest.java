@@ -1,0 +1,58 @@
+package dev.tercet.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Settings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class CoarsenessTest {
+    private static final long STEP_MILLIS = 500;
+
+    private long batches = 1_000_000;
+
+    @Test
+    void stampsAreCoarseOnlyWhileTheWatermarkIsLate() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            cluster.world.runFor(12_000);
+            assertThat(stamps(cluster)).anyMatch(stamp -> stamp % STEP_MILLIS != 0);
+
+            cluster.world.cutSite(2);
+            cluster.world.runFor(8_000);
+            assertThat(stamps(cluster)).allMatch(stamp -> stamp % STEP_MILLIS == 0);
+
+            cluster.world.heal();
+            cluster.awaitFresh();
+            cluster.world.runFor(12_000);
+            assertThat(stamps(cluster)).anyMatch(stamp -> stamp % STEP_MILLIS != 0);
+            assertThat(cluster.readers.values())
+                    .allSatisfy(reader ->
+                            assertThat(reader.batches).hasSize(60).isEqualTo(cluster.readers.get("a-1").batches));
+        }
+    }
+
+    @Test
+    void stampsAreAlwaysCoarseWithManyParts() {
+        try (World world = new World(2, Topologies.of(2, 1)).bootAll()) {
+            Coarseness coarseness = new Coarseness(world.machine("a-1").platform(), Settings.DEFAULT.withParts(16, 1));
+            assertThat(LongStream.rangeClosed(8, 11).map(coarseness::sealable)).containsExactly(7L, 9L, 9L, 11L);
+        }
+    }
+
+    /** Each is also checked against the moment at which its batch was sent. */
+    private List<Long> stamps(Cluster cluster) {
+        List<Long> stamps = new ArrayList<>();
+        for (int i = 0; i < 20; i++) {
+            long sentMillis = cluster.world.nowMillis();
+            stamps.add(cluster.save("a-1", Cluster.batch(null, ++batches, 1)));
+            assertThat(stamps.getLast()).isBetween(sentMillis - STEP_MILLIS, cluster.world.nowMillis() + STEP_MILLIS);
+            cluster.world.runFor(70);
+        }
+        cluster.world.runFor(2_000);
+        return stamps;
+    }
+}
