@@ -37,7 +37,9 @@ public enum ErrorCode {
     /** The nodes that the answer needs are up, but have too much to do. */
     OVERLOADED(503),
     /** A token has used what it may use in one UTC day. */
-    QUOTA_EXCEEDED(429);
+    QUOTA_EXCEEDED(429),
+    /** A question needs more than the budget for reads, or its token's share, has room for just now. */
+    TOO_COSTLY(429);
 
     private final int httpStatus;
 
@@ -72,7 +74,8 @@ public enum ErrorCode {
                     SITE_UNREACHABLE,
                     TRIMMED,
                     OVERLOADED,
-                    QUOTA_EXCEEDED -> false;
+                    QUOTA_EXCEEDED,
+                    TOO_COSTLY -> false;
         };
     }
 

@@ -64,6 +64,7 @@ public enum Counter {
     // Tallies and queries.
     QUERY_FAILOVERS("Calls to a further replica, because the one asked before had failed or was slow"),
     QUERY_QUORUM_TIMEOUTS("Queries that failed because no majority of sites could confirm the watermark"),
+    READS_GIVEN_UP("Reads that were given up because their callers could not have waited any longer"),
     GRAPH_READS_REFUSED("Reads of the graph that were refused because too many were under way"),
     TALLY_QUERIES_REFUSED("Queries that a tally refused because too many were waiting"),
     TALLY_CATCH_UPS("Times that a tally caught up from another replica's log, because its next credits were gone"),

@@ -49,8 +49,8 @@ public final class Hedge {
     }
 
     /**
-     * Fails with HISTORY_GONE if a target said so, with OVERLOADED if one is up but too busy, and otherwise with
-     * SITE_UNREACHABLE, which names the sites of all the targets.
+     * Fails with HISTORY_GONE or TOO_COSTLY if a target said so, with OVERLOADED if one is up but too busy, and
+     * otherwise with SITE_UNREACHABLE, which names the sites of all the targets.
      */
     public <Q, R> R call(List<Target> targets, Rpc<Q, R> rpc, Function<Part, Q> request, Patience patience) {
         Map<Target, CompletableFuture<R>> pending = new LinkedHashMap<>();
@@ -105,6 +105,11 @@ public final class Hedge {
     private TercetException explain(List<Target> targets, Map<Target, TercetException> failures, boolean timedOut) {
         for (TercetException failure : failures.values()) {
             if (failure.code() == ErrorCode.HISTORY_GONE) {
+                return failure;
+            }
+        }
+        for (TercetException failure : failures.values()) {
+            if (failure.code() == ErrorCode.TOO_COSTLY) {
                 return failure;
             }
         }

@@ -2,6 +2,7 @@ package dev.tercet.cluster;
 
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.ReadBudget;
 import dev.tercet.platform.Scrubber;
 
 /** Builds and starts the parts of this module. Whoever wires a node together hands each class the parts that it uses. */
@@ -14,6 +15,7 @@ public final class Membership {
     private final LinkHealth links;
     private final CrossSiteCalls crossSite;
     private final Scrubber scrubber;
+    private final ReadBudget readBudget;
     private final Reporter reporter;
     private final Diagnosis diagnosis;
     private final CopyThrottle copyThrottle;
@@ -29,6 +31,7 @@ public final class Membership {
         crossSite = new CrossSiteCalls(platform, state, peers, links, mesh);
         copyThrottle = new CopyThrottle(platform, state, peers, clock);
         scrubber = new Scrubber(platform);
+        readBudget = new ReadBudget(platform);
         reporter = new Reporter(platform, state, clock, links, scrubber, boot);
         diagnosis = new Diagnosis(platform.tuning(), state, peers, links, clock);
     }
@@ -69,6 +72,10 @@ public final class Membership {
     /** Its results are part of this node's report. */
     public Scrubber scrubber() {
         return scrubber;
+    }
+
+    public ReadBudget readBudget() {
+        return readBudget;
     }
 
     public Reporter reporter() {

@@ -10,7 +10,7 @@ import dev.tercet.model.Homes;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
-import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Read;
 import dev.tercet.store.PartStore;
 import java.util.HashSet;
 import java.util.Set;
@@ -21,7 +21,7 @@ import java.util.stream.LongStream;
  * now, which is never earlier than it was then.
  */
 final class AgeReads {
-    private final Scheduler scheduler;
+    private final Read read;
     private final ClusterState state;
     private final Grouping grouping;
     private final GraphCalls.ScanEdges ask;
@@ -30,8 +30,8 @@ final class AgeReads {
     private Excerpt.Place after;
     private int entriesLeft;
 
-    AgeReads(Scheduler scheduler, ClusterState state, Grouping grouping, GraphCalls.ScanEdges ask) {
-        this.scheduler = scheduler;
+    AgeReads(Read read, ClusterState state, Grouping grouping, GraphCalls.ScanEdges ask) {
+        this.read = read;
         this.state = state;
         this.grouping = grouping;
         this.ask = ask;
@@ -63,7 +63,7 @@ final class AgeReads {
         Plan plan = state.planAt(now);
         Homes homes = state.homes();
         Excerpt entries = reading.value().entries();
-        scheduler.offload(() -> {
+        read.offload(() -> {
             // In the middle of an epoch, an entry that has just moved here may not have its age yet.
             Set<Excerpt.Place> changing = new HashSet<>();
             reading.staged()

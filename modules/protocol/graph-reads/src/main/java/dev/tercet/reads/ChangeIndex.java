@@ -5,6 +5,8 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Mutex;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Read;
+import dev.tercet.platform.ReadBudget;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.store.PartStore;
@@ -24,6 +26,7 @@ import java.util.stream.Collectors;
  */
 final class ChangeIndex {
     private final Scheduler scheduler;
+    private final ReadBudget budget;
     private final Scope scope;
     private final Disk disk;
     private final long blockEpochs;
@@ -43,7 +46,8 @@ final class ChangeIndex {
 
     private boolean isTidying;
 
-    ChangeIndex(Platform platform) {
+    ChangeIndex(Platform platform, ReadBudget budget) {
+        this.budget = budget;
         this.scheduler = platform.scheduler();
         this.scope = platform.scope();
         this.disk = platform.disk();
@@ -53,7 +57,7 @@ final class ChangeIndex {
     }
 
     /** Fails with HISTORY_GONE if the log starts too late. */
-    void show(PartStore store, List<Visit> visits) {
+    void show(PartStore store, Read read, List<Visit> visits) {
         long after = visits.stream().mapToLong(Visit::after).min().orElseThrow();
         long through = visits.stream().mapToLong(Visit::through).max().orElseThrow();
         if (after < store.start()) {
@@ -63,7 +67,7 @@ final class ChangeIndex {
         if (indexed > after) {
             mutex.run(() -> {
                 cover(store, after, indexed);
-                showRuns(after, indexed, visits);
+                showRuns(read, after, indexed, visits);
             });
         }
         Map<Integer, List<Visit>> byShard = visits.stream().collect(Collectors.groupingBy(Visit::shard));
@@ -71,15 +75,18 @@ final class ChangeIndex {
                 indexed,
                 through,
                 byShard::containsKey,
+                read,
                 changes -> byShard.getOrDefault(changes.shard(), List.of()).forEach(visit -> visit.see(changes)));
     }
 
     /** After damage the caller turns to another replica, and the next one here builds the index anew. */
-    private void showRuns(long after, long through, List<Visit> visits) {
+    private void showRuns(Read read, long after, long through, List<Visit> visits) {
         try {
-            scheduler.offload(() -> runs.subMap(after, false, through, true).values().stream()
+            read.run(runs.subMap(after, false, through, true).values().stream()
                     .flatMap(List::stream)
-                    .forEach(run -> visits.forEach(run::showTo)));
+                    .<Read.Job>map(
+                            run -> _ -> visits.stream().mapToLong(run::showTo).sum())
+                    .toList());
         } catch (TercetException e) {
             if (e.code() != ErrorCode.CORRUPT) {
                 throw e;
@@ -120,9 +127,10 @@ final class ChangeIndex {
         Map<Long, List<SortedRun>> built = new TreeMap<>();
         SortedRun.Builder builder = new SortedRun.Builder(
                 disk, blockEpochs, (end, run) -> listOf(built, end).add(run));
+        Read read = budget.beginShared();
         try {
-            store.scan(after, through, _ -> true, builder::add);
-            scheduler.offload(builder::flush);
+            store.scan(after, through, _ -> true, read, builder::add);
+            read.offload(builder::flush);
         } catch (TercetException e) {
             drop(built);
             throw e;

@@ -5,7 +5,7 @@ import dev.tercet.graph.Excerpt;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Plan;
 import dev.tercet.platform.Platform;
-import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Read;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -37,15 +37,15 @@ final class ContactSearch {
         }
     }
 
-    private final Scheduler scheduler;
+    private final Read read;
     private final int rowWindow;
     private final Homes homes;
     private final Plan plan;
     private final DutyRows rows;
     private final GraphCalls.ListContacts ask;
 
-    ContactSearch(Platform platform, ClusterState state, DutyRows rows, GraphCalls.ListContacts ask) {
-        this.scheduler = platform.scheduler();
+    ContactSearch(Platform platform, Read read, ClusterState state, DutyRows rows, GraphCalls.ListContacts ask) {
+        this.read = read;
         this.rowWindow = platform.tuning().query().rowWindow;
         this.homes = state.homes();
         this.plan = state.planAt(ask.epoch());
@@ -64,7 +64,7 @@ final class ContactSearch {
                     asked.stream().mapToLong(listing -> listing.number).toArray(),
                     asked.stream().mapToLong(listing -> listing.after).toArray(),
                     growth * rowWindow);
-            scheduler.offload(() -> IntStream.range(0, asked.size()).forEach(i -> extend(asked.get(i), found.get(i))));
+            read.offload(() -> IntStream.range(0, asked.size()).forEach(i -> extend(asked.get(i), found.get(i))));
             open = asked.stream().filter(Listing::isOpen).toList();
         }
         return new GraphCalls.ContactLists(

@@ -4,7 +4,7 @@ import dev.tercet.cluster.FanOut;
 import dev.tercet.graph.Grouping;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
-import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Read;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 final class DutyRows {
     private final GraphClient client;
     private final FanOut fanOut;
-    private final Scheduler scheduler;
+    private final Read read;
     private final Grouping grouping;
     private final int duty;
     private final long since;
@@ -29,10 +29,10 @@ final class DutyRows {
     private final Set<Long> hubs = new HashSet<>();
 
     /** @param since arrivals after this epoch are dated */
-    DutyRows(Platform platform, GraphClient client, int duty, long since, long epoch) {
+    DutyRows(Platform platform, Read read, GraphClient client, int duty, long since, long epoch) {
         this.client = client;
         this.fanOut = new FanOut(platform);
-        this.scheduler = platform.scheduler();
+        this.read = read;
         this.grouping = client.grouping();
         this.duty = duty;
         this.since = since;
@@ -41,7 +41,7 @@ final class DutyRows {
 
     /** The next neighbours of each. There may be more or fewer than the limit, but every row gets past its start. */
     List<Row> next(long[] numbers, long[] afters, int limit) {
-        return read(new RowQuestion(since, epoch, numbers, afters, limit, null));
+        return fetch(new RowQuestion(since, epoch, numbers, afters, limit, null));
     }
 
     Row next(long number, long after, int limit) {
@@ -50,7 +50,7 @@ final class DutyRows {
 
     /** Those of the ascending candidates that each has as later neighbours. */
     List<Row> among(long[] numbers, long[] afters, long[] candidates) {
-        return read(new RowQuestion(since, epoch, numbers, afters, 1, candidates));
+        return fetch(new RowQuestion(since, epoch, numbers, afters, 1, candidates));
     }
 
     long[] among(long number, long[] candidates) {
@@ -59,7 +59,7 @@ final class DutyRows {
                 : among(new long[] {number}, new long[1], candidates).getFirst().neighbours();
     }
 
-    private List<Row> read(RowQuestion question) {
+    private List<Row> fetch(RowQuestion question) {
         long[] numbers = question.numbers();
         List<List<Row>> slices = Stream.<List<Row>>generate(() -> new ArrayList<>(1))
                 .limit(numbers.length)
@@ -72,7 +72,7 @@ final class DutyRows {
         run(toOtherParts(question, hubsAmong(numbers, known), slices));
         return hubs.isEmpty()
                 ? slices.stream().map(List::getFirst).toList()
-                : scheduler.offload(() -> slices.stream().map(Row::join).toList());
+                : read.offload(() -> slices.stream().map(Row::join).toList());
     }
 
     private List<Integer> hubsAmong(long[] numbers, List<Integer> except) {
@@ -100,8 +100,8 @@ final class DutyRows {
                     .toList();
             LongPredicate isThere = neighbour -> grouping.groupOf(neighbour) == part;
             if (!foreign.isEmpty()) {
-                requests.add(() -> ask(
-                        part, scheduler.offload(() -> question.sliced(grouping.groups(), isThere)), foreign, slices));
+                requests.add(() ->
+                        ask(part, read.offload(() -> question.sliced(grouping.groups(), isThere)), foreign, slices));
             }
         });
         return requests;

@@ -7,6 +7,8 @@ import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Read;
+import dev.tercet.platform.ReadBudget;
 import dev.tercet.store.PartStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,6 +22,7 @@ import java.util.stream.IntStream;
 public final class GraphReads {
     private final Platform platform;
     private final ClusterState state;
+    private final ReadBudget budget;
     private final Network network;
     private final GraphClient client;
     private final Function<Part, PartStore> stores;
@@ -29,6 +32,7 @@ public final class GraphReads {
     public GraphReads(Platform platform, Membership membership, Function<Part, PartStore> stores) {
         this.platform = platform;
         this.state = membership.state();
+        this.budget = membership.readBudget();
         this.network = membership.network();
         this.client = new GraphClient(platform, membership);
         this.stores = stores;
@@ -45,8 +49,9 @@ public final class GraphReads {
     }
 
     private GraphCalls.Triangles triangles(GraphCalls.ListTriangles ask) {
-        DutyRows rows = new DutyRows(platform, client, ask.duty(), ask.epoch(), ask.epoch());
-        return new TriangleSearch(platform, state, rows, ask).run();
+        Read read = begin();
+        DutyRows rows = new DutyRows(platform, read, client, ask.duty(), ask.epoch(), ask.epoch());
+        return new TriangleSearch(platform, read, state, rows, ask).run();
     }
 
     private GraphCalls.EdgeList edges(GraphCalls.ListEdges ask) {
@@ -56,9 +61,10 @@ public final class GraphReads {
                 .filter(low -> IntStream.range(0, plan.regions())
                         .anyMatch(other -> plan.edgeCounter(homes.of(low), other) == ask.duty()))
                 .toArray();
-        List<Row> rows =
-                new DutyRows(platform, client, ask.duty(), ask.since(), ask.epoch()).among(lows, lows, ask.numbers());
-        return platform.scheduler().offload(() -> {
+        Read read = begin();
+        List<Row> rows = new DutyRows(platform, read, client, ask.duty(), ask.since(), ask.epoch())
+                .among(lows, lows, ask.numbers());
+        return read.offload(() -> {
             List<GraphCalls.Edge> edges = new ArrayList<>();
             List<GraphCalls.Flip> flips = new ArrayList<>();
             for (int i = 0; i < lows.length; i++) {
@@ -81,11 +87,16 @@ public final class GraphReads {
     }
 
     private GraphCalls.ContactLists contacts(GraphCalls.ListContacts ask) {
-        DutyRows rows = new DutyRows(platform, client, ask.duty(), ask.since(), ask.epoch());
-        return new ContactSearch(platform, state, rows, ask).run();
+        Read read = begin();
+        DutyRows rows = new DutyRows(platform, read, client, ask.duty(), ask.since(), ask.epoch());
+        return new ContactSearch(platform, read, state, rows, ask).run();
+    }
+
+    private Read begin() {
+        return budget.begin(platform.tuning().query().graphTimeoutMillis);
     }
 
     private PartReader reader(Part part) {
-        return readers.computeIfAbsent(part, _ -> new PartReader(platform, state, part, stores));
+        return readers.computeIfAbsent(part, _ -> new PartReader(platform, budget, state, part, stores));
     }
 }

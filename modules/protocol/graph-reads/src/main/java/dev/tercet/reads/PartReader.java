@@ -11,12 +11,15 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Mutex;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Read;
+import dev.tercet.platform.ReadBudget;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.QueryTuning;
 import dev.tercet.store.PartStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 
@@ -33,6 +36,7 @@ final class PartReader {
     private final QueryTuning tuning;
     private final long pollMillis;
     private final Counters counters;
+    private final ReadBudget budget;
     private final ClusterState state;
     private final Part part;
     private final Function<Part, PartStore> stores;
@@ -40,16 +44,17 @@ final class PartReader {
     private final ChangeIndex changes;
     private int readers;
 
-    PartReader(Platform platform, ClusterState state, Part part, Function<Part, PartStore> stores) {
+    PartReader(Platform platform, ReadBudget budget, ClusterState state, Part part, Function<Part, PartStore> stores) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().query();
         this.pollMillis = platform.tuning().deadlines().pollMillis;
         this.counters = platform.counters();
+        this.budget = budget;
         this.state = state;
         this.part = part;
         this.stores = stores;
         this.turns = new Mutex(scheduler);
-        this.changes = new ChangeIndex(platform);
+        this.changes = new ChangeIndex(platform, budget);
     }
 
     RowQuestion.Reply rows(RowQuestion question) {
@@ -59,36 +64,37 @@ final class PartReader {
         if (since < epoch) {
             requireDates(since, epoch);
         }
-        return admit(epoch, store -> {
+        return admit(epoch, (store, read) -> {
             RowReads reads = new RowReads(store.grouping(), part.index(), question, since, epoch);
             List<Visit> visits = new ArrayList<>();
             for (int first = 0; first < question.numbers().length; first += tuning.rowsPerTurn) {
                 int from = first;
                 int to = Math.min(question.numbers().length, from + tuning.rowsPerTurn);
-                visits.addAll(take(store, shards -> reads.take(shards, from, to)));
+                visits.addAll(take(store, read, shards -> reads.take(shards, from, to)));
             }
-            changes.show(store, visits);
-            return scheduler.offload(reads::reply);
+            changes.show(store, read, visits);
+            return read.offload(reads::reply);
         });
     }
 
     GraphCalls.ScannedEdges edges(GraphCalls.ScanEdges ask) {
         long epoch = Math.max(ask.epoch(), state.record().origin());
-        return admit(epoch, store -> {
+        return admit(epoch, (store, read) -> {
             EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask, epoch);
             List<Visit> visits = new ArrayList<>();
             while (reads.wantsMore()) {
-                visits.addAll(take(store, shards -> List.of(reads.take(shards, tuning.entriesPerTurn))));
+                visits.addAll(take(store, read, shards -> List.of(reads.take(shards, tuning.entriesPerTurn))));
             }
-            changes.show(store, visits);
-            return scheduler.offload(reads::reply);
+            changes.show(store, read, visits);
+            return read.offload(reads::reply);
         });
     }
 
     GraphCalls.ScannedAges ages(GraphCalls.ScanEdges ask) {
-        return admit(ask.epoch(), store -> {
-            AgeReads reads = new AgeReads(scheduler, state, store.grouping(), ask);
+        return admit(ask.epoch(), (store, read) -> {
+            AgeReads reads = new AgeReads(read, state, store.grouping(), ask);
             while (reads.wantsMore()) {
+                read.awaitTurn();
                 reads.add(turns.get(() -> reads.take(store, tuning.entriesPerTurn)));
             }
             return reads.reply();
@@ -99,7 +105,7 @@ final class PartReader {
     GraphCalls.ChangedEdges changes(GraphCalls.ScanChanges ask) {
         long epoch = ask.upTo().epoch();
         requireSameCounters(ask.since(), epoch);
-        return admit(epoch, store -> {
+        return admit(epoch, (store, read) -> {
             EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask.upTo(), epoch);
             Edges changed = new Edges(0);
             long stretch = Math.ceilDiv(epoch - ask.since(), STRETCHES);
@@ -111,6 +117,7 @@ final class PartReader {
                         after,
                         through,
                         reads::hasReached,
+                        read,
                         changes -> reads.forEachEarlier(
                                 changes,
                                 (key, neighbour) -> changed.add(store.sharding().number(key), neighbour)));
@@ -137,24 +144,26 @@ final class PartReader {
         }
     }
 
-    private List<Visit> take(PartStore store, Function<IntFunction<Shard>, List<Visit>> work) {
+    private List<Visit> take(PartStore store, Read read, Function<IntFunction<Shard>, List<Visit>> work) {
+        read.awaitTurn();
         PartStore.Reading<List<Visit>> reading = turns.get(() -> store.read(work));
         if (reading.staged().isEmpty()) {
             reading.value().forEach(visit -> visit.takenAt(reading));
         } else {
-            scheduler.offload(() -> reading.value().forEach(visit -> visit.takenAt(reading)));
+            read.offload(() -> reading.value().forEach(visit -> visit.takenAt(reading)));
         }
         return reading.value();
     }
 
-    private <T> T admit(long epoch, Function<PartStore, T> work) {
+    private <T> T admit(long epoch, BiFunction<PartStore, Read, T> work) {
         if (readers >= tuning.maxGraphReaders) {
             counters.increment(Counter.GRAPH_READS_REFUSED);
             throw new TercetException(ErrorCode.OVERLOADED, state.self() + " has too many listings under way");
         }
         readers++;
         try {
-            return work.apply(storeAt(epoch));
+            Read read = budget.begin(tuning.graphTimeoutMillis);
+            return work.apply(storeAt(epoch), read);
         } finally {
             readers--;
         }

@@ -24,6 +24,9 @@ final class SortedRun implements AutoCloseable {
     private static final long NUMBER_MASK = (1L << NUMBER_BITS) - 1;
     private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
+    /** What a binary search counts for in a slice of a read. */
+    private static final int SEARCH_COST_BYTES = 256;
+
     /** Anything smaller is not worth a file. */
     private static final int SCRATCH_FROM_BYTES = 16 << 10;
 
@@ -102,11 +105,13 @@ final class SortedRun implements AutoCloseable {
                 : Cells.inMemory(MemorySegment.ofArray(new long[2 * size]));
     }
 
-    /** Fails with CORRUPT if the scratch file is damaged. */
-    void showTo(Visit visit) {
+    /** Returns about how many bytes it has gone through. Fails with CORRUPT if the scratch file is damaged. */
+    long showTo(Visit visit) {
         long shard = (long) visit.shard() << NUMBER_BITS;
         Excerpt excerpt = visit.excerpt();
-        for (int i = lowerBound(shard | excerpt.after().key()); i < size; i++) {
+        int first = lowerBound(shard | excerpt.after().key());
+        int i = first;
+        for (; i < size; i++) {
             long key = entries.getLong(2L * i) - shard;
             if (key > Math.min(NUMBER_MASK, excerpt.through().key())) {
                 break;
@@ -117,6 +122,7 @@ final class SortedRun implements AutoCloseable {
                 visit.see(base + (when >>> 2), (int) (when & 3) - 1, key, value & NUMBER_MASK);
             }
         }
+        return SEARCH_COST_BYTES + (long) (i - first) * ENTRY_BYTES;
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.tercet.graph.Excerpt;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Plan;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Read;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.QueryTuning;
 import dev.tercet.reads.GraphCalls.Corners;
@@ -27,6 +28,7 @@ final class TriangleSearch {
     private static final int MAX_STEPS = 8;
 
     private final Scheduler scheduler;
+    private final Read read;
     private final QueryTuning tuning;
     private final Homes homes;
     private final Plan plan;
@@ -37,11 +39,12 @@ final class TriangleSearch {
     /** The stretch of the subscriber's own row that was read last. */
     private Row window = Row.NOTHING;
 
-    TriangleSearch(Platform platform, ClusterState state, DutyRows rows, GraphCalls.ListTriangles ask) {
+    TriangleSearch(Platform platform, Read read, ClusterState state, DutyRows rows, GraphCalls.ListTriangles ask) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().query();
         this.homes = state.homes();
         this.plan = state.planAt(ask.epoch());
+        this.read = read;
         this.rows = rows;
         this.ask = ask;
     }
@@ -81,7 +84,7 @@ final class TriangleSearch {
                 .toArray();
         if (own.reachesEnd()) {
             List<Row> shared = rows.among(lows, afters, own.neighbours());
-            scheduler.offload(() -> IntStream.range(0, lows.length)
+            read.offload(() -> IntStream.range(0, lows.length)
                     .forEach(i -> add(lows[i], Arrays.stream(shared.get(i).neighbours()))));
             return end;
         }
@@ -89,13 +92,13 @@ final class TriangleSearch {
         if (theirs.isEmpty()) {
             return stepThroughLongRows(lows[0], afters[0]);
         }
-        long[] candidates = scheduler.offload(() -> theirs.stream()
+        long[] candidates = read.offload(() -> theirs.stream()
                 .flatMapToLong(row -> Arrays.stream(row.neighbours()))
                 .sorted()
                 .distinct()
                 .toArray());
         long[] shared = rows.among(ask.number(), candidates);
-        scheduler.offload(() -> IntStream.range(0, theirs.size())
+        read.offload(() -> IntStream.range(0, theirs.size())
                 .forEach(i -> add(
                         lows[i],
                         Arrays.stream(theirs.get(i).neighbours())

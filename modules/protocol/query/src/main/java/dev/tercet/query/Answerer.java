@@ -47,9 +47,14 @@ public final class Answerer implements Answers {
         this.duties = new DutyTallies(platform, membership, tallies);
         this.lister = new TriangleLister(platform, state, watermarks, new FanOut(platform), graphs);
         this.exporter = new Exporter(watermarks, new PartScan(state, tallies, graphs));
-        this.contacts = new Contacts(platform, state, watermarks, graphs);
-        this.ringFinder =
-                new RingFinder(platform, state, watermarks, new Suspects(platform, membership, tallies), graphs);
+        this.contacts = new Contacts(platform, membership.readBudget(), state, watermarks, graphs);
+        this.ringFinder = new RingFinder(
+                platform,
+                membership.readBudget(),
+                state,
+                watermarks,
+                new Suspects(platform, membership, tallies),
+                graphs);
     }
 
     @Override

@@ -5,7 +5,7 @@ import dev.tercet.cluster.FanOut;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Plan;
 import dev.tercet.platform.Platform;
-import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.ReadBudget;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphClient;
 import java.util.ArrayList;
@@ -22,14 +22,16 @@ public final class Contacts {
     /** @param epoch when the edge between the two arrived, or 0 if that was not after the epoch asked about */
     public record Contact(long number, long epoch) {}
 
-    private final Scheduler scheduler;
+    private final ReadBudget budget;
+    private final long timeoutMillis;
     private final ClusterState state;
     private final Watermarks watermarks;
     private final GraphClient graphs;
     private final FanOut fanOut;
 
-    Contacts(Platform platform, ClusterState state, Watermarks watermarks, GraphClient graphs) {
-        this.scheduler = platform.scheduler();
+    Contacts(Platform platform, ReadBudget budget, ClusterState state, Watermarks watermarks, GraphClient graphs) {
+        this.budget = budget;
+        this.timeoutMillis = platform.tuning().query().graphTimeoutMillis;
         this.state = state;
         this.watermarks = watermarks;
         this.graphs = graphs;
@@ -44,7 +46,7 @@ public final class Contacts {
             long[] asked = duty.getValue().stream().mapToLong(i -> numbers[i]).toArray();
             return graphs.contacts(new GraphCalls.ListContacts(duty.getKey(), sinceEpoch, epoch, asked, after, limit));
         });
-        return scheduler.offload(() -> {
+        return budget.begin(timeoutMillis).offload(() -> {
             List<List<Contact>> found = Stream.<List<Contact>>generate(ArrayList::new)
                     .limit(numbers.length)
                     .toList();

@@ -5,6 +5,7 @@ import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.ReadBudget;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphClient;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ final class RingFinder {
     private record Window(long since, long epoch) {}
 
     private final Platform platform;
+    private final ReadBudget budget;
     private final ClusterState state;
     private final Watermarks watermarks;
     private final Suspects suspects;
@@ -28,8 +30,15 @@ final class RingFinder {
     /** Recent searches. Consoles ask at round stamps, so all those that use this node share one search. */
     private final SequencedMap<Window, CompletableFuture<List<Answers.Ring>>> searches = new LinkedHashMap<>();
 
-    RingFinder(Platform platform, ClusterState state, Watermarks watermarks, Suspects suspects, GraphClient graphs) {
+    RingFinder(
+            Platform platform,
+            ReadBudget budget,
+            ClusterState state,
+            Watermarks watermarks,
+            Suspects suspects,
+            GraphClient graphs) {
         this.platform = platform;
+        this.budget = budget;
         this.state = state;
         this.watermarks = watermarks;
         this.suspects = suspects;
@@ -75,7 +84,8 @@ final class RingFinder {
                 lists.stream().flatMap(list -> list.edges().stream()).toList();
         List<GraphCalls.Flip> flips =
                 lists.stream().flatMap(list -> list.flips().stream()).toList();
-        return platform.scheduler().offload(() -> new DenseGroups(numbers, contacts, edges, flips).rings());
+        return budget.begin(platform.tuning().query().graphTimeoutMillis)
+                .offload(() -> new DenseGroups(numbers, contacts, edges, flips).rings());
     }
 
     /** A search from before a dispute may rest on the replica that was wrong. */

@@ -170,6 +170,18 @@ class AnswererTest {
     }
 
     @Test
+    void aQuestionThatCostsTooMuchSaysSo() {
+        rig.serveGraph(1, _ -> new GraphCalls.EdgeList(List.of(), List.of()));
+        rig.serveGraph(2, _ -> {
+            throw new TercetException(ErrorCode.TOO_COSTLY, "ask for less");
+        });
+        rig.world.machine("a-2").kill();
+        rig.world.machine("a-3").kill();
+        Function<Answers, ?> rings = answers -> answers.rings(5, 5, Moment.LATEST);
+        assertThat(fails("a-1", rings, ErrorCode.TOO_COSTLY)).contains("ask for less");
+    }
+
+    @Test
     void localAnswersDoNotGoBackwardWhenALoneSiteLosesPower() {
         rig.world.cutSite(2);
         rig.world.runFor(3_000);

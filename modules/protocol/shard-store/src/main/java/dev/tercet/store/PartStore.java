@@ -14,6 +14,7 @@ import dev.tercet.model.Assignment;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
+import dev.tercet.platform.Read;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import java.util.ArrayList;
@@ -240,7 +241,7 @@ public final class PartStore implements AutoCloseable {
      *
      * @throws TercetException HISTORY_GONE if the log starts too late
      */
-    public void scan(long after, long through, IntPredicate shards, Consumer<Changes> visitor) {
+    public void scan(long after, long through, IntPredicate shards, Read read, Consumer<Changes> visitor) {
         List<Integer> wanted = shape.shards().stream().filter(shards::test).toList();
         forVisitor(() -> {
             if (through > logged()) {
@@ -250,8 +251,15 @@ public final class PartStore implements AutoCloseable {
                     .forEach(
                             after,
                             through,
-                            items -> scheduler.offload(() -> items.forEach(item ->
-                                    ChangeCodec.decode(item.payload(), wanted).forEach(visitor))));
+                            items -> read.run(items.stream()
+                                    .<Read.Job>map(item -> _ -> {
+                                        ChangeCodec.decode(item.payload(), wanted)
+                                                .forEach(visitor);
+                                        return (long) item.payload().length
+                                                * wanted.size()
+                                                / shape.shards().size();
+                                    })
+                                    .toList()));
             return true;
         });
     }

@@ -8,6 +8,8 @@ import dev.tercet.graph.Changes;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
+import dev.tercet.platform.Read;
+import dev.tercet.platform.ReadBudget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -169,13 +171,14 @@ class RewriteTest {
             PartStore store = rig.store("a-2");
             long through = store.logged();
             List<Changes> seen = new ArrayList<>();
-            rig.machine("a-2").run(() -> store.scan(through - 20, through, shard -> shard < 4, seen::add));
+            Read read = new ReadBudget(rig.machine("a-2").platform()).beginShared();
+            rig.machine("a-2").run(() -> store.scan(through - 20, through, shard -> shard < 4, read, seen::add));
             assertThat(seen.stream().mapToInt(Changes::size).sum()).isEqualTo(entries(through) - entries(through - 20));
             seen.clear();
-            rig.machine("a-2").run(() -> store.scan(through - 20, through, shard -> shard == 2, seen::add));
+            rig.machine("a-2").run(() -> store.scan(through - 20, through, shard -> shard == 2, read, seen::add));
             assertThat(seen).isNotEmpty().allMatch(changes -> changes.shard() == 2);
-            assertThatThrownBy(
-                            () -> rig.machine("a-2").run(() -> store.scan(Rig.ORIGIN, through, _ -> true, seen::add)))
+            assertThatThrownBy(() ->
+                            rig.machine("a-2").run(() -> store.scan(Rig.ORIGIN, through, _ -> true, read, seen::add)))
                     .isInstanceOfSatisfying(
                             TercetException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.HISTORY_GONE));
         }

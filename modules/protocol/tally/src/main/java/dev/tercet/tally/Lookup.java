@@ -2,13 +2,13 @@ package dev.tercet.tally;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Read;
+import dev.tercet.platform.ReadBudget;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -23,24 +23,31 @@ import org.jspecify.annotations.Nullable;
  */
 final class Lookup {
     /**
-     * While T is frozen, the way back to it grows for hours, but the same epoch is asked about again and again. So the
-     * outcome of a walk this long is remembered.
+     * While T is frozen, the way back to it grows for hours, but the same epoch is asked about again and again. So a walk
+     * this long is remembered, as far as it got, and the next question goes on from there.
      */
     private static final int LONG_WALK_STEPS = 256;
 
     private static final int MAX_REMEMBERED = 1_024;
 
+    /** What a step within a block that has been read counts for in a slice. */
+    private static final int STEP_COST_BYTES = 64;
+
     private record Question(long number, List<Long> epochs) {}
 
-    private final SequencedMap<Question, List<Counts>> remembered = new LinkedHashMap<>();
-    private final Scheduler scheduler;
+    /** These walks never change. */
+    private final SequencedMap<Question, List<Walk>> remembered = new LinkedHashMap<>();
+
+    private final ReadBudget budget;
+    private final long timeoutMillis;
     private final Store store;
     private final long origin;
 
-    Lookup(Scheduler scheduler, Store store, long origin) {
-        this.scheduler = scheduler;
+    Lookup(Platform platform, ReadBudget budget, Store store) {
+        this.budget = budget;
+        this.timeoutMillis = platform.tuning().query().lookupTimeoutMillis;
         this.store = store;
-        this.origin = origin;
+        this.origin = store.identity().origin();
     }
 
     /** @param epochs ascending, and all applied */
@@ -55,7 +62,9 @@ final class Lookup {
                         ? span.entryAt(epoch).global()
                         : store.globalHistory().at(epoch))
                 .toList();
-        return epochs.getFirst() >= historyEnd ? find.get() : scheduler.offload(find);
+        return epochs.getFirst() >= historyEnd
+                ? find.get()
+                : budget.begin(timeoutMillis).offload(find);
     }
 
     /**
@@ -65,31 +74,43 @@ final class Lookup {
      */
     List<List<Counts>> subscribers(List<Long> numbers, List<Long> epochs) {
         long oldest = Math.max(epochs.getFirst(), origin);
+        Read read = budget.begin(timeoutMillis);
+        List<Question> questions =
+                numbers.stream().map(number -> new Question(number, epochs)).toList();
         return store.log().reading(oldest, pinned -> {
             requireHistory(pinned, oldest);
-            List<List<Counts>> known = numbers.stream()
-                    .map(number -> remembered.get(new Question(number, epochs)))
-                    .toList();
-            List<List<Walk>> walks = store.settled(() -> IntStream.range(0, numbers.size())
-                    .mapToObj(i -> known.get(i) == null ? walksOf(numbers.get(i), epochs, oldest) : List.<Walk>of())
-                    .toList());
-            Map<Integer, List<Walk>> moving = walks.stream()
-                    .flatMap(List::stream)
-                    .filter(walk -> walk.changed > oldest)
-                    .collect(Collectors.groupingBy(walk -> walk.shard, TreeMap::new, Collectors.toList()));
-            if (!moving.isEmpty()) {
-                Span span = store.log().span();
-                scheduler.offload(() -> moving.forEach((shard, group) -> walkBack(span, shard, group, oldest)));
+            List<List<Walk>> walks = store.settled(() ->
+                    questions.stream().map(question -> resume(question, oldest)).toList());
+            try {
+                read.run(waysBack(walks, oldest));
+            } finally {
+                IntStream.range(0, questions.size()).forEach(i -> remember(questions.get(i), walks.get(i)));
             }
-            List<List<Counts>> byNumber = IntStream.range(0, numbers.size())
-                    .mapToObj(i -> Objects.requireNonNullElseGet(
-                            known.get(i), () -> finish(new Question(numbers.get(i), epochs), walks.get(i))))
-                    .toList();
             return IntStream.range(0, epochs.size())
-                    .mapToObj(index ->
-                            byNumber.stream().map(counts -> counts.get(index)).toList())
+                    .mapToObj(index -> walks.stream()
+                            .map(own -> own.stream().map(walk -> walk.at(index)).reduce(Counts.ZERO, Counts::plus))
+                            .toList())
                     .toList();
         });
+    }
+
+    private List<Walk> resume(Question question, long oldest) {
+        List<Walk> earlier = remembered.get(question);
+        return earlier == null
+                ? walksOf(question.number, question.epochs, oldest)
+                : earlier.stream().map(Walk::copy).toList();
+    }
+
+    private List<WayBack> waysBack(List<List<Walk>> walks, long oldest) {
+        Span span = store.log().span();
+        return walks.stream()
+                .flatMap(List::stream)
+                .filter(walk -> walk.changed() > oldest)
+                .collect(Collectors.groupingBy(walk -> walk.shard(), TreeMap::new, Collectors.toList()))
+                .values()
+                .stream()
+                .map(group -> new WayBack(span, group, oldest))
+                .toList();
     }
 
     /** A subscriber who has left and come back has had several ids. Its counts are zero under all but one of them. */
@@ -108,18 +129,18 @@ final class Lookup {
         return walks;
     }
 
-    private List<Counts> finish(Question question, List<Walk> walks) {
-        walks.forEach(walk -> walk.settleFrom(Long.MIN_VALUE));
-        List<Counts> byEpoch = IntStream.range(0, question.epochs.size())
-                .mapToObj(index -> walks.stream().map(walk -> walk.found[index]).reduce(Counts.ZERO, Counts::plus))
-                .toList();
-        if (walks.stream().anyMatch(walk -> walk.steps >= LONG_WALK_STEPS)) {
-            remembered.put(question, byEpoch);
+    /** Of two that asked at the same time, the one that got further back is kept. */
+    private void remember(Question question, List<Walk> walks) {
+        if (walks.stream().anyMatch(walk -> walk.steps() >= LONG_WALK_STEPS)) {
+            remembered.merge(question, walks, (old, _) -> reached(walks) < reached(old) ? walks : old);
             if (remembered.size() > MAX_REMEMBERED) {
                 remembered.pollFirstEntry();
             }
         }
-        return byEpoch;
+    }
+
+    private static long reached(List<Walk> walks) {
+        return walks.stream().mapToLong(walk -> walk.changed()).max().orElseThrow();
     }
 
     static void requireHistory(Span span, long epoch) {
@@ -128,70 +149,45 @@ final class Lookup {
         }
     }
 
-    /** Newest change first, so that a block is read once however many of the subscribers it holds. */
-    private static void walkBack(Span span, int shard, List<Walk> group, long oldest) {
-        PriorityQueue<Walk> queue = new PriorityQueue<>(Comparator.comparingLong(walk -> -walk.changed));
-        queue.addAll(group);
-        Stored current = null;
-        Block block = null;
-        while (!queue.isEmpty()) {
-            Walk walk = queue.poll();
-            Stored stored = span.atOrBefore(walk.changed);
+    /** The walks in one shard. The newest change comes first, so a block is read once however many of them it holds. */
+    private static final class WayBack implements Read.Job {
+        private final PriorityQueue<Walk> queue =
+                new PriorityQueue<>(Comparator.comparingLong(walk -> -walk.changed()));
+        private final Span span;
+        private final long oldest;
+        private @Nullable Stored current;
+        private @Nullable Block block;
+
+        WayBack(Span span, List<Walk> walks, long oldest) {
+            this.span = span;
+            this.oldest = oldest;
+            queue.addAll(walks);
+        }
+
+        @Override
+        public long step(int threads) {
+            Walk walk = queue.remove();
+            Stored stored = span.atOrBefore(walk.changed());
+            long cost = STEP_COST_BYTES;
             if (stored == null || stored.epoch() <= oldest) {
-                continue;
+                walk.end();
+                return cost;
             }
             if (!stored.equals(current)) {
+                block = stored.read(walk.shard(), 1)[0];
                 current = stored;
-                block = stored.read(shard, 1)[0];
+                cost += stored.cost(walk.shard());
             }
-            if (walk.undo(stored.entry(), block)) {
+            walk.undo(stored.entry(), block);
+            if (walk.changed() > oldest) {
                 queue.add(walk);
             }
-        }
-    }
-
-    /** Undoes one subscriber's changes, newest first, and notes its counts at each epoch that was asked for. */
-    private static final class Walk {
-        private final int shard;
-        private final int id;
-        private final List<Long> epochs;
-        private final Counts[] found;
-        private Counts counts;
-
-        /** No change that has yet to be undone is after this epoch. */
-        private long changed;
-
-        private int unsettled;
-        private int steps;
-
-        Walk(int shard, int id, Counts counts, long changed, List<Long> epochs) {
-            this.shard = shard;
-            this.id = id;
-            this.counts = counts;
-            this.changed = changed;
-            this.epochs = epochs;
-            found = new Counts[epochs.size()];
-            unsettled = epochs.size();
+            return cost;
         }
 
-        /** Undoes the subscriber's change in this entry, if it has one. Returns whether there may be earlier changes. */
-        boolean undo(Entry entry, @Nullable Block block) {
-            steps++;
-            int row = block == null ? -1 : block.find(id);
-            if (block == null || row < 0) {
-                changed = entry.previous();
-                return true;
-            }
-            settleFrom(entry.epoch());
-            counts = new Counts(counts.triangles() - block.triangles(row), counts.edges() - block.contacts(row));
-            changed = entry.epoch() - block.back(row);
-            return block.back(row) != 0;
-        }
-
-        void settleFrom(long epoch) {
-            while (unsettled > 0 && epochs.get(unsettled - 1) >= epoch) {
-                found[--unsettled] = counts;
-            }
+        @Override
+        public boolean isDone() {
+            return queue.isEmpty();
         }
     }
 }

@@ -2,6 +2,9 @@ package dev.tercet.tally;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Read;
+import dev.tercet.platform.ReadBudget;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
 import java.util.ArrayList;
@@ -30,6 +33,9 @@ final class Ranker {
 
     /** A ranking is at least this long, so that queries with different small limits can share it. */
     private static final int MIN_DEPTH = 32;
+
+    /** What finding one rank counts for in a slice of a read. */
+    private static final int RANK_COST_BYTES = 256;
 
     private record Ranking(int depth, List<Rank> ranks) {}
 
@@ -64,15 +70,19 @@ final class Ranker {
     }
 
     private final Scheduler scheduler;
+    private final ReadBudget budget;
+    private final long timeoutMillis;
     private final Store store;
     private final long origin;
     private final Signal released;
     private final List<View> views = new ArrayList<>();
 
-    Ranker(Scheduler scheduler, Store store, long origin) {
-        this.scheduler = scheduler;
+    Ranker(Platform platform, ReadBudget budget, Store store) {
+        this.scheduler = platform.scheduler();
+        this.budget = budget;
+        this.timeoutMillis = platform.tuning().query().surgesTimeoutMillis;
         this.store = store;
-        this.origin = origin;
+        this.origin = store.identity().origin();
         this.released = new Signal(scheduler);
     }
 
@@ -83,7 +93,7 @@ final class Ranker {
      */
     List<List<Rank>> top(long length, int limit, List<Long> epochs) {
         requireWindow(length, epochs);
-        released.await(() -> canServe(nearest(length, epochs.getFirst()), limit, epochs));
+        budget.begin(timeoutMillis).await(released, () -> canServe(nearest(length, epochs.getFirst()), limit, epochs));
         View view = use(length, epochs);
         List<Long> missing =
                 epochs.stream().filter(epoch -> !view.has(epoch, limit)).toList();
@@ -100,7 +110,7 @@ final class Ranker {
     List<Rank> densest(long length, int limit, long epoch) {
         List<Long> epochs = List.of(epoch);
         requireWindow(length, epochs);
-        released.await(() -> isFree(nearest(length, epoch)));
+        budget.begin(timeoutMillis).await(released, () -> isFree(nearest(length, epoch)));
         return slideAndRank(use(length, epochs), epochs, Score.DENSITY, limit)
                 .firstEntry()
                 .getValue()
@@ -188,7 +198,7 @@ final class Ranker {
         try {
             SequencedMap<Long, Ranking> found = store.log().reading(oldest, span -> {
                 Lookup.requireHistory(span, oldest);
-                return scheduler.offload(() -> rankEach(view, span, epochs, score, depth));
+                return rankEach(view, span, epochs, score, depth);
             });
             view.since = view.window.since();
             return found;
@@ -203,10 +213,16 @@ final class Ranker {
 
     private SequencedMap<Long, Ranking> rankEach(View view, Span span, List<Long> epochs, Score score, int depth) {
         SequencedMap<Long, Ranking> found = new TreeMap<>();
+        List<Read.Job> jobs = new ArrayList<>();
         for (long epoch : epochs) {
-            view.window.slide(span, Math.max(origin, epoch - view.length), Math.max(origin, epoch));
-            found.put(epoch, new Ranking(depth, view.window.top(score, depth)));
+            long since = Math.max(origin, epoch - view.length);
+            jobs.addAll(view.window.slide(span, since, Math.max(origin, epoch)));
+            jobs.add(_ -> {
+                found.put(epoch, new Ranking(depth, view.window.top(since, score, depth)));
+                return (long) depth * RANK_COST_BYTES;
+            });
         }
+        budget.beginShared().runInParallel(jobs);
         return found;
     }
 

@@ -6,6 +6,7 @@ import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.ReadBudget;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Scrubber;
@@ -39,6 +40,7 @@ final class Session {
     private final Scope scope;
     private final Lookup lookup;
     private final Ranker ranker;
+    private final TableScan tableScan;
     private final TableScrub tableScrub;
     private final HistoryScrub historyScrub;
     private final Scrubber.Item scrubbed;
@@ -47,7 +49,14 @@ final class Session {
     private long trimmedFor;
     private long wantedUntilMillis = Long.MIN_VALUE;
 
-    Session(Platform platform, Store store, Follower follower, OtherTallies others, Scrubber scrubber, Scope scope) {
+    Session(
+            Platform platform,
+            Store store,
+            Follower follower,
+            OtherTallies others,
+            Scrubber scrubber,
+            ReadBudget budget,
+            Scope scope) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().tally();
         this.counters = platform.counters();
@@ -58,8 +67,9 @@ final class Session {
         this.others = others;
         this.watermark = () -> others.progress().watermark();
         this.scope = scope;
-        lookup = new Lookup(scheduler, store, identity.origin());
-        ranker = new Ranker(scheduler, store, identity.origin());
+        lookup = new Lookup(platform, budget, store);
+        ranker = new Ranker(platform, budget, store);
+        tableScan = new TableScan(platform, budget, store);
         tableScrub = new TableScrub(platform, store, others);
         historyScrub = new HistoryScrub(store, others, () -> identity.retention(watermark.getAsLong()), counters);
         scrubbed = scrubber.register(scope, identity.folder(), this::scrub);
@@ -116,7 +126,7 @@ final class Session {
     TallyCalls.Scanned scan(TallyCalls.AskScan ask) {
         return query(() -> {
             awaitApplied(TallyCalls.Epochs.all(List.of(ask.epoch())));
-            return new TableScan(scheduler, store).page(ask);
+            return tableScan.page(ask);
         });
     }
 

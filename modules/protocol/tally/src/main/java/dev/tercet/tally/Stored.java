@@ -7,6 +7,9 @@ import java.util.Optional;
 
 /** An entry and its place in the log. Reading blocks, and is safe from any thread. */
 record Stored(Entry entry, Segment segment, long offset) {
+    /** A read from the page cache takes about as long as decoding this much. */
+    private static final int READ_COST_BYTES = 1 << 10;
+
     static long bytes(List<Stored> entries) {
         return entries.stream().mapToLong(stored -> stored.entry.bytes()).sum();
     }
@@ -50,6 +53,11 @@ record Stored(Entry entry, Segment segment, long offset) {
         } catch (TercetException damaged) {
             return false;
         }
+    }
+
+    /** What reading one shard's block counts for in a slice of a read. */
+    long cost(int shard) {
+        return (long) READ_COST_BYTES + entry.start(shard + 1) - entry.start(shard);
     }
 
     /** A shard that did not change has null. */

@@ -173,11 +173,12 @@ final class Table implements AutoCloseable {
     private void forEachShard(long inputBytes, IntConsumer work) {
         forEachGroup(
                 inputBytes,
+                threads,
                 first -> IntStream.range(first, first + GROUP_SHARDS).forEach(work));
     }
 
     /** Runs the work for each group, given its first shard. Several threads are used only if the input is large. */
-    void forEachGroup(long inputBytes, IntConsumer work) {
+    static void forEachGroup(long inputBytes, int threads, IntConsumer work) {
         int stripes = inputBytes < PARALLEL_FROM_BYTES ? 1 : Math.clamp(threads, 1, GROUPS);
         IntStream all = IntStream.range(0, stripes);
         // A failure waits for the other threads, since whoever catches it may free the memory that they are using.

@@ -1,6 +1,8 @@
 package dev.tercet.tally;
 
-import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Read;
+import dev.tercet.platform.ReadBudget;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 
@@ -15,16 +17,19 @@ final class TableScan {
     /** The counts of a range of ids, as they were after one entry. */
     private record Copy(int shard, int firstId, long[] triangles, long[] contacts, long entry) {}
 
-    private final Scheduler scheduler;
+    private final ReadBudget budget;
+    private final long timeoutMillis;
     private final Store store;
 
-    TableScan(Scheduler scheduler, Store store) {
-        this.scheduler = scheduler;
+    TableScan(Platform platform, ReadBudget budget, Store store) {
+        this.budget = budget;
+        this.timeoutMillis = platform.tuning().query().graphTimeoutMillis;
         this.store = store;
     }
 
     TallyCalls.Scanned page(TallyCalls.AskScan ask) {
         long epoch = Math.max(ask.epoch(), store.identity().origin());
+        Read read = budget.begin(timeoutMillis);
         return store.log().reading(epoch, pinned -> {
             Lookup.requireHistory(pinned, epoch);
             LongStream.Builder rows = LongStream.builder();
@@ -34,7 +39,10 @@ final class TableScan {
                 Copy copy = copy((int) shard, id, left);
                 Span span = store.log().span();
                 if (copy.contacts.length > 0) {
-                    scheduler.offload(() -> list(copy, span, epoch, rows));
+                    read.run(span.between(epoch, copy.entry).stream()
+                            .<Read.Job>map(stored -> _ -> undo(copy, stored))
+                            .toList());
+                    read.offload(() -> list(copy, epoch, rows));
                 }
                 left -= copy.contacts.length;
                 if (left == 0) {
@@ -58,17 +66,19 @@ final class TableScan {
         });
     }
 
-    private void list(Copy copy, Span span, long epoch, LongStream.Builder rows) {
-        for (Stored stored : span.between(epoch, copy.entry)) {
-            Block block = stored.read(copy.shard, 1)[0];
-            if (block != null) {
-                int end = block.firstRowFrom(copy.firstId + copy.contacts.length);
-                for (int row = block.firstRowFrom(copy.firstId); row < end; row++) {
-                    copy.triangles[block.id(row) - copy.firstId] -= block.triangles(row);
-                    copy.contacts[block.id(row) - copy.firstId] -= block.contacts(row);
-                }
+    private static long undo(Copy copy, Stored stored) {
+        Block block = stored.read(copy.shard, 1)[0];
+        if (block != null) {
+            int end = block.firstRowFrom(copy.firstId + copy.contacts.length);
+            for (int row = block.firstRowFrom(copy.firstId); row < end; row++) {
+                copy.triangles[block.id(row) - copy.firstId] -= block.triangles(row);
+                copy.contacts[block.id(row) - copy.firstId] -= block.contacts(row);
             }
         }
+        return stored.cost(copy.shard);
+    }
+
+    private void list(Copy copy, long epoch, LongStream.Builder rows) {
         Shard shard = store.table().shard(copy.shard);
         for (int i = 0; i < copy.contacts.length; i++) {
             if (copy.contacts[i] > 0) {

@@ -71,7 +71,8 @@ public final class Tallies {
                 platform, state, membership.peers(), membership.network(), membership.copyThrottle(), identity);
         return new Replica(platform, share, identity, others, scope, (store, serving) -> {
             Follower follower = new Follower(platform, feeds, others, store, serving);
-            return new Session(platform, store, follower, others, membership.scrubber(), serving);
+            return new Session(
+                    platform, store, follower, others, membership.scrubber(), membership.readBudget(), serving);
         });
     }
 }

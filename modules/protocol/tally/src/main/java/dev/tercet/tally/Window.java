@@ -1,5 +1,7 @@
 package dev.tercet.tally;
 
+import dev.tercet.platform.Read;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -10,6 +12,8 @@ import java.util.PriorityQueue;
  * entries that enter and leave. One thread uses it at a time, inside an offload.
  */
 final class Window implements AutoCloseable {
+    private static final long STEP_BYTES_PER_THREAD = 512 << 10;
+
     private final Table table;
     private final WindowShard[] shards = new WindowShard[Table.SHARDS];
     private final List<Pool> pools;
@@ -29,21 +33,28 @@ final class Window implements AutoCloseable {
         return since;
     }
 
-    /** The span must hold all entries from the earlier start to the later end. */
-    void slide(Span span, long newSince, long newThrough) {
+    /**
+     * The jobs that slide it. They must all be done before it is used again.
+     *
+     * @param span holds all entries from the earlier start to the later end
+     */
+    List<Read.Job> slide(Span span, long newSince, long newThrough) {
+        List<Read.Job> jobs = new ArrayList<>();
         // Entries are added before others are subtracted, so that no count is ever negative.
-        add(span.between(through, newThrough), 1);
-        add(span.between(newSince, since), 1);
-        add(span.between(newThrough, through), -1);
-        add(span.between(since, newSince), -1);
+        plan(span.between(through, newThrough), 1, jobs);
+        plan(span.between(newSince, since), 1, jobs);
+        plan(span.between(newThrough, through), -1, jobs);
+        plan(span.between(since, newSince), -1, jobs);
         since = newSince;
         through = newThrough;
+        return jobs;
     }
 
-    List<Rank> top(Score score, int limit) {
+    /** @param start the window's, once the jobs so far are done */
+    List<Rank> top(long start, Score score, int limit) {
         PriorityQueue<Rank> best = new PriorityQueue<>(Comparator.reverseOrder());
         for (int shard = 0; shard < Table.SHARDS; shard++) {
-            shards[shard].offer(table.shard(shard), since, score, best, limit);
+            shards[shard].offer(table.shard(shard), start, score, best, limit);
         }
         return best.stream().sorted().toList();
     }
@@ -54,8 +65,30 @@ final class Window implements AutoCloseable {
         table.free(pools);
     }
 
-    private void add(List<Stored> entries, int sign) {
-        table.forEachGroup(Stored.bytes(entries), first -> {
+    private void plan(List<Stored> entries, int sign, List<Read.Job> jobs) {
+        if (entries.isEmpty()) {
+            return;
+        }
+        jobs.add(new Read.Job() {
+            private List<Stored> left = entries;
+
+            @Override
+            public long step(int threads) {
+                List<Stored> some = Stored.firstBytes(left, STEP_BYTES_PER_THREAD * threads);
+                add(some, sign, threads);
+                left = left.subList(some.size(), left.size());
+                return Stored.bytes(some);
+            }
+
+            @Override
+            public boolean isDone() {
+                return left.isEmpty();
+            }
+        });
+    }
+
+    private void add(List<Stored> entries, int sign, int threads) {
+        Table.forEachGroup(Stored.bytes(entries), threads, first -> {
             for (Stored stored : entries) {
                 Block[] blocks = stored.read(first, Table.GROUP_SHARDS);
                 for (int i = 0; i < blocks.length; i++) {

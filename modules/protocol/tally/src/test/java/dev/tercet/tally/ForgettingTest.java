@@ -8,6 +8,7 @@ import dev.tercet.fakes.World;
 import dev.tercet.model.Credits;
 import dev.tercet.model.PackedWriter;
 import dev.tercet.platform.Disk;
+import dev.tercet.platform.ReadBudget;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -55,7 +56,7 @@ class ForgettingTest {
         addAndErase();
         idle(10 * BOUND_MINUTES, false);
         machine.run(store::takeSnapshot);
-        Lookup lookup = new Lookup(machine.platform().scheduler(), store, OneTally.ORIGIN);
+        Lookup lookup = new Lookup(machine.platform(), new ReadBudget(machine.platform()), store);
         assertThat(machine.<List<List<Counts>>>call(() -> lookup.subscribers(List.of(ERASED), List.of(watermark))))
                 .containsExactly(List.of(new Counts(1, 1)));
         idle(BOUND_MINUTES, true);

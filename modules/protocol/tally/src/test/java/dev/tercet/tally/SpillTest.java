@@ -8,7 +8,7 @@ import dev.tercet.model.Credits;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
-import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.ReadBudget;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -45,20 +45,20 @@ class SpillTest {
                     store.apply(store.applied() + 1, List.of(OneTally.encode(newcomers(epoch))));
                 }
                 store.takeSnapshot();
-                check(platform.scheduler(), store);
+                check(platform, store);
             }
             assertThat(share.hasRoom(MEMORY_BYTES / 2)).as("all is given back").isTrue();
         }
         return true;
     }
 
-    private static void check(Scheduler scheduler, Store store) {
+    private static void check(Platform platform, Store store) {
         List<Long> epochs = List.of(OneTally.ORIGIN + 1, store.applied());
         List<Long> numbers = List.of(number(7), number(EPOCHS * EACH_EPOCH - 1));
         Counts last = new Counts(EPOCHS * EACH_EPOCH - 1, 1);
-        assertThat(new Lookup(scheduler, store, OneTally.ORIGIN).subscribers(numbers, epochs))
+        assertThat(new Lookup(platform, new ReadBudget(platform), store).subscribers(numbers, epochs))
                 .containsExactly(List.of(new Counts(7, 1), Counts.ZERO), List.of(new Counts(7, 1), last));
-        assertThat(new Ranker(scheduler, store, OneTally.ORIGIN).top(1, 1, List.of(store.applied())))
+        assertThat(new Ranker(platform, new ReadBudget(platform), store).top(1, 1, List.of(store.applied())))
                 .containsExactly(List.of(new Rank(numbers.getLast(), last.triangles())));
         assertThat(store.tableBytes()).isGreaterThan(4 * MEMORY_BYTES);
         assertThat(store.table().residentBytes()).isLessThan(MEMORY_BYTES);

@@ -10,6 +10,7 @@ import dev.tercet.model.Credits;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.ReadBudget;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -163,20 +164,11 @@ class StoreTest {
                 store.table().close();
             }
             scheduler = p.scheduler();
-            store = OneTally.store(
-                    new Platform(
-                            scheduler,
-                            p.scope(),
-                            p.network(),
-                            p.registry(),
-                            p.ledgers(),
-                            p.disk(),
-                            3,
-                            0,
-                            p.bytesSent()),
-                    IDENTITY);
-            lookup = new Lookup(scheduler, store, OneTally.ORIGIN);
-            ranker = new Ranker(scheduler, store, OneTally.ORIGIN);
+            Platform sized = new Platform(
+                    scheduler, p.scope(), p.network(), p.registry(), p.ledgers(), p.disk(), 3, 0, p.bytesSent());
+            store = OneTally.store(sized, IDENTITY);
+            lookup = new Lookup(sized, new ReadBudget(sized), store);
+            ranker = new Ranker(sized, new ReadBudget(sized), store);
             machine.run(store::recover);
         }
 

@@ -5,6 +5,7 @@ import dev.tercet.jvm.HostScheduler;
 import dev.tercet.model.Credits;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.ReadBudget;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -101,7 +102,7 @@ final class TallyBenchmark {
     }
 
     private void lookups(int seconds) {
-        Lookup lookup = new Lookup(platform.scheduler(), store, OneTally.ORIGIN);
+        Lookup lookup = new Lookup(platform, new ReadBudget(platform), store);
         for (long back : new long[] {5, 10L * seconds}) {
             List<Long> at = List.of(store.applied() - back);
             String plain = repeat(200, _ -> lookup.subscribers(List.of(number(random.nextInt(subscribers))), at));
@@ -111,7 +112,7 @@ final class TallyBenchmark {
     }
 
     private void surges(int windowS) {
-        Ranker ranker = new Ranker(platform.scheduler(), store, OneTally.ORIGIN);
+        Ranker ranker = new Ranker(platform, new ReadBudget(platform), store);
         long first = store.applied() - 50;
         long cpuBefore = cpuNanos();
         double coldMs = millis(() -> ranker.top(10L * windowS, 20, List.of(first)));

@@ -6,6 +6,7 @@ import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Role;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The analysts' questions. */
@@ -14,6 +15,13 @@ final class AnswerEndpoints {
     private static final int RANKED = 20;
     private static final int PAGE = 100;
     private static final int POINTS = 60;
+
+    static final int SEARCHES_PER_ANALYST = 4;
+
+    /** A look-up weighs this much more than its numbers, so an analyst runs two of the largest at a time, or over a hundred small ones. */
+    private static final int LOOK_UP_WEIGHT = 15;
+
+    private static final int WEIGHT_PER_ANALYST = 2 * (Answers.MAX_SUBSCRIBERS + LOOK_UP_WEIGHT);
 
     private record OneSubscriber(
             long watermark, @JsonUnwrapped Answers.Subscriber subscriber) {}
@@ -26,14 +34,16 @@ final class AnswerEndpoints {
     private final AuditLog audit;
     private final Quota questions;
     private final Quota waits;
-    private final SearchQuota searches;
+    private final TurnQuota searches;
+    private final TurnQuota lookUps;
 
     AnswerEndpoints(Answers answers, AuditLog audit, Metrics metrics, Limits limits) {
         this.answers = answers;
         this.audit = audit;
         this.questions = metrics.quota("questions", limits.questions());
         this.waits = metrics.quota("waits", limits.questions());
-        this.searches = new SearchQuota(metrics.quota("searches", limits.searches()));
+        this.searches = new TurnQuota("searches", metrics.quota("searches", limits.searches()), SEARCHES_PER_ANALYST);
+        this.lookUps = new TurnQuota("look-ups", metrics.quota("look-ups", limits.questions()), WEIGHT_PER_ANALYST);
     }
 
     List<Route> routes() {
@@ -71,7 +81,7 @@ final class AnswerEndpoints {
 
     private Question search(Question question) {
         return (exchange, given, moment) ->
-                searches.run(exchange.token(), moment.timeoutMs(), () -> question.ask(exchange, given, moment));
+                searches.run(exchange, 1, moment.timeoutMs(), () -> question.ask(exchange, given, moment));
     }
 
     private Object ask(Exchange exchange, Question question) {
@@ -90,14 +100,26 @@ final class AnswerEndpoints {
             throw Parameters.bad("numbers is missing");
         }
         record(exchange, "subscribers", numbers);
-        return answers.subscribers(numbers, moment);
+        return lookUp(exchange, numbers, moment);
     }
 
     private Object subscriber(Exchange exchange, Parameters given, Moment moment) {
         List<Long> numbers = List.of(given.subscriber("number"));
         record(exchange, "subscribers", numbers);
-        Answers.Subscribers answer = answers.subscribers(numbers, moment);
+        Answers.Subscribers answer = lookUp(exchange, numbers, moment);
         return new OneSubscriber(answer.watermark(), answer.subscribers().getFirst());
+    }
+
+    /** One number's present counts cost no more than the global count does, and take no turn. */
+    private Answers.Subscribers lookUp(Exchange exchange, List<Long> numbers, Moment moment) {
+        Supplier<Answers.Subscribers> question = () -> answers.subscribers(numbers, moment);
+        return numbers.size() == 1 && moment.at() == null
+                ? question.get()
+                : inTurn(exchange, numbers.size(), moment, question);
+    }
+
+    private <T> T inTurn(Exchange exchange, int numbers, Moment moment, Supplier<T> lookUp) {
+        return lookUps.run(exchange, numbers + LOOK_UP_WEIGHT, moment.timeoutMs(), lookUp);
     }
 
     private Object triangles(Exchange exchange, Parameters given, Moment moment) {
@@ -176,10 +198,11 @@ final class AnswerEndpoints {
         // The window has no limit here, because the global count keeps all of its history.
         int windowS = given.count("window_s", WINDOW_S, Integer.MAX_VALUE);
         int points = given.count("points", POINTS, Answers.MAX_LIMIT);
-        if (number != 0) {
-            record(exchange, "history", List.of(number));
+        if (number == 0) {
+            return answers.history(0, windowS, points, moment);
         }
-        return answers.history(number, windowS, points, moment);
+        record(exchange, "history", List.of(number));
+        return inTurn(exchange, 1, moment, () -> answers.history(number, windowS, points, moment));
     }
 
     private void record(Exchange exchange, String action, List<Long> numbers) {

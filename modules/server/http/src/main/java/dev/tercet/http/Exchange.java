@@ -14,6 +14,7 @@ import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.util.BufferUtil;
 import org.eclipse.jetty.util.Fields;
 import org.jspecify.annotations.Nullable;
 
@@ -91,6 +92,25 @@ final class Exchange {
 
     boolean mayBeSaved() {
         return mayBeSaved;
+    }
+
+    /**
+     * For a request without a body. Only a read can tell, and that may take a byte of a request that was sent ahead. The
+     * connection then ends after this reply, which tells the client to send that one again.
+     */
+    boolean hasClientGone() {
+        try {
+            int bytes = request.getConnectionMetaData()
+                    .getConnection()
+                    .getEndPoint()
+                    .fill(BufferUtil.allocate(1));
+            if (bytes > 0) {
+                response.getHeaders().put(HttpHeader.CONNECTION, "close");
+            }
+            return bytes < 0;
+        } catch (IOException reset) {
+            return true;
+        }
     }
 
     void setHeader(String name, String value) {

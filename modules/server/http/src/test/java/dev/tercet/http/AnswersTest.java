@@ -75,7 +75,7 @@ class AnswersTest extends Served {
             searching.add(connect().send(Wiretap.head(search, greedy)));
         }
         awaitQuota("searches", 0.5, 0.5);
-        assertThat(cluster.moments).hasSizeLessThanOrEqualTo(SearchQuota.RUNNING_PER_ANALYST);
+        assertThat(cluster.moments).hasSizeLessThanOrEqualTo(AnswerEndpoints.SEARCHES_PER_ANALYST);
         for (String path : List.of("rings", "surges", "subscribers/5/triangles")) {
             assertThat(call("GET /v1/" + path, greedy).verdict()).isEqualTo("429 buffers_full");
             assertThat(call("GET /v1/" + path, token(Role.ANALYST)).status()).isEqualTo(200);
@@ -87,6 +87,51 @@ class AnswersTest extends Served {
                 assertThat(wire.reply().status()).isEqualTo(200);
             }
         }
+    }
+
+    @Test
+    void oneTokensLargeLookUpsWaitForEachOtherAndForNobodyElse() throws Exception {
+        String greedy = token(Role.ANALYST);
+        String large = "GET /v1/subscribers?at=7&numbers=" + String.join(",", Collections.nCopies(1_000, "47"));
+        String held = large + "&timeout_ms=60000&min_watermark=" + (FakeCluster.START + 1);
+        try (Wiretap one = connect().send(Wiretap.head(held, greedy));
+                Wiretap two = connect().send(Wiretap.head(held, greedy))) {
+            while (cluster.moments.size() < 2) {
+                Thread.sleep(10);
+            }
+            var refusal = call(large + "&timeout_ms=0", greedy);
+            assertThat(refusal.verdict()).isEqualTo("429 too_costly");
+            assertThat(refusal.headers()).containsEntry("Retry-After", "1");
+            assertThat(call(large, token(Role.ANALYST)).status()).isEqualTo(200);
+            assertThat(call("GET /v1/subscribers/47", greedy).status()).isEqualTo(200);
+            cluster.advance(1);
+            assertThat(List.of(one.reply().status(), two.reply().status())).containsOnly(200);
+        }
+    }
+
+    @Test
+    void aSearchWhoseClientLeftWhileItWaitedIsNotRun() throws Exception {
+        String analyst = token(Role.ANALYST);
+        String search =
+                Wiretap.head("GET /v1/rings?timeout_ms=60000&min_watermark=" + (FakeCluster.START + 1), analyst);
+        List<Wiretap> running = new ArrayList<>();
+        for (int i = 0; i < AnswerEndpoints.SEARCHES_PER_ANALYST; i++) {
+            running.add(connect().send(search));
+        }
+        while (cluster.moments.size() < running.size()) {
+            Thread.sleep(10);
+        }
+        try (Wiretap _ = connect().send(search)) {
+            awaitQuota("searches", (running.size() + 0.5) / LIMITS.searches(), 1);
+        }
+        // The search counts in the quota a moment before it begins to wait.
+        Thread.sleep(1_000);
+        cluster.advance(1);
+        awaitQuota("searches", 0, 0);
+        for (Wiretap wire : running) {
+            wire.close();
+        }
+        assertThat(cluster.moments).hasSameSizeAs(running);
     }
 
     @Test

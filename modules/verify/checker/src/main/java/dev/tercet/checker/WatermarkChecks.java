@@ -78,7 +78,8 @@ record WatermarkChecks(History history, List<Fault> faults, long clockErrorMs, V
     }
 
     /**
-     * Every question is valid, and about a moment that must still be kept, so only a 503 may stand in for an answer.
+     * Every question is valid, and about a moment that must still be kept, so only a 503 may stand in for an answer,
+     * or the 429 of a question that costs too much just now.
      */
     private void checkError(Answer answer) {
         Reply reply = answer.reply();
@@ -90,7 +91,8 @@ record WatermarkChecks(History history, List<Fault> faults, long clockErrorMs, V
         verdict.add("unanswered: " + code, 1);
         verdict.check(
                 reply.status() == 410 ? Promise.ASKED_MOMENT_IS_HONOURED : Promise.ERRORS_ARE_EXPLICIT,
-                reply.status() == 503 && !code.isEmpty(),
+                (reply.status() == 503 && !code.isEmpty())
+                        || (reply.status() == 429 && code.equals("too_costly") && reply.retryAfter() != null),
                 answer::toString);
         for (Fault fault : faults) {
             if (code.equals("site_unreachable")

@@ -59,9 +59,25 @@ public final class QueryTuning extends DerivedSection {
     /** The first query about a long surge window reads all of that window's history from disk. */
     public final long surgesTimeoutMillis = 20_000;
 
+    /** A read ends this long before its caller gives up. That covers a backed-up call and the way back. */
+    public final long replyMillis = deadlines.lateMillis * 2 / 5;
+
+    /** A slice of a read goes through about this much data on each thread, which takes a few milliseconds. */
+    public final long sliceBytes = shrink(1L << 20, 64L << 10);
+
+    /** A read that needs more slices than this is costly. A usual look-up, or the next step of a surge window, needs one. */
+    public final int ordinarySlices = 4;
+
+    /** For each slice that it has had, a read lets those go first that come this much later. */
+    public final long yieldMillisPerSlice = 10;
+
+    /** It never yields for longer than this, so a long read slows down under load but does not stop. */
+    public final long maxYieldMillis = deadlines.lateMillis / 10;
+
     QueryTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder("a lost read is repeated in time", readSpacingMillis, readRetryMillis, quorumTimeoutMillis);
+        requireOrder("a look-up has most of its caller's time", 2 * replyMillis, lookupTimeoutMillis);
         requireOrder("a second replica is asked before the first times out", hedgeDelayMillis, lookupTimeoutMillis);
         requireOrder(
                 "a slow lookup still gives a fresh answer",

@@ -1,0 +1,92 @@
+package dev.tercet.platform;
+
+import dev.tercet.platform.tuning.QueryTuning;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The threads that all reads on a node share, so that questions cannot take the machine from counting. A {@link Read}
+ * works in short slices, and waits for a thread before each. A read that has had a few slices is <i>costly</i>: it lets
+ * newer reads go first, and never gets the last thread.
+ */
+public final class ReadBudget {
+    record Waiter(long dueMillis, long number, int threads, boolean isCostly, CompletableFuture<Void> turn) {}
+
+    private static final Comparator<Waiter> ORDER =
+            Comparator.comparingLong(Waiter::dueMillis).thenComparingLong(Waiter::number);
+
+    private final Platform platform;
+    private final QueryTuning tuning;
+    private final int costlyThreads;
+    private final int allThreads;
+    private final NavigableSet<Waiter> ordinary = new TreeSet<>(ORDER);
+    private final NavigableSet<Waiter> costly = new TreeSet<>(ORDER);
+    private int busy;
+    private int busyWithCostly;
+    private long waiters;
+
+    public ReadBudget(Platform platform) {
+        this.platform = platform;
+        this.tuning = platform.tuning().query();
+        this.costlyThreads = Math.max(1, platform.threads() / 3);
+        this.allThreads = Math.max(costlyThreads + 1, platform.threads() / 2);
+    }
+
+    /** @param timeoutMillis the caller's. The read ends a little sooner, so that the caller still hears why. */
+    public Read begin(long timeoutMillis) {
+        return new Read(platform, this, platform.scheduler().monotonicMillis() + timeoutMillis - tuning.replyMillis);
+    }
+
+    /** For work that outlives the question which began it, because later ones use its result. It has no deadline. */
+    public Read beginShared() {
+        return new Read(platform, this, Scheduler.FOREVER);
+    }
+
+    int costlyThreads() {
+        return costlyThreads;
+    }
+
+    /** Joins the queue. The read must {@link #leave}, whether or not its turn has come. */
+    Waiter join(int threads, boolean isCostly, long yieldMillis) {
+        long dueMillis = platform.scheduler().monotonicMillis() + yieldMillis;
+        Waiter waiter = new Waiter(dueMillis, waiters++, threads, isCostly, new CompletableFuture<>());
+        queueOf(waiter).add(waiter);
+        admit();
+        return waiter;
+    }
+
+    void leave(Waiter waiter) {
+        if (!queueOf(waiter).remove(waiter)) {
+            count(waiter, -1);
+        }
+        admit();
+    }
+
+    private void admit() {
+        while (busy < allThreads) {
+            Waiter next = ordinary.isEmpty() ? null : ordinary.first();
+            if (!costly.isEmpty()
+                    && busyWithCostly + costly.first().threads <= costlyThreads
+                    && (next == null || ORDER.compare(costly.first(), next) < 0)) {
+                next = costly.first();
+            }
+            if (next == null || busy + next.threads > allThreads) {
+                return;
+            }
+            queueOf(next).remove(next);
+            count(next, 1);
+            next.turn.complete(null);
+        }
+    }
+
+    private void count(Waiter waiter, int sign) {
+        busy += sign * waiter.threads;
+        busyWithCostly += waiter.isCostly ? sign * waiter.threads : 0;
+    }
+
+    private NavigableSet<Waiter> queueOf(Waiter waiter) {
+        return waiter.isCostly ? costly : ordinary;
+    }
+}
