@@ -39,6 +39,7 @@ it counts can be asked directly. `Recount` finds triangles with three nested loo
 | Forgetting | 4,000,000 | Faults with retention and erasures | Drawn for two in three | 192 | 2 |
 | Plans | 5,000,000 | Faults during a change of plan | Drawn for odd seeds | 96 | 2 |
 | Sites | 6,000,000 | A site is added, and then one of the first table | Drawn for odd seeds | 64 | 1 |
+| Upkeep | 9,000,000 | Every setting but `routing` is changed or refused, and nodes restart; bits flip in what tallies have spilled; after a power cut no replica has an intact file of a shard. Every other seed has retention and erasures | Cramped | 40 | 1 |
 | Regions | 11,000,000 | Regions move, under storms, splits, handovers, retirements and second changes. A fifth add a site first, and two fifths have retention and erasures | Drawn for odd seeds | 128 | 2 |
 
 ```
@@ -170,7 +171,7 @@ the encoding of messages would gain little, and would let nodes share objects.
   the damage, and that a bookie refuses a foreign folder. The tests of `bookkeeper` and `e2e` hold the real ones to that.
 - Load. Computation takes no virtual time, so a replica catches up at once, which [hid a bug](bugs/watermark-passed-a-lost-site.md). Whether
   a node keeps to its memory budget is left to the tests of `engine`.
-- Code that no seed reaches. In one run of the default set no tally spilled to disk, no shard was salvaged, no batch was refused for its cost, and no page of alerts was fetched from another node.
+- Code that no seed reaches. In one run of the default set no batch was refused for its cost, and no page of alerts was fetched from another node.
 - A change of voters, which the simulated registry cannot make.
 - Races between offloaded work and tasks: the work runs at one instant, except where it waits for a slow or failing disk.
 - Faults outside the model: every copy of a record lost before repair, most clocks wrong, or a monotonic clock that stops or drifts.

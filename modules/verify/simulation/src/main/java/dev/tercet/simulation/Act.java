@@ -64,6 +64,13 @@ enum Act {
     /** At some stage of it, the triples or the nodes change again, or leaders hand over, or a site is retired. */
     NEW_TRIPLES_AND_MORE(Family.PLANS, 4),
 
+    /** An operator tries to change every setting, and some nodes restart, so that they would take a new value first. */
+    NEW_SETTINGS(Family.UPKEEP, 1),
+    /** Bits flip again and again in what the tallies have spilled, on some nodes or on all. */
+    DAMAGED_SCRATCH_FILES(Family.UPKEEP, 1),
+    /** All power fails, and no replica has an intact file of some shards, so one must be salvaged from two. */
+    SALVAGED_SHARDS(Family.UPKEEP, 1),
+
     /** The last site, which has no region, is added, perhaps in a storm. */
     NEW_SITE(Family.SITES, 1),
     /** A whole region goes to another site, and nothing fails. */

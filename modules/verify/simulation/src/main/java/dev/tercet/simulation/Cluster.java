@@ -8,6 +8,7 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
@@ -150,6 +151,11 @@ final class Cluster {
                 machine.site(),
                 topology.sites().get(machine.site()).nodes().stream()
                         .filter(node -> !node.name().equals(machine.name())));
+    }
+
+    /** Like {@link #addNode}. */
+    void configure(Settings settings) {
+        topology = topology.with(settings);
     }
 
     private void configure(int site, Stream<Topology.Node> nodes) {

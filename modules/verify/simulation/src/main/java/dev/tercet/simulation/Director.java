@@ -27,6 +27,7 @@ final class Director {
     private final MoveActs moves;
     private final PlanActs plans;
     private final RegionActs regions;
+    private final UpkeepActs upkeep;
     private final Analysts analysts;
 
     Director(Cluster cluster, History history, Analysts analysts) {
@@ -38,6 +39,7 @@ final class Director {
         this.moves = new MoveActs(cluster, faults);
         this.plans = new PlanActs(cluster);
         this.regions = new RegionActs(cluster, faults);
+        this.upkeep = new UpkeepActs(cluster, faults);
         this.analysts = analysts;
     }
 
@@ -88,6 +90,9 @@ final class Director {
             case SECOND_CHANGE -> moves.secondChange(() -> retire(false));
             case FAULTS_IN_MID_WRITE -> moves.faultsInMidWrite();
             case HANDOVERS -> moves.handovers();
+            case NEW_SETTINGS -> upkeep.changeSettings();
+            case DAMAGED_SCRATCH_FILES -> upkeep.damageScratchFiles();
+            case SALVAGED_SHARDS -> upkeep.damageEveryFileOfAShard();
             case NEW_SITE -> plans.addSite(() -> new Storm(cluster, faults, false).run());
             case REGION_MOVES -> mildly("a move of a region", regions::moveRegion);
             case REGION_MOVES_IN_A_STORM ->

@@ -6,6 +6,7 @@ import dev.tercet.model.Topology;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -38,6 +39,7 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
                 seed % 2 == 0 ? sites(seed, random) : sites(seed, random).tuned(random);
             case REGIONS ->
                 seed % 2 == 0 ? regions(seed, random) : regions(seed, random).tuned(random);
+            case UPKEEP -> upkeep(seed, random);
             case TUNED -> basic(seed, random).tuned(random);
             case FORGETTING ->
                 seed % 3 == 0
@@ -89,6 +91,22 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
         return new Scenario(seed, topology.with(settings.withForgetting(retentionS, settings.erasureS())), acts);
     }
 
+    /** Only with a short history and a cramped tuning do subscribers leave, tallies spill and logs lose their starts. */
+    private static Scenario upkeep(long seed, RandomGenerator random) {
+        List<Act> acts = new ArrayList<>(List.of(Act.NEW_SETTINGS, Act.DAMAGED_SCRATCH_FILES));
+        Collections.shuffle(acts, random);
+        acts.add(Act.SALVAGED_SHARDS);
+        Topology topology = Shapes.withShortHistory(Shapes.draw(random, USUAL_SITES));
+        Settings settings = topology.settings().withParts(topology.parts(), 1);
+        long retentionS = forgets(seed) ? Shapes.pick(random, RetentionOperator.WINDOWS_S) : 0;
+        return new Scenario(
+                seed,
+                topology.with(settings.withForgetting(retentionS, settings.erasureS())),
+                acts,
+                Tuning.from(Draw.random(random, true)),
+                true);
+    }
+
     private static Scenario sites(long seed, RandomGenerator random) {
         return new Scenario(
                 seed,
@@ -115,7 +133,9 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
 
     /** Of each node. Mostly it is so little that the graph spills, and its files are rewritten within a run. */
     long memoryBytes() {
-        return Shapes.pick(new SplittableRandom(seed), MEMORY_BYTES);
+        return Family.of(seed) == Family.UPKEEP
+                ? MEMORY_BYTES.getFirst()
+                : Shapes.pick(new SplittableRandom(seed), MEMORY_BYTES);
     }
 
     boolean forgets() {
@@ -123,7 +143,9 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
     }
 
     private static boolean forgets(long seed) {
-        return Family.of(seed) == Family.FORGETTING || (Family.of(seed) == Family.REGIONS && seed % 5 >= 3);
+        return Family.of(seed) == Family.FORGETTING
+                || (Family.of(seed) == Family.UPKEEP && seed % 2 == 0)
+                || (Family.of(seed) == Family.REGIONS && seed % 5 >= 3);
     }
 
     /** Tiny buffers limit throughput, so a cramped tuning keeps every promise except the 15 s. */

@@ -25,6 +25,11 @@ final class StoredFiles {
         return name.matches() ? Optional.of(name.group(1)) : Optional.empty();
     }
 
+    /** For a shard's file that is no draft, the epoch that it holds. */
+    static long epochOf(String path) {
+        return Long.parseLong(path.substring(path.lastIndexOf('-') + 1));
+    }
+
     static boolean isDraft(String path) {
         return path.contains("/shards/") && path.contains(".");
     }
