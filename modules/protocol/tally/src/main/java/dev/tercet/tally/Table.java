@@ -37,6 +37,9 @@ final class Table implements AutoCloseable {
     /** The epoch in which the next subscriber leaves, unless its counts change first. */
     private long nextLeaving = Long.MAX_VALUE;
 
+    /** In a pool that has been freed. Whoever saw it before then may already have ended the session. */
+    private boolean hadDamage;
+
     Table(Identity identity, MemoryShare share, int threads) {
         this.share = share;
         this.identity = identity;
@@ -71,6 +74,7 @@ final class Table implements AutoCloseable {
     }
 
     void free(List<Pool> unused) {
+        hadDamage |= unused.stream().anyMatch(Pool::isDamaged);
         unused.forEach(Pool::close);
         unused.forEach(pools::remove);
     }
@@ -86,7 +90,7 @@ final class Table implements AutoCloseable {
 
     /** Whether something that has spilled has come back damaged. The files are none the worse. Called by a task. */
     boolean isDamaged() {
-        return pools.stream().anyMatch(Pool::isDamaged);
+        return hadDamage || pools.stream().anyMatch(Pool::isDamaged);
     }
 
     /** The table's size, spilled or not. */
