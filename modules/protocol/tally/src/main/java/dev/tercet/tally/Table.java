@@ -37,6 +37,9 @@ final class Table implements AutoCloseable {
     /** The epoch in which the next subscriber leaves, unless its counts change first. */
     private long nextLeaving = Long.MAX_VALUE;
 
+    /** In a pool that has been freed. Whoever saw it before then may already have ended the session. */
+    private boolean hadDamage;
+
     Table(Identity identity, MemoryShare share, int threads) {
         this.share = share;
         this.identity = identity;
@@ -71,6 +74,7 @@ final class Table implements AutoCloseable {
     }
 
     void free(List<Pool> unused) {
+        hadDamage |= unused.stream().anyMatch(Pool::isDamaged);
         unused.forEach(Pool::close);
         unused.forEach(pools::remove);
     }
@@ -86,7 +90,7 @@ final class Table implements AutoCloseable {
 
     /** Whether something that has spilled has come back damaged. The files are none the worse. Called by a task. */
     boolean isDamaged() {
-        return pools.stream().anyMatch(Pool::isDamaged);
+        return hadDamage || pools.stream().anyMatch(Pool::isDamaged);
     }
 
     /** The table's size, spilled or not. */
@@ -173,11 +177,12 @@ final class Table implements AutoCloseable {
     private void forEachShard(long inputBytes, IntConsumer work) {
         forEachGroup(
                 inputBytes,
+                threads,
                 first -> IntStream.range(first, first + GROUP_SHARDS).forEach(work));
     }
 
     /** Runs the work for each group, given its first shard. Several threads are used only if the input is large. */
-    void forEachGroup(long inputBytes, IntConsumer work) {
+    static void forEachGroup(long inputBytes, int threads, IntConsumer work) {
         int stripes = inputBytes < PARALLEL_FROM_BYTES ? 1 : Math.clamp(threads, 1, GROUPS);
         IntStream all = IntStream.range(0, stripes);
         // A failure waits for the other threads, since whoever catches it may free the memory that they are using.

@@ -77,7 +77,8 @@ public final class Tallies {
                     store,
                     serving,
                     epoch -> membership.reporter().noteTallied(part, epoch));
-            return new Session(platform, store, follower, others, membership.scrubber(), serving);
+            return new Session(
+                    platform, store, follower, others, membership.scrubber(), membership.readBudget(), serving);
         });
     }
 }
