@@ -3,6 +3,9 @@ package dev.tercet.api;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,15 @@ public record Status(
         List<Node> nodes,
         List<Buffer> buffers,
         List<Link> links) {
+
+    /** The percent of its time that the busiest leader is idle. The cluster falls behind when there is none left. */
+    public OptionalInt reservePercent() {
+        return nodes.stream()
+                .map(node -> node.usage().leaderTime().get("idle"))
+                .filter(Objects::nonNull)
+                .mapToInt(Integer::intValue)
+                .min();
+    }
 
     public enum State {
         @JsonProperty("fresh")
@@ -101,7 +113,22 @@ public record Status(
             long clockSkewMs,
             long work,
             List<Scrub> scrubs,
-            @Nullable String version) {}
+            @Nullable String version,
+            Usage usage) {
+        public Node {
+            // An older release does not report it.
+            usage = Objects.requireNonNullElse(usage, Usage.NONE);
+        }
+    }
+
+    /**
+     * @param leaderTime how the recent time of the node's busiest leader divides among the stages of an epoch, in percent;
+     *     empty if it leads no part
+     * @param memory the node's {@code memoryBytes}, by what holds them
+     */
+    public record Usage(Map<String, Integer> leaderTime, Map<String, Long> memory) {
+        public static final Usage NONE = new Usage(Map.of(), Map.of());
+    }
 
     /**
      * One thing that a node stores, and reads back in the background.

@@ -1,5 +1,7 @@
 package dev.tercet.platform;
 
+import java.util.Locale;
+
 /** What the leader of a part's graph is doing. It is in exactly one stage at a time, and an epoch takes them in this order. */
 public enum Stage {
     /** Moving its shards to the epoch at which its team starts. */
@@ -15,5 +17,10 @@ public enum Stage {
     /** Waiting for the team's credits to be added up. */
     CREDITING,
     /** Logging the changes, and waiting for rewrites if memory is short. */
-    LOGGING
+    LOGGING;
+
+    /** Its name in status and metrics. */
+    public String id() {
+        return name().toLowerCase(Locale.ROOT);
+    }
 }

@@ -3,11 +3,16 @@ package dev.tercet.closing;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Usage;
 import dev.tercet.feed.Feeds;
 import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Stage;
+import dev.tercet.store.PartStore;
 import dev.tercet.store.Stores;
+import java.util.Comparator;
+import java.util.List;
 
 /** Runs a {@link GraphReplica} for each part that this node holds, and deals out the lanes that pass through it. */
 public final class Graphs {
@@ -46,6 +51,20 @@ public final class Graphs {
         membership
                 .reporter()
                 .graphs(() -> replicas.all().stream().map(GraphReplica::report).toList());
+        membership.reporter().usage(this::usage);
         replicas.start();
+    }
+
+    private Usage usage() {
+        List<PartStore> stores =
+                replicas.all().stream().map(GraphReplica::store).toList();
+        return new Usage(
+                replicas.all().stream()
+                        .map(replica -> replica.leader().stopwatch().percents())
+                        .filter(percents -> !percents.isEmpty())
+                        .min(Comparator.comparingInt(percents -> percents.get(Stage.IDLE.ordinal())))
+                        .orElse(List.of()),
+                stores.stream().mapToLong(PartStore::deltaBytes).sum(),
+                stores.stream().mapToLong(PartStore::cacheBytes).sum());
     }
 }

@@ -128,6 +128,10 @@ final class Leader {
         return work;
     }
 
+    Stopwatch stopwatch() {
+        return stopwatch;
+    }
+
     /** Streams messages to a team mate, after rewinding if it is behind. */
     void serve(Listen listen, Consumer<Listen.Letter> out) {
         long waitMillis = platform.tuning().feed().heartbeatMillis;

@@ -4,6 +4,8 @@ import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Stage;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class Stopwatch {
     private final Scheduler scheduler;
     private final Counters counters;
+    private final long memoryMillis;
+
+    /** By stage. Older time counts for exponentially less. */
+    private final double[] recentMillis = new double[Stage.values().length];
 
     /** Null while the replica does not lead. */
     private @Nullable Stage stage;
@@ -20,15 +26,32 @@ final class Stopwatch {
     Stopwatch(Platform platform) {
         this.scheduler = platform.scheduler();
         this.counters = platform.counters();
+        this.memoryMillis = platform.tuning().closing().recentStagesMillis;
     }
 
     void enter(@Nullable Stage next) {
         long now = scheduler.monotonicMillis();
         if (stage != null) {
             counters.spend(stage, now - sinceMillis);
+            double kept = (double) memoryMillis / (memoryMillis + now - sinceMillis);
+            recentMillis[stage.ordinal()] += now - sinceMillis;
+            for (int i = 0; i < recentMillis.length; i++) {
+                recentMillis[i] *= kept;
+            }
         }
         stage = next;
         sinceMillis = now;
+    }
+
+    /** How its recent time divides among the stages. Empty while the replica does not lead. */
+    List<Integer> percents() {
+        enter(stage);
+        double total = Arrays.stream(recentMillis).sum();
+        return stage == null || total == 0
+                ? List.of()
+                : Arrays.stream(recentMillis)
+                        .mapToObj(millis -> (int) Math.round(100 * millis / total))
+                        .toList();
     }
 
     /** Returns to the present stage afterwards. */

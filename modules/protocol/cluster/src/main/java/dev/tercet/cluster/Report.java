@@ -33,7 +33,8 @@ public record Report(
         int brokenSites,
         List<Integer> slowSites,
         @Nullable SiteSummary siteSummary,
-        @Nullable String version) {
+        @Nullable String version,
+        Usage usage) {
 
     /** @param roundTripsMillis by site; negative while the direct link is down */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -67,6 +68,7 @@ public record Report(
                 brokenSites,
                 slowSites,
                 siteSummary,
-                version);
+                version,
+                usage);
     }
 }

@@ -25,6 +25,7 @@ public final class Reporter {
     private Supplier<List<LaneWait>> laneWaits = List::of;
     private Supplier<List<GraphReport>> graphs = List::of;
     private Supplier<List<TallyReport>> tallies = List::of;
+    private Supplier<Usage> usage = () -> Usage.NONE;
     private long sequence;
     private long diskFreeBytes = Long.MAX_VALUE;
 
@@ -52,6 +53,10 @@ public final class Reporter {
 
     public void tallies(Supplier<List<TallyReport>> supplier) {
         tallies = supplier;
+    }
+
+    public void usage(Supplier<Usage> supplier) {
+        usage = supplier;
     }
 
     /** Lets gossip pass the news on at once. */
@@ -106,6 +111,7 @@ public final class Reporter {
                 links.brokenSites(),
                 links.slowSites(),
                 siteSummary,
-                Build.VERSION);
+                Build.VERSION,
+                usage.get());
     }
 }

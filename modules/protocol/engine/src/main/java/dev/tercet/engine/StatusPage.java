@@ -11,11 +11,16 @@ import dev.tercet.cluster.LinkHealth;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.cluster.Report;
+import dev.tercet.cluster.TallyReport;
+import dev.tercet.cluster.Usage;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Scrubber;
+import dev.tercet.platform.Stage;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -154,7 +159,7 @@ final class StatusPage {
     private Status.Node node(String name, String site, long now) {
         Report report = peers.report(name).orElse(null);
         if (report == null || !peers.isAlive(name)) {
-            return new Status.Node(name, site, false, List.of(), 0, 0, 0, 0, 0, 0, List.of(), null);
+            return new Status.Node(name, site, false, List.of(), 0, 0, 0, 0, 0, 0, List.of(), null, Status.Usage.NONE);
         }
         List<String> roles = Stream.concat(
                         report.lanes().stream()
@@ -180,7 +185,24 @@ final class StatusPage {
                 report.clockSkewMillis(),
                 report.graphs().stream().mapToLong(GraphReport::work).sum(),
                 report.scrubbed().stream().map(result -> scrub(result, now)).toList(),
-                report.version());
+                report.version(),
+                usage(report));
+    }
+
+    private static Status.Usage usage(Report report) {
+        Usage usage = report.usage();
+        Map<String, Integer> leaderTime = new LinkedHashMap<>();
+        for (int i = 0; i < usage.stagePercents().size(); i++) {
+            leaderTime.put(Stage.values()[i].id(), usage.stagePercents().get(i));
+        }
+        long tallyBytes =
+                report.tallies().stream().mapToLong(TallyReport::memoryBytes).sum();
+        Map<String, Long> memory = new LinkedHashMap<>();
+        memory.put("tallies", tallyBytes);
+        memory.put("deltas", usage.deltaBytes());
+        memory.put("caches", usage.cacheBytes());
+        memory.put("other", report.memoryBytes() - tallyBytes - usage.deltaBytes() - usage.cacheBytes());
+        return new Status.Usage(leaderTime, memory);
     }
 
     private static Status.Scrub scrub(Scrubber.Result result, long now) {

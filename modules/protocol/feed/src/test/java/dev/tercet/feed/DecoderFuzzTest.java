@@ -9,6 +9,7 @@ import dev.tercet.cluster.LaneWait;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.Report;
 import dev.tercet.cluster.Schedule;
+import dev.tercet.cluster.Usage;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -71,7 +72,8 @@ class DecoderFuzzTest {
                         2,
                         List.of(1),
                         new Report.SiteSummary(List.of("a-2"), List.of(0, 40)),
-                        "1.2"));
+                        "1.2",
+                        Usage.NONE));
         for (Object message : messages) {
             byte[] bytes = Wire.encode(message);
             assertThat(Wire.decode(bytes, message.getClass()))

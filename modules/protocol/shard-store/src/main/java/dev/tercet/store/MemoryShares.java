@@ -1,6 +1,7 @@
 package dev.tercet.store;
 
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
 import dev.tercet.platform.tuning.StoreTuning;
 import java.util.Collection;
@@ -10,9 +11,13 @@ import java.util.function.Supplier;
 /**
  * Divides a node's memory among its replicas. The tallies and any rewound shards take what they need. Other deltas
  * are kept within their share by rewriting the largest, and the page caches get the rest, so a graph that outgrows the
- * memory only gets slower.
+ * memory only gets slower. Replicas that compute come first for the caches.
  */
 final class MemoryShares {
+    /** A cache wants twice the size of its files, and takes nine tenths of what it is allowed. */
+    private static final double AMPLE_CACHE_PER_FILE_BYTE = 2 / 0.9;
+
+    private final Scheduler scheduler;
     private final StoreTuning tuning;
     private final long budgetBytes;
     private final long pollMillis;
@@ -23,6 +28,7 @@ final class MemoryShares {
     private long rewinds;
 
     MemoryShares(Platform platform, LongSupplier tallyBytes, Supplier<Collection<Replica>> replicas) {
+        this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().store();
         this.budgetBytes = platform.memoryBytes();
         this.pollMillis = platform.tuning().deadlines().pollMillis;
@@ -70,22 +76,42 @@ final class MemoryShares {
 
     /** Resizing empties a cache, so its size changes only in large steps. */
     void resizeCache(Replica replica) {
-        long allFileBytes = 0;
+        long computingFileBytes = 0;
+        long followingFileBytes = 0;
+        long otherCacheBytes = 0;
         long heldBytes = 0;
         for (Replica other : replicas.get()) {
-            allFileBytes += other.files.bytes();
+            computingFileBytes += follows(other) ? 0 : other.files.bytes();
+            followingFileBytes += follows(other) ? other.files.bytes() : 0;
+            otherCacheBytes += other == replica ? 0 : other.shards.cacheBytes();
             heldBytes += other.shards.indexBytes() + other.log.memoryBytes();
         }
         long fileBytes = replica.files.bytes();
         double allCacheBytes = (1 - tuning.deltaShare) * graphBytes() - heldBytes;
-        long allowed = Math.max(
-                LoadedShards.LEAST_CACHE_BYTES, (long) (allCacheBytes * fileBytes / Math.max(1, allFileBytes)));
+        // A follower looks nothing up, so it gets what the others leave, and at least a little for the listings.
+        double followingShare = tuning.followerCacheWeight
+                * followingFileBytes
+                / Math.max(1, computingFileBytes + tuning.followerCacheWeight * followingFileBytes);
+        double followingBytes = followingFileBytes == 0
+                ? 0
+                : Math.max(
+                        followingShare * allCacheBytes, allCacheBytes - AMPLE_CACHE_PER_FILE_BYTE * computingFileBytes);
+        double shareBytes = follows(replica)
+                ? followingBytes * fileBytes / Math.max(1, followingFileBytes)
+                : (allCacheBytes - followingBytes) * fileBytes / Math.max(1, computingFileBytes);
+        long allowed = Math.max(LoadedShards.LEAST_CACHE_BYTES, (long) shareBytes);
         long wanted = Math.max(LoadedShards.LEAST_CACHE_BYTES, Math.min(2 * fileBytes, allowed - allowed / 10));
         long size = replica.shards.cacheBytes();
-        boolean isOutgrown = size < fileBytes + fileBytes / 10 && wanted > size + size / 4;
+        boolean isOutgrown = size < fileBytes + fileBytes / 10
+                && wanted > size + size / 4
+                && wanted + otherCacheBytes <= allCacheBytes;
         if (size > allowed || isOutgrown) {
             replica.shards.resizeCache(wanted);
         }
+    }
+
+    private boolean follows(Replica replica) {
+        return replica.followingSinceMillis < scheduler.monotonicMillis() - tuning.settledFollowerMillis;
     }
 
     private void wantLargest() {

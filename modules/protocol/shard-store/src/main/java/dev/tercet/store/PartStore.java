@@ -105,12 +105,15 @@ public final class PartStore implements AutoCloseable {
     }
 
     public long memoryBytes() {
-        return opened == null
-                ? 0
-                : opened.shards.deltaBytes()
-                        + opened.shards.indexBytes()
-                        + Math.min(opened.shards.cacheBytes(), opened.files.bytes())
-                        + opened.log.memoryBytes();
+        return opened == null ? 0 : deltaBytes() + cacheBytes() + opened.shards.indexBytes() + opened.log.memoryBytes();
+    }
+
+    public long deltaBytes() {
+        return opened == null ? 0 : opened.shards.deltaBytes();
+    }
+
+    public long cacheBytes() {
+        return opened == null ? 0 : Math.min(opened.shards.cacheBytes(), opened.files.bytes());
     }
 
     public long diskBytes() {
@@ -212,6 +215,7 @@ public final class PartStore implements AutoCloseable {
     public void follow(BooleanSupplier goOn) {
         seek(logged());
         Replica replica = whole();
+        replica.followingSinceMillis = scheduler.monotonicMillis();
         try (LogFollower follower = new LogFollower(replica, node)) {
             while (goOn.getAsBoolean()) {
                 Patch patch = follower.next();
@@ -222,6 +226,8 @@ public final class PartStore implements AutoCloseable {
                 }
                 apply(replica, patch.chunk());
             }
+        } finally {
+            replica.followingSinceMillis = Long.MAX_VALUE;
         }
     }
 

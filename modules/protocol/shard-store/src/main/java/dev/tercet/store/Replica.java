@@ -33,6 +33,9 @@ final class Replica {
     final Mender mender;
     final Comparer comparer;
 
+    /** The largest long while it does not follow. */
+    long followingSinceMillis = Long.MAX_VALUE;
+
     private final Stores node;
     private final ClusterState state;
     private final Scrubber.Item scrub;

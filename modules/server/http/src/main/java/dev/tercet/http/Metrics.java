@@ -71,7 +71,7 @@ final class Metrics {
         for (Stage stage : Stage.values()) {
             FunctionCounter.builder("tercet.leader.seconds", counters, all -> all.spentMillis(stage) / 1000.0)
                     .description("The time that the graph's leaders on this node have spent in each stage")
-                    .tag("stage", stage.name().toLowerCase(Locale.ROOT))
+                    .tag("stage", stage.id())
                     .register(registry);
         }
     }

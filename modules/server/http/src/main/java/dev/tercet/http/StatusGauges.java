@@ -59,6 +59,17 @@ final class StatusGauges {
                 status -> status.sites().stream()
                         .filter(site -> !site.retired())
                         .map(site -> row(Tags.of("name", site.name()), bit(site.reachable()))));
+        add(
+                "reserve.ratio",
+                "The share of its time that the cluster's busiest leader is idle",
+                status -> status.reservePercent().stream().mapToObj(percent -> row(Tags.empty(), percent / 100.0)));
+        add(
+                "memory.held.bytes",
+                "This node's memory, by what holds it",
+                status -> status.nodes().stream()
+                        .filter(node -> node.name().equals(status.node()))
+                        .flatMap(node -> node.usage().memory().entrySet().stream())
+                        .map(held -> row(Tags.of("by", held.getKey()), held.getValue())));
         node("lag.seconds", "How far this node's counting is behind", node -> node.lagMs() / 1e3);
         node("memory.bytes", "Held by the graph and the tallies", Status.Node::memoryBytes);
         node("memory.budget.bytes", "What the graph and the tallies may hold", Status.Node::memoryBudgetBytes);

@@ -163,7 +163,8 @@ final class FakeCluster implements Ingest, Answers, Operations {
                         0,
                         7,
                         List.of(new Status.Scrub("slices/0-0", 1_000L, 2, "damaged")),
-                        "1.2.3+abc")),
+                        "1.2.3+abc",
+                        new Status.Usage(Map.of("idle", 60), Map.of("deltas", 10L)))),
                 List.of(new Status.Buffer("oslo/0", "oslo-1", "lagos", watermark, 1, 2, 3)),
                 List.of(new Status.Link("oslo", "lagos", 99, true, 120, 300)));
     }

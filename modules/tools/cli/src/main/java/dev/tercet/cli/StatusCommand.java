@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -61,7 +62,8 @@ final class StatusCommand implements Callable<Integer> {
                 last,
                 () -> summary(last) + "\n" + moves(last) + sites(last)
                         + (all
-                                ? "\n" + nodes(last) + "\n" + lanes(last) + "\n" + links(last) + "\n" + scrubs(last)
+                                ? "\n" + nodes(last) + "\n" + usage(last) + "\n" + lanes(last) + "\n" + links(last)
+                                        + "\n" + scrubs(last)
                                 : ""));
         return ((check || wait) && !isHealthy(last) ? Exit.FAILED : Exit.DONE).code();
     }
@@ -89,6 +91,8 @@ final class StatusCommand implements Callable<Integer> {
         if (!status.moves().isEmpty()) {
             lines.add(progress(status.moves()));
         }
+        status.reservePercent()
+                .ifPresent(percent -> lines.add("Reserve: the busiest leader is idle " + percent + "% of the time."));
         lines.add(versions(status));
         // The links of an unreachable or retired site are all down, so they are not listed.
         List<String> gone = status.sites().stream()
@@ -205,6 +209,25 @@ final class StatusCommand implements Callable<Integer> {
                     String.join(", ", node.roles()));
         }
         return table;
+    }
+
+    private static Table usage(Status status) {
+        Table table = new Table("NODE", "MEMORY", "TIME OF ITS BUSIEST LEADER");
+        for (Status.Node node : status.nodes()) {
+            table.row(
+                    node.name(),
+                    listed(node.usage().memory(), Words::bytes),
+                    listed(node.usage().leaderTime(), percent -> percent + "%"));
+        }
+        return table;
+    }
+
+    /** It leaves out the amounts that are zero. */
+    private static <N extends Number> String listed(Map<String, N> amounts, Function<N, String> words) {
+        return amounts.entrySet().stream()
+                .filter(amount -> amount.getValue().longValue() > 0)
+                .map(amount -> amount.getKey() + " " + words.apply(amount.getValue()))
+                .collect(Collectors.joining(", "));
     }
 
     private static Table lanes(Status status) {

@@ -17,6 +17,9 @@ public final class ClosingTuning extends DerivedSection {
     /** That time doubles up to this, since every change of role makes the whole team start again. */
     public final long maxComputingAnywayMillis = 4 * deadlines.freshMillis;
 
+    /** Status shows where about this much of a leader's latest time has gone. */
+    public final long recentStagesMillis = 10_000;
+
     /** How long a replica stands aside after a failure: long enough for gossip to make another one the leader. */
     public final long restMillis = 500;
 

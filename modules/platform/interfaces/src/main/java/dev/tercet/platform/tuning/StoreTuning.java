@@ -38,6 +38,12 @@ public final class StoreTuning extends DerivedSection {
     /** Rewrites begin at this share, so that epochs seldom have to wait. */
     public final double rewriteShare = 0.35;
 
+    /** When memory is short, a follower's files get this fraction of the cache that a leader's do. */
+    public final double followerCacheWeight = 0.05;
+
+    /** A replica gives up its cache only once it has followed for this long, which outlasts a team's new start. */
+    public final long settledFollowerMillis = deadlines.refusalMillis;
+
     /** The graph counts on this share of the node's budget, however large the tallies are. */
     public final double leastGraphShare = 0.25;
 
