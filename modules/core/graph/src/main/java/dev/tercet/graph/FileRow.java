@@ -29,6 +29,11 @@ final class FileRow {
         place = UNKNOWN;
     }
 
+    /** Whether the page in which the row may begin needs no read. */
+    boolean isCached() {
+        return before < 0 || file.peek(before) != 0;
+    }
+
     void prefetchDirectory(Prefetch prefetch) {
         long page = file.peek(before);
         if (page != 0) {

@@ -42,6 +42,12 @@ final class FileRows {
         }
     }
 
+    /** Wants the page in which the key's row may begin, and returns whether the next read has room for more. */
+    boolean wantAhead(long key) {
+        want(fences.pageBefore(key));
+        return cache.hasRoomAhead();
+    }
+
     /** Zero unless the cache has the page. */
     long peek(int page) {
         return page < 0 ? 0 : cache.peek(table, page);

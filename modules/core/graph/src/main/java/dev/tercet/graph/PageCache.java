@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PageCache implements AutoCloseable {
     private static final int MIN_FRAMES = 2;
+    private static final int MAX_PAGES_AHEAD = 512;
     /** A page, and its cells in the four arrays below. */
     private static final int FRAME_BYTES = Page.BYTES + 8 + 4 + 1 + 1;
 
@@ -79,6 +80,11 @@ public final class PageCache implements AutoCloseable {
         } else if (queue.size < pages.length / 2) {
             enqueue(table, page);
         }
+    }
+
+    /** Pages that are read ahead must not evict each other, or those in use, before their turn comes. */
+    boolean hasRoomAhead() {
+        return queue.size < Math.min(MAX_PAGES_AHEAD, pages.length / 8);
     }
 
     /** The page's address, which holds until the next call of this cache. */

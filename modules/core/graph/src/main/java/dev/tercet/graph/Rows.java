@@ -8,6 +8,9 @@ package dev.tercet.graph;
 final class Rows {
     /** It bounds a batch of reads, and fills a fast disk's queue. */
     static final int BATCH = 128;
+    /** Looking further ahead for pages to read would cost more than it finds. */
+    private static final int MAX_ENTRIES_AHEAD = 32 * BATCH;
+
     /** A row that is not long rarely spans more pages. */
     private static final int SHORT_ROW_PAGES = 3;
 
@@ -57,7 +60,28 @@ final class Rows {
             shards[row] = group.shardOf(keys[row]);
         }
         locate();
+        if (hasUncachedRow()) {
+            readAhead(group, entries, start);
+        }
         return end;
+    }
+
+    private boolean hasUncachedRow() {
+        for (int row = 0; row < size; row++) {
+            if (!stored[row].isCached()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Sorted rows often share their pages, so the reads of one batch of rows are too few to keep a disk busy. */
+    private static void readAhead(ShardGroup group, Entries entries, int start) {
+        for (int i = start; i < Math.min(entries.size(), start + MAX_ENTRIES_AHEAD); i++) {
+            if (!group.shardOf(entries.key(i)).stored().wantAhead(entries.key(i))) {
+                return;
+            }
+        }
     }
 
     /** Becomes one row. */

@@ -24,8 +24,12 @@ record Sizing(int cores, long machineMb, int nodes) {
             "-XX:-BytecodeVerificationRemote");
 
     /** Every JVM compiles the same code on the same cores. With less inlining, that takes half as long. */
-    private static final List<String> USUAL_FLAGS =
-            List.of("-XX:+UseG1GC", "-XX:InlineSmallCode=500", "-XX:FreqInlineSize=120");
+    private static final List<String> USUAL_FLAGS = List.of(
+            "-XX:+UseG1GC",
+            "-XX:G1HeapRegionSize=8m",
+            "-XX:MaxHeapFreeRatio=100",
+            "-XX:InlineSmallCode=500",
+            "-XX:FreqInlineSize=120");
 
     static Sizing ofThisMachine(int nodes) {
         OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
