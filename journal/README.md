@@ -34,6 +34,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
 - [tally](tally.md): totals and their history; repairing them piece by piece; letting subscribers leave.
 - [reading-the-past](reading-the-past.md): listings at T from a graph that has moved on, with hubs and departures.
+- [read-budget](read-budget.md): the threads that all questions share, so that they cannot stop counting.
 - [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.
 - [retention](retention.md): an age beside each edge, and a sweep that all parts agree on without talking.
 - [success-that-was-not](success-that-was-not.md): what tokens, backups, backfills, erasures and retention do so that a command which succeeds has done its work.
@@ -104,6 +105,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A listing could show a triangle that closed after its watermark](bugs/listing-across-twins.md)
 - [A hub's listing crawled while T was frozen](bugs/listing-at-a-frozen-t.md)
 - [A look-up waited at a lane that had just moved](bugs/look-up-at-a-fenced-lane.md)
+- [Fifty look-ups of the past froze T](bugs/look-ups-froze-t.md)
 - [A lane that had lost both copies of its end went on as if nothing had happened](bugs/lost-end-of-a-lane.md)
 - [Three ways in which a first-seen log was misjudged](bugs/lost-end-of-a-log.md)
 - [The next leader forgot that receipts had been lost](bugs/lost-receipts-were-forgotten.md)
