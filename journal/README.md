@@ -94,6 +94,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A change of `history_s` made subscribers read as zero](bugs/history-changed-answers.md)
 - [Replicas gave up history that a peer still had](bugs/history-given-up-too-soon.md)
 - [T waited for a home that its shadow had long passed](bugs/home-behind-narrow-links.md)
+- [A change of plan ran out of heap on one quiet hub](bugs/hub-copied-in-one-step.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [Ingest stopped while T was catching up](bugs/ingest-stopped-while-catching-up.md)
 - [Four seconds without a file descriptor deleted the graph](bugs/io-error-taken-for-damage.md)

@@ -20,7 +20,7 @@ A variant that added the stretch a few seconds later, to hide the wait, fails on
 Only one duty is a source at a time, and it gains nothing meanwhile, so the waits form no cycle. They add one link's delay to T, and do not add up over the epochs.
 
 **Why it is exact.** From the first epoch of a copy, the gaining duty takes the class's records, and credits nothing for it. It then has a subset of the source's edges, with the same ages.
-A step makes the two equal for one range of smaller ends, and from then on both apply the same records, erasures and expiry to those edges. The sweep goes by key, so it does not matter who is a hub in which duty.
+A step makes the two equal for one range of smaller ends, or of larger ends where the smaller is a hub, and from then on both apply the same records, erasures and expiry to those edges. The two duties need not have the same hubs.
 Two things were not obvious:
 
 - An erasure that began before the copy has *spared* the contacts who called again, and the gaining duty never saw those records. The first step carries the list.
@@ -47,6 +47,6 @@ That graph had under 3 million edges, so it says nothing about the pace. At 2M r
 
 ## What is left
 
-- A hub's row is copied in one step. Spreading it by neighbour would miss edges if the subscriber turned midway.
+- A subscriber that becomes a hub during a copy has its row copied in the next step. That row is near the limit, unless the copy was paused meanwhile ([hubs](bounded-heap.md#a-hub-that-is-copied)).
 - The whole source is read, even for a small class, because rows mix their classes.
 - A class moves whole. A duty without room for the largest class cannot take it, however many waves there are.

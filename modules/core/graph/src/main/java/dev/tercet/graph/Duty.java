@@ -4,6 +4,7 @@ import dev.tercet.model.Assignment;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Regions;
+import dev.tercet.model.Transfer;
 
 /** What a plan asks one site to count, laid out for lookup by a pair of homes. */
 public final class Duty {
@@ -11,6 +12,7 @@ public final class Duty {
 
     private final long classes;
     private final long stale;
+    private final boolean isSwept;
 
     private final int[] apexHomes = new int[Regions.MAX * Regions.MAX];
     /** By pair of homes, 1 if the duty counts such an edge, or such a contact of the first home's subscriber. */
@@ -27,6 +29,8 @@ public final class Duty {
         this.homes = homes;
         classes = assignment.held().get(site);
         stale = assignment.stale().get(site);
+        Transfer transfer = assignment.transfer();
+        isSwept = transfer != null && assignment.involves(site) && !transfer.copiesTo(site);
 
         for (int a = 0; a < plan.regions(); a++) {
             for (int b = 0; b < plan.regions(); b++) {
@@ -42,6 +46,11 @@ public final class Duty {
     /** The edge classes that the site's shards must hold. */
     public long classes() {
         return classes;
+    }
+
+    /** Whether a transfer goes through its edges, to copy or to drop them. */
+    boolean isSwept() {
+        return isSwept;
     }
 
     /** The classes whose edges the half-epoch may change. Those that are being dropped can still be erased. */

@@ -18,6 +18,13 @@ final class Hubs {
     static final long LIST = Numbers.MAX + 1;
     /** Every group lists those of its own subscribers that are due to turn. */
     private static final long DUE = Numbers.MAX + 2;
+    /**
+     * While a transfer sweeps the duty, every group lists the ranges of keys in which a subscriber has turned since the
+     * last {@link Stretch}. It lists no numbers, because a transfer that is called off leaves the row as it is.
+     */
+    static final long TURNED = Numbers.MAX + 3;
+    /** Such a range has millions of possible numbers, and the rows of few subscribers. */
+    private static final int KEYS_A_RANGE_BITS = 26;
     /** For each group. A row that turns is on the heap meanwhile. */
     private static final int MAX_TURNS = 4;
     /** The gap between the two limits keeps a row from turning back and forth. */
@@ -74,6 +81,23 @@ final class Hubs {
         }
     }
 
+    /** For sorted entries that arrive outside a pass. Returns what the list of those that are due gains. */
+    Entries dueAfter(Entries arriving) {
+        for (int start = 0, end; start < arriving.size(); start = end) {
+            end = rows.take(group, arriving, start);
+            rows.fetch();
+            for (int row = 0; row < rows.size(); row++) {
+                note(sharding.number(rows.key(row)), rows.degree(row) + rows.to(row) - rows.from(row));
+            }
+        }
+        finish();
+        return gained;
+    }
+
+    static long firstKeyOf(long range) {
+        return (range - 1) << KEYS_A_RANGE_BITS;
+    }
+
     /** A hub's own group judges it by its slice, which is a fair sample of the row. */
     void noteDepartures(Entries departing) {
         for (long hub : hubs) {
@@ -101,6 +125,7 @@ final class Hubs {
             long subscriber = turns.neighbour(turn);
             boolean wasHub = contains(subscriber);
             (wasHub ? lost : gained).add(sharding.key(LIST), subscriber);
+            noteForSweep(key);
             LongList row = read(subscriber);
             long[] changes = changing.row(key);
             row.flip(changes, 0, changes.length);
@@ -123,6 +148,13 @@ final class Hubs {
         }
         gained.sort();
         lost.sort();
+    }
+
+    private void noteForSweep(long key) {
+        long range = (key >>> KEYS_A_RANGE_BITS) + 1;
+        if (group.duty.isSwept() && Arrays.binarySearch(read(TURNED).toArray(), range) < 0) {
+            gained.add(sharding.key(TURNED), range);
+        }
     }
 
     private LongList read(long number) {

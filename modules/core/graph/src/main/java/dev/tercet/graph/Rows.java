@@ -98,6 +98,19 @@ final class Rows {
         probe.finishSearches();
     }
 
+    /** Those of some sorted entries that the group has, or those that it lacks. */
+    Entries select(ShardGroup group, Entries entries, boolean present) {
+        Entries selected = new Entries(entries.size());
+        for (int start = 0, end; start < entries.size(); start = end) {
+            end = take(group, entries, start);
+            markPresent(entries);
+            for (int i = start; i < end; i++) {
+                selected.addIf(probe.mark(i - start) ^ (present ? 0 : 1), entries.key(i), entries.neighbour(i));
+            }
+        }
+        return selected;
+    }
+
     /** Sets the {@link Ages} of the entries that were taken, in an array that has a zero for each of all the entries. */
     void readAges(Entries entries, byte[] ages) {
         for (int row = 0; row < size; row++) {

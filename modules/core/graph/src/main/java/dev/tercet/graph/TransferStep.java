@@ -40,12 +40,10 @@ public final class TransferStep {
     }
 
     /** Returns a copy for each of the sets of classes, for the group with the same index. */
-    public List<byte[]> copy(ShardGroup group, List<Long> classes) {
-        long all = classes.stream().reduce(0L, (some, more) -> some | more);
-        Entries edges = new Stretch(group, from, to).entries((a, b) -> a < b && has(all, group, a, b));
-        byte[] ages = agesOf(group, edges);
-        return Parcel.encode(
-                classes.stream().map(some -> pack(group, edges, ages, some)).toList());
+    public List<byte[]> copy(Forgetting.Team team, List<Long> classes) {
+        List<byte[]> copies = team.compute(group -> copy(group, classes));
+        forgetTurns(team);
+        return copies;
     }
 
     /** Adds a copy's edges. It takes two rounds, so that only the entry at the smaller end has to be looked up. */
@@ -54,11 +52,13 @@ public final class TransferStep {
         List<byte[]> routed = team.swap(team.compute(group -> route(group, Parcel.decode(List.of(copy)), spared)));
         Parcel edges = team.compute(_ -> Parcel.decode(routed));
         byte[] ages = team.compute(_ -> edges.sort());
-        Entries absent = team.compute(group -> absent(group, edges.entries));
+        Entries absent = team.compute(group -> new Rows().select(group, edges.entries, false));
         List<byte[]> reversed = team.swap(team.compute(group -> reverse(group, absent)));
+        Entries gained = team.compute(_ -> joined(absent, reversed));
         team.apply(team.compute(group -> new ChangeList(group, half)
-                .add(Changes.Cause.MOVE_IN, joined(absent, reversed))
+                .add(Changes.Cause.MOVE_IN, gained)
                 .add(Changes.Cause.MOVE_IN, spared)
+                .add(Changes.Cause.MOVE_IN, new Hubs(group, half, new Rows()).dueAfter(gained))
                 .addAges(edges.entries, agesOf(group, edges.entries), ages)
                 .toList()));
     }
@@ -66,12 +66,27 @@ public final class TransferStep {
     /** Both entries of an edge go at once, so an erasure can still take the edges that are left. */
     public void drop(Forgetting.Team team) {
         Entries edges = team.compute(group ->
-                new Stretch(group, from, to).entries((a, b) -> a < b && !has(group.duty.classes(), group, a, b)));
+                new Stretch(group, from, to).edges((a, b) -> !has(group.duty.classes(), group, a, b)));
         List<byte[]> reversed = team.swap(team.compute(group -> reverse(group, edges)));
         team.apply(team.compute(group -> new ChangeList(group, half)
                 .add(Changes.Cause.MOVE_OUT, joined(edges, reversed))
                 .addAges(edges, agesOf(group, edges), new byte[edges.size()])
                 .toList()));
+        forgetTurns(team);
+    }
+
+    private void forgetTurns(Forgetting.Team team) {
+        team.apply(team.compute(group -> new ChangeList(group, half)
+                .add(Changes.Cause.MOVE_OUT, new Stretch(group, from, to).turns())
+                .toList()));
+    }
+
+    private List<byte[]> copy(ShardGroup group, List<Long> classes) {
+        long all = classes.stream().reduce(0L, (some, more) -> some | more);
+        Entries edges = new Stretch(group, from, to).edges((a, b) -> has(all, group, a, b));
+        byte[] ages = agesOf(group, edges);
+        return Parcel.encode(
+                classes.stream().map(some -> pack(group, edges, ages, some)).toList());
     }
 
     private Parcel pack(ShardGroup group, Entries edges, byte[] ages, long classes) {
@@ -110,19 +125,6 @@ public final class TransferStep {
         }
         newlySpared.sort();
         return Parcel.encode(parcels);
-    }
-
-    private static Entries absent(ShardGroup group, Entries edges) {
-        Entries absent = new Entries(edges.size());
-        Rows rows = new Rows();
-        for (int start = 0, end; start < edges.size(); start = end) {
-            end = rows.take(group, edges, start);
-            rows.markPresent(edges);
-            for (int i = start; i < end; i++) {
-                absent.addIf(rows.probe.mark(i - start) ^ 1, edges.key(i), edges.neighbour(i));
-            }
-        }
-        return absent;
     }
 
     /** Tells the groups of the edges' larger ends. */

@@ -50,7 +50,7 @@ class TransferStepTest {
                         .isZero();
                 if (hasStep) {
                     TransferStep sending = new TransferStep(TRANSFER, CALENDAR, from.agenda, epoch);
-                    byte[] copy = from.compute(group -> sending.copy(group, List.of(ALL)))
+                    byte[] copy = sending.copy(from, List.of(ALL))
                             .getFirst();
                     new TransferStep(TRANSFER, CALENDAR, to.agenda, epoch).adopt(to, copy);
                 }

@@ -82,7 +82,7 @@ final class Transfers implements AutoCloseable {
                 .boxed()
                 .toList();
         List<Long> classes = gaining.stream().map(transfer.gains()::get).toList();
-        List<byte[]> bodies = team.compute(group -> step.copy(group, classes));
+        List<byte[]> bodies = step.copy(team, classes);
         return IntStream.range(0, gaining.size())
                 .mapToObj(i -> Sections.of(Transfer.tagFor(gaining.get(i)), bodies.get(i), bodies.get(i).length))
                 .toList();
