@@ -30,6 +30,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [backup](backup.md): a backup as plain numbers, read while T moves on, and a restore that counts nothing again.
 - [replicas](replicas.md): a replica as a log and files, and one way to fill it, whatever it lacks.
 - [shard-files](shard-files.md): the graph in immutable files on disk, the steps of an epoch, hubs, and what they cost.
+- [bounded-heap](bounded-heap.md): what an epoch may hold, so that no acknowledged batch kills every replica that replays it.
 - [costly-batches](costly-batches.md): refusing a batch that would hold T back by itself.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
 - [tally](tally.md): totals and their history; repairing them piece by piece; letting subscribers leave.
@@ -141,6 +142,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A rewind left no memory for the caches, and T stood for minutes](bugs/rewind-starved-the-caches.md)
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
 - [Leaders that had rewound waited for ever, and T with them](bugs/rewound-behind-the-archive.md)
+- [A rewrite began without room to finish](bugs/rewrite-filled-the-disk.md)
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
 - [A change of plan never got to its next stage](bugs/sample-outlasted-the-history.md)
 - [One flipped bit in a scratch file gave a wrong answer](bugs/scratch-files-unchecked.md)
@@ -165,6 +167,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Files and Kafka counted the wrong person](bugs/two-parsers.md)
 - [A backup copied over a data folder mixed two snapshots](bugs/two-snapshots-mixed.md)
 - [Status was redundant while a replica synced nothing](bugs/unsynced-shadow-passed.md)
+- [Settings that passed validation stopped every node](bugs/valid-settings-could-not-be-founded.md)
 - [T would have stopped for good after some years](bugs/version-wraps.md)
 - [One flipped bit on one voter lost an acknowledged edge](bugs/voter-fell-back-to-an-old-snapshot.md)
 - [Status did not say what it was waiting for](bugs/waits-without-a-name.md)

@@ -110,7 +110,7 @@ without io_uring needs no other. A shard file's label is padded to 4 KiB, or eve
 - Ten hubs of 5 million contacts, on 4 parts: an edge to an ordinary number sent 1.5 KB. One between hubs closed 2.3 million triangles in 0.3 s of CPU, and all 45 in one epoch took 13 s, over all parts together.
 - A million new edges at degree 200 shipped 408 MB in 12 rounds, with four parts in one heap of 384 MB.
 
-A pass's heap follows its records, one round, the longest slice, and the subscribers that it credits. **Only the rounds have a limit of their own.** Those 45 edges credited 11 million subscribers, and needed a heap of 1 GB for the four parts.
+Those figures leave out the leader, which then [kept every round](bugs/every-round-was-kept.md). Those 45 edges credited 11 million subscribers, and needed a heap of 1 GB for the four parts, since credits had no limit yet. [What bounds the heap](bounded-heap.md) has changed since.
 
 ## Checked
 

@@ -1,9 +1,12 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.CreditRows;
 import dev.tercet.model.Credits;
+import java.util.Arrays;
 
 /**
- * Adds up a half-epoch's credits by subscriber, in a hash table. Its size follows subscribers, never triangles.
+ * Adds up a half-epoch's credits by subscriber, in a hash table. A table that is full is emptied into packed rows, which
+ * take a few bytes for each subscriber.
  *
  * <pre>
  * cell = subscriber, or 0 if free | contacts (bits 0-27), triangles (28-63)
@@ -16,9 +19,14 @@ final class CreditSums {
     /** A sparse table is faster, but beyond this the heap matters more. */
     private static final int SPARSE_SUBSCRIBERS = 1 << 18;
 
+    /** No cell has more triangles than the table has taken. Half of its range leaves room for those of one more edge. */
+    private static final long MOST_TRIANGLES = 1L << (Long.SIZE - CONTACT_BITS - 1);
+
     private static final int BATCH = 128;
 
     private final long multiplier;
+    private final int mostSubscribers;
+    private final CreditRows emptied;
     /** Pairs of subscriber and amount, like the cells. */
     private final long[] deferred = new long[2 * BATCH];
 
@@ -30,10 +38,14 @@ final class CreditSums {
     private long[] table = new long[2];
     private int size;
     private long triangles;
+    private long emptiedTriangles;
     private long edges;
 
-    CreditSums(long multiplier) {
+    /** @param mostSubscribers in the table, give or take a batch */
+    CreditSums(long multiplier, int mostSubscribers) {
         this.multiplier = multiplier;
+        this.mostSubscribers = mostSubscribers;
+        this.emptied = new CreditRows(mostSubscribers);
     }
 
     void addEdges(int count) {
@@ -42,6 +54,11 @@ final class CreditSums {
 
     void addTriangles(int count) {
         triangles += count;
+        if (triangles - emptiedTriangles >= MOST_TRIANGLES) {
+            addDeferred();
+            emptyTable();
+            emptiedTriangles = triangles;
+        }
     }
 
     void addContacts(long subscriber, int count) {
@@ -68,9 +85,6 @@ final class CreditSums {
 
     /** The last call. It lets the table go, since the pass may be kept for a while. */
     Credits toCredits(int sign) {
-        if (triangles >>> Long.SIZE - CONTACT_BITS != 0) {
-            throw new IllegalStateException("one half-epoch changes " + triangles + " triangles, which is too many");
-        }
         addDeferred();
         long[] subscribers = new long[size];
         long[] closed = new long[size];
@@ -83,7 +97,14 @@ final class CreditSums {
             next += (int) (-table[cell] >>> 63);
         }
         table = new long[2];
-        return new Credits(sign * triangles, sign * edges, size, subscribers, closed, contacts);
+        return new Credits(
+                sign * triangles,
+                sign * edges,
+                size,
+                subscribers,
+                closed,
+                contacts,
+                emptied.pack().toArray());
     }
 
     private void defer(long subscriber, long amount) {
@@ -97,6 +118,9 @@ final class CreditSums {
 
     /** The first loop only loads, so that its cache misses overlap. */
     private void addDeferred() {
+        if (size >= mostSubscribers) {
+            emptyTable();
+        }
         reserve(size + deferredWords / 2);
         long sum = 0;
         for (int i = 0; i < deferredWords; i += 2) {
@@ -107,6 +131,14 @@ final class CreditSums {
             size += add(deferred[i], deferred[i + 1], firstCell(deferred[i]));
         }
         deferredWords = 0;
+    }
+
+    private void emptyTable() {
+        for (int cell = 0; cell < table.length; cell += 2) {
+            emptied.add(table[cell], table[cell + 1] >>> CONTACT_BITS, table[cell + 1] & (1 << CONTACT_BITS) - 1);
+        }
+        Arrays.fill(table, 0);
+        size = 0;
     }
 
     /** Returns 1 if the subscriber is new, or else 0. */

@@ -52,6 +52,11 @@ public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, i
         return group * shardsPerGroup() + sharding.shardOfNumber(number) % shardsPerGroup();
     }
 
+    /** How many a pass adds up in its table before it packs their credits. They then fill as many bytes as a round. */
+    public int creditedSubscribers() {
+        return Math.ceilDiv(roundBytes, 2 * Long.BYTES);
+    }
+
     public int shardsPerGroup() {
         return sharding.shards() / groups;
     }

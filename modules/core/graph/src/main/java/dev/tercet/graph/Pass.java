@@ -60,7 +60,7 @@ public final class Pass {
         hubs = new Hubs(group, half, rows);
         shipper = new Shipper(group, half, hubs, rows, outbox);
         deduplicator = new Deduplicator(group, half, hubs, rows, outbox, shipper);
-        sums = new CreditSums(group.sharding.multiplier());
+        sums = new CreditSums(group.sharding.multiplier(), group.grouping.creditedSubscribers());
     }
 
     /**

@@ -1,13 +1,14 @@
 package dev.tercet.graph;
 
 import dev.tercet.model.Numbers;
+import dev.tercet.model.Settings;
 
 /**
  * Gives each subscriber a key and a shard. The key is a seeded permutation of the 50-bit numbers, and each shard has an
  * equal range of keys, so nobody who lacks the seed can aim numbers at one shard.
  */
 public record Sharding(long seed, int shards) {
-    public static final int MAX_SHARDS = 4096;
+    public static final int MAX_SHARDS = Settings.MAX_SHARDS;
 
     static final int KEY_BITS = 50;
     static final long KEY_MASK = (1L << KEY_BITS) - 1;

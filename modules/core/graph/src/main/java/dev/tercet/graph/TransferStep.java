@@ -65,8 +65,8 @@ public final class TransferStep {
 
     /** Both entries of an edge go at once, so an erasure can still take the edges that are left. */
     public void drop(Forgetting.Team team) {
-        Entries edges = team.compute(group ->
-                new Stretch(group, from, to).edges((a, b) -> !has(group.duty.classes(), group, a, b)));
+        Entries edges = team.compute(
+                group -> new Stretch(group, from, to).edges((a, b) -> !has(group.duty.classes(), group, a, b)));
         List<byte[]> reversed = team.swap(team.compute(group -> reverse(group, edges)));
         team.apply(team.compute(group -> new ChangeList(group, half)
                 .add(Changes.Cause.MOVE_OUT, joined(edges, reversed))

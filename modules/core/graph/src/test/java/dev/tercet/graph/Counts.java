@@ -19,14 +19,14 @@ record Counts(Map<String, Long> byName) {
         }
     }
 
-    Counts add(Credits credits) {
+    Counts add(Credits credits, int sign) {
         add("triangles", credits.triangles());
         add("edges", credits.edges());
         assertThat(Arrays.copyOf(credits.subscribers(), credits.size())).doesNotHaveDuplicates();
-        for (int row = 0; row < credits.size(); row++) {
-            add("triangles of " + credits.subscribers()[row], credits.closed()[row]);
-            add("contacts of " + credits.subscribers()[row], credits.contacts()[row]);
-        }
+        credits.forEach(sign, (subscriber, triangles, contacts) -> {
+            add("triangles of " + subscriber, sign * triangles);
+            add("contacts of " + subscriber, sign * contacts);
+        });
         return this;
     }
 }

@@ -87,7 +87,8 @@ class HubTransferTest {
         long[] hubsBefore = source.replica.hubs();
         beginCopy();
         for (long epoch = SINCE; epoch < SINCE + STEPS; epoch++) {
-            // Rows first grow past the limit, and then most subscribers are erased, so that the hubs that are left shrink.
+            // Rows first grow past the limit, and then most subscribers are erased, so that the hubs that are left
+            // shrink.
             boolean grows = epoch < SINCE + STEPS / 4;
             List<Erasure> erasures = grows
                     ? List.of()
@@ -124,8 +125,9 @@ class HubTransferTest {
     private void closeBoth(long epoch, Edges records, List<Erasure> erasures) {
         close(source, epoch, records, erasures);
         close(gaining, epoch, records, erasures);
-        List<byte[]> copies = source.each(member ->
-                new TransferStep(COPY, CALENDAR, member.agenda, epoch).copy(member, List.of(ALL)).getFirst());
+        List<byte[]> copies = source.each(member -> new TransferStep(COPY, CALENDAR, member.agenda, epoch)
+                .copy(member, List.of(ALL))
+                .getFirst());
         gaining.each(member -> {
             new TransferStep(COPY, CALENDAR, member.agenda, epoch).adopt(member, copies.get(member.index));
             return true;

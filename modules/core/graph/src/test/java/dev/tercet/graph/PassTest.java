@@ -42,7 +42,7 @@ class PassTest {
             for (HalfEpoch half : List.of(HalfEpoch.departuresOf(epoch), HalfEpoch.arrivalsOf(epoch))) {
                 Edges records = records(random, people, random.nextInt(1 << random.nextInt(11)));
                 for (Replica site : sites) {
-                    site.run(grouping, half, records).forEach(counted::add);
+                    site.run(grouping, half, records).forEach(credits -> counted.add(credits, half.sign()));
                 }
                 truth.apply(records, half.departures());
                 assertThat(counted).isEqualTo(truth.count());
@@ -99,7 +99,7 @@ class PassTest {
                     assertThat(counts(busy.run(alone, half, records))).isEqualTo(counts(byShard));
                     assertThat(Arrays.deepEquals(busy.sent.toArray(), calm.sent.toArray()))
                             .isTrue();
-                    byShard.forEach(counted::add);
+                    byShard.forEach(credits -> counted.add(credits, half.sign()));
                     truth.apply(records, half.departures());
                 }
                 busy.disturb(random, epoch);
@@ -229,7 +229,7 @@ class PassTest {
         truth.apply(second, false);
         try (Replica replica = replica(FOUR, Samples.SMALL_CACHE)) {
             Counts counted = new Counts()
-                    .add(replica.run(grouping, HalfEpoch.arrivalsOf(1), first).getFirst());
+                    .add(replica.run(grouping, HalfEpoch.arrivalsOf(1), first).getFirst(), 1);
             replica.rewriteAll(1);
             List<Digest> before = replica.digests();
             byte[] page = replica.disk.pagesOf(replica.shards.getLast().file()).getFirst();
@@ -238,8 +238,10 @@ class PassTest {
                     .isInstanceOf(DamagedPageException.class);
             assertThat(replica.digests()).isEqualTo(before);
             page[20] ^= 1;
-            assertThat(counted.add(replica.run(grouping, HalfEpoch.arrivalsOf(2), second)
-                            .getFirst()))
+            assertThat(counted.add(
+                            replica.run(grouping, HalfEpoch.arrivalsOf(2), second)
+                                    .getFirst(),
+                            1))
                     .isEqualTo(truth.count());
         }
     }
@@ -265,7 +267,7 @@ class PassTest {
     }
 
     private static List<Counts> counts(List<Credits> credits) {
-        return credits.stream().map(one -> new Counts().add(one)).toList();
+        return credits.stream().map(one -> new Counts().add(one, 1)).toList();
     }
 
     /** Its limits are low enough for a few dozen people to have long rows and hubs, and to fill a round. */

@@ -47,7 +47,9 @@ final class Together {
             Pass pass = compute(group -> group.begin(half));
             List<Message> messages = compute(group -> pass.deduplicate(edges.apply(group)));
             while (!messages.isEmpty()) {
-                List<Message> received = swap(messages.stream().map(Message::encode).toList()).stream()
+                List<Message> received = swap(
+                                messages.stream().map(Message::encode).toList())
+                        .stream()
                         .map(Message::decode)
                         .toList();
                 messages = compute(_ -> pass.exchange(received));
@@ -76,7 +78,8 @@ final class Together {
         this.replica = replica;
         this.grouping = grouping;
         this.duty = duty;
-        this.members = IntStream.range(0, grouping.groups()).mapToObj(Member::new).toList();
+        this.members =
+                IntStream.range(0, grouping.groups()).mapToObj(Member::new).toList();
         this.round = new Phaser(grouping.groups());
         this.sent = new AtomicReferenceArray<>(grouping.groups());
     }

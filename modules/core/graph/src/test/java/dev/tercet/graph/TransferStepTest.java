@@ -50,8 +50,7 @@ class TransferStepTest {
                         .isZero();
                 if (hasStep) {
                     TransferStep sending = new TransferStep(TRANSFER, CALENDAR, from.agenda, epoch);
-                    byte[] copy = sending.copy(from, List.of(ALL))
-                            .getFirst();
+                    byte[] copy = sending.copy(from, List.of(ALL)).getFirst();
                     new TransferStep(TRANSFER, CALENDAR, to.agenda, epoch).adopt(to, copy);
                 }
                 if (epoch >= SINCE + STEPS - 1) {

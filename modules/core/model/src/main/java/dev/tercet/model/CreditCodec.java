@@ -19,6 +19,9 @@ import java.util.stream.Stream;
 public final class CreditCodec {
     private static final int VERSION = 2;
 
+    /** For each region, which is 6 MB. Few epochs credit more subscribers in one part. */
+    private static final int LOOSE_ROWS = 1 << 18;
+
     /** A subscriber may have several rows, which add up. */
     public interface Sink {
         /** Either may be negative. */
@@ -48,17 +51,16 @@ public final class CreditCodec {
      * @param departures with no positive amounts
      */
     public List<byte[]> split(Credits arrivals, Credits departures) {
-        List<Share> shares = Stream.generate(this::newShare).limit(parts).toList();
-        for (int i = 0; i < arrivals.size(); i++) {
-            long subscriber = arrivals.subscribers()[i];
-            bodyOf(subscriber, shares).arrivals.add(subscriber, arrivals.closed()[i], arrivals.contacts()[i]);
-        }
-        for (int i = 0; i < departures.size(); i++) {
-            long subscriber = departures.subscribers()[i];
-            bodyOf(subscriber, shares)
-                    .departures
-                    .add(subscriber, -departures.closed()[i], -departures.contacts()[i]);
-        }
+        List<Share> shares =
+                Stream.generate(() -> newShare(LOOSE_ROWS / parts)).limit(parts).toList();
+        arrivals.forEach(
+                1,
+                (subscriber, closed, gained) ->
+                        bodyOf(subscriber, shares).arrivals.add(subscriber, closed, gained));
+        departures.forEach(
+                -1,
+                (subscriber, opened, lost) ->
+                        bodyOf(subscriber, shares).departures.add(subscriber, opened, lost));
         for (Share share : shares) {
             for (Body body : share.byRegion) {
                 body.addTotals(arrivals.triangles() + departures.triangles(), arrivals.edges() + departures.edges());
@@ -72,7 +74,7 @@ public final class CreditCodec {
      * or shares, nor on which part found which triangle.
      */
     public byte[] sum(List<byte[]> shares) {
-        Share sum = newShare();
+        Share sum = newShare(LOOSE_ROWS);
         for (byte[] share : shares) {
             Sections.forEach(share, Sections.ALL, (region, bytes, offset, length) -> {
                 if (region >= homes.regions()) {
@@ -115,8 +117,10 @@ public final class CreditCodec {
         return shares.get(Numbers.part(subscriber, seed, parts)).byRegion.get(homes.of(subscriber));
     }
 
-    private Share newShare() {
-        return new Share(Stream.generate(Body::new).limit(homes.regions()).toList());
+    private Share newShare(int mostLoose) {
+        return new Share(Stream.generate(() -> new Body(mostLoose))
+                .limit(homes.regions())
+                .toList());
     }
 
     private static long zigzag(long value) {
@@ -145,10 +149,15 @@ public final class CreditCodec {
     }
 
     private static final class Body {
-        private final CreditRows arrivals = new CreditRows();
-        private final CreditRows departures = new CreditRows();
+        private final CreditRows arrivals;
+        private final CreditRows departures;
         private long triangles;
         private long edges;
+
+        Body(int mostLoose) {
+            arrivals = new CreditRows(mostLoose);
+            departures = new CreditRows(mostLoose);
+        }
 
         void addTotals(long trianglesMore, long edgesMore) {
             triangles += trianglesMore;

@@ -42,6 +42,11 @@ public final class PackedWriter {
         return size;
     }
 
+    /** Of what has been written so far. */
+    public PackedReader reader() {
+        return new PackedReader(bytes, 0, size);
+    }
+
     public byte[] toArray() {
         return Arrays.copyOf(bytes, size);
     }

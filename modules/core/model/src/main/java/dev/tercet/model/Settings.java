@@ -30,6 +30,9 @@ public record Settings(
         Long erasureS) {
     public static final int MAX_PARTS = 64;
 
+    /** Of all the parts of one duty. */
+    public static final int MAX_SHARDS = 4096;
+
     /** Short enough not to delay answers with a lump of departures. Part of the rule by which edges leave. */
     private static final int STEP_MILLIS = 500;
 
@@ -92,6 +95,11 @@ public record Settings(
                 shardsPerPart,
                 retentionS,
                 erasureS);
+    }
+
+    /** As many as a duty can have with this many shards in each. */
+    public int mostParts() {
+        return Math.min(MAX_PARTS, MAX_SHARDS / shardsPerPart);
     }
 
     public Settings withParts(int otherParts, int otherShardsPerPart) {

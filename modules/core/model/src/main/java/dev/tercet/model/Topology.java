@@ -135,7 +135,7 @@ public record Topology(List<Site> sites, List<Link> links, Settings settings) {
     /** The parts of each duty. By default there are enough for the largest site to double, and then some. */
     public int parts() {
         int largest = sites.stream().mapToInt(site -> site.nodes().size()).max().orElse(0);
-        return settings.parts() > 0 ? settings.parts() : Math.clamp(2L * largest, 4, Settings.MAX_PARTS);
+        return settings.parts() > 0 ? settings.parts() : Math.clamp(2L * largest, 4, settings.mostParts());
     }
 
     /** The same sites and nodes, at the addresses that the other topology gives them, where it has them. */

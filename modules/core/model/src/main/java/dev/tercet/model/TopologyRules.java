@@ -142,6 +142,10 @@ final class TopologyRules {
                 "parts must be 0 to %d",
                 Settings.MAX_PARTS);
         require(settings.shardsPerPart() >= 1 && settings.shardsPerPart() <= 256, "shards_per_part must be 1 to 256");
+        require(
+                (long) settings.parts() * settings.shardsPerPart() <= Settings.MAX_SHARDS,
+                "parts times shards_per_part must be at most %d",
+                Settings.MAX_SHARDS);
         require(settings.backlogMb() >= 1, "backlog_mb must be 1 or more");
         require(settings.historyS() >= 1, "history_s must be 1 or more");
         require(

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import net.jqwik.api.ForAll;
@@ -68,6 +69,20 @@ class TopologyFileTest {
         assertThatThrownBy(() -> TopologyFile.parse(GOOD.replace(right, wrong).getBytes(StandardCharsets.UTF_8)))
                 .isInstanceOf(TercetException.class)
                 .hasMessageContaining(message);
+    }
+
+    @Test
+    void aDutyHasNoMoreShardsThanItCanBeFoundedWith() {
+        Topology good = TopologyFile.parse(GOOD.getBytes(StandardCharsets.UTF_8));
+        TopologyFile.validate(good.with(good.settings().withParts(16, 256)));
+        assertThatThrownBy(() -> TopologyFile.validate(good.with(good.settings().withParts(17, 256))))
+                .hasMessageContaining("parts times shards_per_part must be at most 4096");
+        Topology.Site site = good.sites().getFirst();
+        Topology large = new Topology(
+                List.of(site.withNodes(Collections.nCopies(30, site.nodes().getFirst()))),
+                List.of(),
+                good.settings().withParts(0, 256));
+        assertThat(large.parts()).isEqualTo(16);
     }
 
     @Property

@@ -1,6 +1,5 @@
 package dev.tercet.planner;
 
-import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -49,7 +48,7 @@ public record Deployment(
         return new Deployment(
                 sites,
                 sites.stream().mapToInt(Site::machines).sum(),
-                Math.min(4 * largest, Settings.MAX_PARTS),
+                Math.min(4 * largest, topology.settings().mostParts()),
                 edgesWhenFull,
                 goal.newEdgesPerDay > 0 ? (double) (edgesWhenFull - goal.edges) / goal.newEdgesPerDay : null);
     }

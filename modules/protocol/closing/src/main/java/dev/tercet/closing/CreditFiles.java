@@ -52,6 +52,12 @@ final class CreditFiles {
         log.append(chunk);
     }
 
+    void sync() {
+        if (log != null) {
+            log.syncThrough(log.through());
+        }
+    }
+
     void dropThrough(long epoch) {
         if (log != null && log.through() <= epoch) {
             delete();

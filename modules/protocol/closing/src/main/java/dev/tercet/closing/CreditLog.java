@@ -7,6 +7,8 @@ import dev.tercet.feed.FeedSource;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Sections;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counters;
+import dev.tercet.platform.Holding;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.ClosingTuning;
 
@@ -14,17 +16,21 @@ import dev.tercet.platform.tuning.ClosingTuning;
  * A part's credits, until every tally has them on disk at two sites. They are normally all in memory. While a site is
  * away, they pile up in {@link CreditFiles}.
  *
- * <p>Nothing here has to survive a crash. The lanes keep the same epochs, so lost credits can be computed again.
+ * <p>The lanes keep the same epochs, so lost credits can be computed again. But that rewinds the shards of a whole team,
+ * and a rewind takes memory for all the changes that it undoes. So the files are synced, and a power loss costs only the
+ * credits that were in memory.
  */
 final class CreditLog implements FeedSource {
     private final ClusterState state;
     private final ClosingTuning tuning;
+    private final Counters counters;
     private final EpochBuffer recent;
     private final CreditFiles older;
 
     CreditLog(Platform platform, ClusterState state, CreditFiles older) {
         this.state = state;
         this.tuning = platform.tuning().closing();
+        this.counters = platform.counters();
         this.recent = new EpochBuffer(platform, state.record().firstEpoch());
         this.older = older;
     }
@@ -46,9 +52,11 @@ final class CreditLog implements FeedSource {
             spill();
         }
         long had = through();
+        long hadBytes = recent.bytes();
         recent.append(new Chunk(
                 chunk.through(),
                 chunk.items().stream().filter(item -> item.epoch() > had).toList()));
+        counters.hold(Holding.CREDITS, recent.bytes(), recent.bytes() - hadBytes);
     }
 
     /** Lets the epochs through this one go. It may lie beyond the end. */
@@ -76,6 +84,7 @@ final class CreditLog implements FeedSource {
                 older.append(recent.start(), chunk);
                 recent.dropThrough(chunk.through());
             }
+            older.sync();
         } catch (TercetException e) {
             if (e.code() != ErrorCode.DISK_FULL || recent.bytes() > tuning.creditMemoryBytes) {
                 throw e;

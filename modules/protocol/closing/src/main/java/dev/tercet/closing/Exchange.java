@@ -28,7 +28,7 @@ final class Exchange implements AutoCloseable {
     Exchange(Platform platform, Network network, Scope parent, Part part, List<String> team, LongSupplier position) {
         this.index = part.index();
         this.changed = new Signal(platform.scheduler());
-        this.outbox = new Outbox(platform.scheduler(), platform.tuning().feed().heartbeatMillis, position.getAsLong());
+        this.outbox = new Outbox(platform, position.getAsLong());
         this.inbox = new Inbox(platform, network, part, team, position, changed);
         this.scope = parent.child();
         inbox.start(scope);

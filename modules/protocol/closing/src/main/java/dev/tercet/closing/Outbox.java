@@ -2,7 +2,9 @@ package dev.tercet.closing;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
-import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.Counters;
+import dev.tercet.platform.Holding;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Signal;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +20,7 @@ final class Outbox implements AutoCloseable {
     static final int KEPT_ROUNDS = 2;
 
     private final Signal changed;
+    private final Counters counters;
     private final long heartbeatMillis;
     private final TreeMap<Round, List<byte[]>> rounds = new TreeMap<>();
 
@@ -26,9 +29,10 @@ final class Outbox implements AutoCloseable {
 
     private boolean isClosed;
 
-    Outbox(Scheduler scheduler, long heartbeatMillis, long start) {
-        this.changed = new Signal(scheduler);
-        this.heartbeatMillis = heartbeatMillis;
+    Outbox(Platform platform, long start) {
+        this.changed = new Signal(platform.scheduler());
+        this.counters = platform.counters();
+        this.heartbeatMillis = platform.tuning().feed().heartbeatMillis;
         this.floor = Round.lastOf(start);
     }
 
@@ -38,6 +42,10 @@ final class Outbox implements AutoCloseable {
             floor = rounds.pollFirstEntry().getKey();
         }
         rounds.put(round, bodies);
+        counters.hold(
+                Holding.ROUNDS,
+                rounds.values().stream().mapToLong(Outbox::bytesOf).sum(),
+                bytesOf(bodies));
         changed.fire();
     }
 
@@ -64,6 +72,10 @@ final class Outbox implements AutoCloseable {
         isClosed = true;
         rounds.clear();
         changed.fire();
+    }
+
+    private static long bytesOf(List<byte[]> bodies) {
+        return bodies.stream().mapToLong(body -> body.length).sum();
     }
 
     private boolean awaitRoundAfter(Round round) {

@@ -10,6 +10,7 @@ import dev.tercet.model.Assignment;
 import dev.tercet.model.Part;
 import dev.tercet.model.Sections;
 import dev.tercet.model.Transfer;
+import dev.tercet.platform.Holding;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
 import java.util.ArrayList;
@@ -102,6 +103,7 @@ final class Transfers implements AutoCloseable {
             throw platform.scheduler().halt("the source of a transfer has no step at epoch " + epoch);
         }
         byte[] section = found.getFirst().payloads().getFirst();
+        platform.counters().hold(Holding.TRANSFER, section.length, section.length);
         return Arrays.copyOfRange(section, Sections.HEADER_BYTES, section.length);
     }
 }

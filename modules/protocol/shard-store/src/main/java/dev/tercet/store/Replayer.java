@@ -3,14 +3,18 @@ package dev.tercet.store;
 import dev.tercet.feed.Chunk;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Counters;
+import dev.tercet.platform.Holding;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 
 /** Moves a replica's shards through its log, in either direction. Nothing may be staged. */
 final class Replayer {
     private final Replica replica;
     private final Scheduler scheduler;
+    private final Counters counters;
     private final MemoryShares memory;
     private final ChangeLog log;
     private final LoadedShards shards;
@@ -18,6 +22,7 @@ final class Replayer {
 
     Replayer(Replica replica, Stores node) {
         this.scheduler = node.platform.scheduler();
+        this.counters = node.platform.counters();
         this.replica = replica;
         this.memory = node.memory;
         this.log = replica.log;
@@ -53,6 +58,9 @@ final class Replayer {
             long after = stops.get(i - 1);
             List<Chunk.Item> items = new ArrayList<>();
             log.forEach(after, stops.get(i), items::addAll);
+            LongSummaryStatistics bytes =
+                    items.stream().mapToLong(item -> item.payload().length).summaryStatistics();
+            counters.hold(Holding.REWIND, bytes.getSum(), bytes.getMax());
             shards.locked(() -> {
                 List<Integer> numbers =
                         shards.all().stream().map(loaded -> loaded.number).toList();

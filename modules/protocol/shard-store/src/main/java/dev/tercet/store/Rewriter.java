@@ -78,7 +78,11 @@ final class Rewriter {
 
     private void rewrite(LoadedShard loaded) {
         StoredFile old = loaded.file;
+        // A delta takes more bytes in memory than its entries will in the file.
+        long draftBytes = old.bytes() + loaded.deltaBytes;
+        node.draftBytes += draftBytes;
         try {
+            requireRoom(draftBytes);
             if (writeDraft(loaded)) {
                 // Otherwise a power cut could leave a file that the log does not reach.
                 replica.log.syncThrough(loaded.frozenAt);
@@ -92,6 +96,7 @@ final class Rewriter {
             throw e;
         } finally {
             loaded.isBeingRewritten = false;
+            node.draftBytes -= draftBytes;
         }
         if (loaded.isFrozen()) {
             files.deleteDrafts(loaded.number, ShardFolder.REWRITE, List.of());
@@ -100,6 +105,16 @@ final class Rewriter {
         }
         shards.locked(shards::closeAbandoned);
         files.closeUnused();
+    }
+
+    /** A draft that cannot be finished would only take the room of the voter, the bookie and the logs, again and again. */
+    private void requireRoom(long draftBytes) {
+        long neededBytes = node.draftBytes + Math.min(draftBytes, node.tuning.spareDiskBytes);
+        long freeBytes = scheduler.offload(node.platform.disk()::freeBytes);
+        if (freeBytes < neededBytes) {
+            throw new TercetException(
+                    ErrorCode.DISK_FULL, "it needs " + neededBytes + " free bytes, and the disk has " + freeBytes);
+        }
     }
 
     /** Returns false if the shard was dropped meanwhile. */

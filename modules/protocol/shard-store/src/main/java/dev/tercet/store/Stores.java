@@ -35,6 +35,8 @@ public final class Stores {
     final MemoryShares memory;
     final Permits rewrites;
     final Permits copies;
+    /** What the rewrites that are under way may write in all. */
+    long draftBytes;
 
     private final Map<Part, PartStore> stores = new LinkedHashMap<>();
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.fakes.Machine;
 import dev.tercet.graph.Changes;
+import dev.tercet.graph.PageReader;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
@@ -196,6 +197,49 @@ class RewriteTest {
                 rig.machine("a-2").freeDisk();
                 rig.assertAllExact();
             }
+        }
+    }
+
+    @Test
+    void aRewriteBeginsOnlyIfTheDiskHasRoomForIt() {
+        try (Rig rig = new Rig(1, true).start()) {
+            rig.world.runFor(30_000);
+            rig.setFlowing(false);
+            rig.world.runFor(3_000);
+            Machine machine = rig.machine("a-1");
+            List<String> opened = new ArrayList<>();
+            rig.world.onOpen((some, path) -> opened.add(some.name() + " " + path));
+            rig.setFlowing(true);
+            for (int step = 0; step < 200; step++) {
+                // There is always room for the log, and never for a file.
+                machine.fillDisk(2 * PageReader.PAGE_BYTES);
+                rig.world.runFor(100);
+            }
+            assertThat(opened).anyMatch(what -> what.startsWith("a-2") && what.endsWith(ShardFolder.REWRITE));
+            assertThat(opened).noneMatch(what -> what.startsWith("a-1") && what.endsWith(ShardFolder.REWRITE));
+            long rewrites = rig.count("a-1", Counter.SHARD_REWRITES);
+            machine.freeDisk();
+            rig.await("a-1 rewrites again", () -> rig.count("a-1", Counter.SHARD_REWRITES) > rewrites);
+            rig.assertAllExact();
+        }
+    }
+
+    @Test
+    void aDiskThatFillsDuringARewriteOnlyDelaysIt() {
+        try (Rig rig = new Rig(1, true).start()) {
+            rig.world.runFor(15_000);
+            Machine machine = rig.machine("a-1");
+            List<String> drafts = new ArrayList<>();
+            rig.world.onOpen((some, path) -> {
+                if (some == machine && path.endsWith(ShardFolder.REWRITE) && drafts.isEmpty()) {
+                    drafts.add(path);
+                    machine.fillDisk(PageReader.PAGE_BYTES);
+                }
+            });
+            rig.world.runFor(20_000);
+            assertThat(drafts).hasSize(1);
+            machine.freeDisk();
+            rig.assertAllExact();
         }
     }
 

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -191,6 +192,11 @@ final class Cluster {
     /** The sum over every process that has run so far. */
     long count(Counter counter) {
         return counters.stream().mapToLong(some -> some.get(counter)).sum();
+    }
+
+    /** Of any process that has run so far. */
+    long most(ToLongFunction<Counters> figure) {
+        return counters.stream().mapToLong(figure).max().orElse(0);
     }
 
     void boot(Machine machine) {

@@ -119,6 +119,7 @@ final class Simulation {
         producers.stop();
         new Audit(cluster, history).run(producers, analysts);
         analysts.stop();
+        new HeapAccount(cluster, history).check();
         return history;
     }
 }

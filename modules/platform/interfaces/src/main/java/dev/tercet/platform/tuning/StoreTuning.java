@@ -47,6 +47,9 @@ public final class StoreTuning extends DerivedSection {
     /** A node runs one rewrite at a time for this many of its threads, and leaves the others to new epochs. */
     public final int threadsPerRewrite = 2;
 
+    /** A rewrite begins only if it will leave as many bytes free as it writes, or this many. */
+    public final long spareDiskBytes = 256 << 20;
+
     /** Few copies run at a time, so that each ends before its source has been rewritten. */
     public final int concurrentCopies = 2;
 

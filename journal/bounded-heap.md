@@ -1,0 +1,55 @@
+# What an epoch may hold
+
+**Problem.** An acknowledged batch must be counted, by every replica and at every replay. So an epoch that runs out of heap stops T for good, and kills the voters that an operator would need.
+Two small inputs did that to nodes with a heap of 512 MB: [57,600 records](bugs/every-round-was-kept.md), and [a change of plan with one hub](bugs/hub-copied-in-one-step.md).
+[Judging a batch at the door](costly-batches.md) will always miss a case, so each step got a bound of its own.
+
+| What | Before | Now |
+|---|---|---|
+| A leader's messages | Every round of two epochs | Two rounds sent, and two from each team mate |
+| A hub that is copied or dropped | Its whole row, in one part and one epoch | Its share of each step |
+| The table of credits | 32 bytes for each subscriber credited, and it failed at 2^36 triangles | 524,288 subscribers. A full table is emptied into packed rows |
+| Splitting and summing credits | 24 bytes a row, and as much again to sort them | 262,144 loose rows a region, or one for every 64 bytes that are packed |
+| A rewind after a power loss | Back to the archived epoch, which an absent site can hold for hours | Back to the last credits that were synced: 30 s or 16 MB |
+
+## A hub that is copied
+
+A transfer's place follows from the epoch, and nobody reports progress. So the sweep cannot linger at a hub. These options were compared by reasoning.
+
+| Option | Why not, or why |
+|---|---|
+| Only make it a hub at the gaining duty first | All of its edges would still come in one epoch |
+| Name the hubs in the rules | That puts subscribers' numbers in the registry, and misses a hub that appears later |
+| Copy each edge from both ends, and skip the hubs' rows | It doubles the traffic, and still misses an edge whose ends turn in opposite directions |
+| Forbid turns during a transfer | An erased hub must leave the list of hubs in time, and a transfer can pause for long |
+| **Copy a hub's edge with its other end, and the whole row of a subscriber that has just turned** | Chosen. A row is near the limit when it turns |
+
+The source notes a turn as a range of keys, and not as a number, because the note outlives a transfer that is called off. Without those notes, six cases of `HubTransferTest` lose edges.
+
+## Credits
+
+Packed rows are sorted and summed, so the bytes that leave a part do not depend on when its table was emptied. An epoch below the limits takes the same steps as before.
+Splitting an epoch's credits over several feed items would make the bound strict. It was not done, since a tally applies an epoch as a whole.
+
+## A rewind
+
+A rewind reads the log one chunk at a time, so its heap is small. But a shard that goes back past its file keeps the difference in a delta, which no rewrite can free.
+Rewriting files backward would bound that, and would break the rule that a shard's newest file is its best, on which repair depends. So the usual cause was removed instead: credits that spill to disk are now synced.
+They spill only when they have waited for 30 s or fill 16 MB, so a sound cluster seldom pays for it.
+
+## Measured
+
+On one machine, with six nodes on five cores and heaps of 512 MB, one run each:
+
+- After 38 million edges, the batch of 57,600 records closed 15.7 million triangles. T was fresh again within 15 s, and no node died. Before, nodes died eight times in 150 s.
+- A hub with 6 million contacts was copied to a second duty and on to a third, and dropped. T was fresh at each look, and no node died. Before, three of the six did.
+
+The simulation holds each run to a bound on the bytes of rounds, waiting credits, copies and rewinds (`HeapAccount`). Its graphs are too small to show a round or a copy that is too large, so directed tests hold those.
+
+## What is still not bounded
+
+- An epoch's records and changes. Admission limits them, but does not look at the heap.
+- The packed credits, at a few bytes for each subscriber.
+- A hub's slice is read whole to erase it, to sweep it for expired edges, and to compare it with another hub's. A duty of one part has no hubs, so it reads and copies whole rows.
+- A subscriber that becomes a hub while a transfer is paused is copied in one step, however far it has grown by then.
+- The deltas of a long rewind, when a team's credits were damaged everywhere, or one of its parts computes from far behind.

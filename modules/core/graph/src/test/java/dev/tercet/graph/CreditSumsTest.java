@@ -1,0 +1,47 @@
+package dev.tercet.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.model.CreditCodec;
+import dev.tercet.model.Credits;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class CreditSumsTest {
+    private static final long MULTIPLIER = Samples.ONE_SHARD.multiplier();
+
+    @Test
+    void aSubscriberMayGainMoreTrianglesThanACellHolds() {
+        CreditSums sums = new CreditSums(MULTIPLIER, 1_000);
+        for (int edge = 0; edge < 300; edge++) {
+            sums.addContacts(7, 1);
+            sums.addClosed(7, 1 << 30);
+            sums.addTriangles(1 << 30);
+        }
+        assertThat(new Counts().add(sums.toCredits(1), 1).byName())
+                .containsEntry("triangles", 300L << 30)
+                .containsEntry("triangles of 7", 300L << 30)
+                .containsEntry("contacts of 7", 300L);
+    }
+
+    @Test
+    void aSmallTableGivesTheSameBytesAsALargeOne() {
+        CreditCodec codec = new CreditCodec(Samples.HOMES, 7, 3);
+        Credits cramped = departures(500);
+        Credits roomy = departures(1 << 20);
+        assertThat(cramped.size()).isLessThan(700);
+        assertThat(cramped.packed().length).isLessThan(4 * roomy.size());
+        assertThat(roomy.packed()).isEmpty();
+        assertThat(codec.split(Credits.NONE, cramped)).containsExactlyElementsOf(codec.split(Credits.NONE, roomy));
+    }
+
+    private static Credits departures(int mostSubscribers) {
+        Random random = new Random(1);
+        CreditSums sums = new CreditSums(MULTIPLIER, mostSubscribers);
+        for (int i = 0; i < 100_000; i++) {
+            sums.addClosed(47_000_000_000L + random.nextInt(50_000), 1);
+            sums.addContacts(47_000_000_000L + random.nextInt(50_000), 1);
+        }
+        return sums.toCredits(-1);
+    }
+}

@@ -1,0 +1,68 @@
+package dev.tercet.closing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Membership;
+import dev.tercet.cluster.Progress;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.feed.Chunk;
+import dev.tercet.model.Layout;
+import dev.tercet.model.Plan;
+import dev.tercet.model.Regions;
+import dev.tercet.model.Sections;
+import dev.tercet.model.Topology;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.tuning.Tuning;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A site is away, so nothing is archived and the credits pile up. */
+class CreditLogTest {
+    private static final Topology TOPOLOGY = Topologies.of(2, 1);
+    private static final long FIRST = 1_000;
+
+    /** Its team rewinds to where a leader's credits end, and holds all that it undoes in memory. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aPowerLossCostsOnlyTheCreditsThatWereInMemory(long seed) {
+        ClusterRecord record = record();
+        long inMemory = record.epochs(Tuning.SHIPPED.closing().creditMemoryMillis) + 1;
+        long last = FIRST + 10 * inMemory;
+        try (World world = new World(seed, TOPOLOGY)) {
+            Machine machine = world.machine("a-1");
+            CreditLog before = open(machine, record);
+            machine.run(() -> {
+                for (long epoch = FIRST + 1; epoch <= last; epoch++) {
+                    before.append(new Chunk(epoch, List.of(new Chunk.Item(epoch, Sections.of(0, new byte[40], 40)))));
+                }
+            });
+            machine.losePower();
+            assertThat(open(machine, record).through()).isBetween(last - inMemory, last);
+        }
+    }
+
+    private static CreditLog open(Machine machine, ClusterRecord record) {
+        Platform platform = machine.boot();
+        return machine.call(() -> {
+            Membership membership = new Membership(platform, machine.name(), 1, record, Progress.initial(record));
+            CreditLog log = new CreditLog(platform, membership.state(), new CreditFiles(platform, "credits", 1));
+            log.open();
+            return log;
+        });
+    }
+
+    private static ClusterRecord record() {
+        Plan plan = new Plan(
+                Collections.nCopies(Regions.triples(2), 0),
+                List.of(0, 1),
+                List.of(1, 0),
+                List.of(List.of(1), List.of(0)));
+        Layout layout = new Layout(plan, List.of(List.of(List.of("a-1", "b-1")), List.of(List.of())));
+        return ClusterRecord.first(7, FIRST, TOPOLOGY, layout);
+    }
+}
