@@ -1,5 +1,7 @@
 # Where the bottleneck went
 
+*This page is about the version that kept its graph in memory, which has been removed. [Large sites](large-sites.md) has the later limits.*
+
 In the order that we met them. The figures are in [docs/performance.md](../docs/performance.md), with their commands.
 
 **Not the rate.** We expected a fight to reach 2M records/s. The first run on separate machines took it with 12 of 60 cores

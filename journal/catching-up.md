@@ -1,5 +1,7 @@
 # Catching up after a site's outage
 
+*This page describes catching up with the graph in memory, which has been removed. [Leaders](leaders.md) and [replicas](replicas.md) describe today's.*
+
 A site is down for 10 minutes at 2M records/s, and crashes again while replaying. T must be fresh within 5 minutes of its
 return. Our first design let everything wait, and then replay. That took [exactly 300 s](bottlenecks.md).
 

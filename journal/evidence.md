@@ -21,7 +21,7 @@ recounts the graph, and then judges the record against each promise.
 - The judge is tested too: `PlantedBugTest` runs it against a small server with one of 15 bugs at a time.
 
 **When a fault test fails, the system is fixed.** A test that is itself wrong is replaced by one as strict, and the change is
-compared with the old test in a separate pass. Such passes have found lost strictness nine times, and it was restored each time.
+compared with the old test in a separate pass. Such passes have found lost strictness many times, and it was not always restored: [these are the losses](#the-fault-tests-before-and-after-the-new-storage).
 
 ## The present storage
 

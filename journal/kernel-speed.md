@@ -1,5 +1,7 @@
 # Making the kernel faster
 
+*This page is about the first core, which is now only [an experiment](../experiments/by-neighbour/README.md). Its ratios to Flink do not hold for [today's](flink-peer.md).*
+
 The first runs on a machine of its own put the core at 2.1 to 2.4 times the Flink peer on `carrier` and 2.0 on
 `kronecker`, against a target of 3; later rounds put that same build at 2.6 to 2.9. These attempts followed. Where they ended is in [flink-peer.md](flink-peer.md).
 

@@ -1,5 +1,7 @@
 # The order
 
+*The lanes and epochs are as described here, but the slices and first-seen logs have been removed. [Shard files](shard-files.md#why-each-triangle-is-credited-once) has today's order within an epoch.*
+
 **Problem.** A triangle is credited where its last edge is processed, so all sites must agree which edge is last, while
 the three edges may arrive at three sites in the same millisecond, and again later in the other direction.
 
@@ -16,7 +18,7 @@ Clocks choose only *when* a lane seals. They follow the median of the sites, so 
 
 **Three decisions that removed whole cases.**
 
-- *The set of lanes never changes.* The first sketch named a plan in every seal, so that a retired site's lanes could end.
+- *A lane never ends.* (Lanes can now [be added](sites-and-prefixes.md), with a site.) The first sketch named a plan in every seal, so that a retired site's lanes could end.
   Instead another site takes those lanes over and keeps sealing them, empty. Retirement is then an ordinary takeover, and no
   reader ever has to learn that a lane has ended.
 - *Feeds are sparse.* A chunk says "through epoch e" and lists only the epochs that hold something. After days of downtime a

@@ -1,5 +1,7 @@
 # Scrubbing and repair
 
+*This page describes the first-seen logs, which have been removed. [Replicas](replicas.md) and [the tally](tally.md) describe today's repair.*
+
 **Problem.** The first-seen logs are the only lasting copy of the edges. Nothing read them while a node ran, and [one bad record cost a whole log](bugs/one-bad-record-cost-a-whole-log.md).
 
 ## Repair

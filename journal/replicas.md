@@ -32,7 +32,7 @@ The end of the log is then set aside, and the epochs are computed again.
 | Only at epochs that follow from the log | A node with little memory would have to refuse or stall |
 | **Both** | Chosen. Replicas with enough memory write the same bytes. One that rewrote early falls into step at the shard's next scheduled epoch, within six hours |
 
-A shard is due when a quarter of its entries have changed, or 4 million if that is fewer, but not before 2% have. The middle figure bounds what a restart replays, and the last bounds the writing on a very large graph. These are choices, not measurements.
+A shard is due when half of its entries have changed, but at least 2 million. It is due at 4 million if that is fewer than half, but not before 2% have. The 4 million bounds what a restart replays, and the 2% bounds the writing on a very large graph. These are choices, not measurements.
 
 **Files of different epochs.** The first version could combine only files with the same bytes. The test of a full disk showed the hole: that replica could not rewrite, so the two differed, and each was damaged in another page.
 Now, as a last resort, the entries of the lost pages are taken from the other file and flipped by the log between the two epochs. That reads all of the other file, needs neither file's fences or trailer, and stops at 16 million lost entries.

@@ -1,5 +1,7 @@
 # Restarting a slice
 
+*This page describes the graph in memory and its snapshots, which have been removed. [Replicas](replicas.md) describes today's restart.*
+
 **Problem.** A slice came back by putting every edge of its site's first-seen logs into an empty graph. That closes no wedges, but
 it took 150 s for a node of 17 GB, and after a loss of power everywhere T waits for it.
 

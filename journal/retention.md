@@ -29,14 +29,14 @@ A window of 60 s under `carrier` at 2M records/s [could not be kept up](../docs/
 Without retention, 1M edges arrive in a second. With it, up to 2M arrive and as many leave, and the sweep reads the whole graph every 20 s.
 
 On 40 machines, an epoch of the busiest duty took 40 ms before the first departures, and then 56, 91, 114 and 158 ms, where 100 is the limit. The machines were half idle, since a part computes on one thread and waits for the others.
-In profiles of two nodes, changing the deltas took 18% and 22% of the samples, and the sweep 22% and 14%. So there is no one thing to mend. In both runs, the fall came as a large cluster was starting on the same farm.
+In profiles of two nodes, changing the deltas took 18% and 22% of the samples, and the sweep 22% and 14%. So there is no one thing to mend. In both runs, the fall came as a large cluster was starting, perhaps on the same hosts.
 
 A window of weeks has few departures and a slow sweep, but five such windows cannot be run. What is missing is a workload with mostly repeats that is steady under a short window.
 
 ## When an edge leaves
 
 A *sweep* visits every edge once in a period, in the order of keys, so it reads files in order. The age is the number of the visit that will remove the edge.
-Because each edge has its own phase, the period can be the contract's whole slack. With one grid of periods for all, the rounding of the age and the wait for the sweep would each take half, and ages would change twice as often.
+Because each edge has its own phase, the period can be the whole of the promised slack. With one grid of periods for all, the rounding of the age and the wait for the sweep would each take half, and ages would change twice as often.
 
 A sweep by the smaller end alone would remove a hub's five million edges in one step. So a long period has up to 32 laps, each for a share of the larger ends.
 Every lap reads the whole graph, which is cheap over three days and not over 20 s. A short window has one lap, and a hub's edges then leave no faster than they came in 20 s.
@@ -59,7 +59,7 @@ Instead the byte also names one of seven settings, and the rules keep a setting 
 ## What the simulation found
 
 Its recount has its own copy of the documented rule. The first 16 seeds agreed with it on every count, and two failed on rings: `closed` counted only the triangles that were still there.
-The contract says that departures do not offset it, so the search now undoes the window's arrivals and departures among a ring's members. An alert's `closed` still counts the triangles among its edges as they stood.
+Departures must not offset it, so the search now undoes the window's arrivals and departures among a ring's members. An alert's `closed` still counts the triangles among its edges as they stood.
 
 ## A simulated year
 

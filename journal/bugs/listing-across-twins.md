@@ -1,5 +1,7 @@
 # A listing could show a triangle that closed after its watermark
 
+*This bug was in the earlier storage, which has been removed.*
+
 **Found by** reading. It has not been reproduced: the slice must change replicas between two calls of one page.
 
 **Cause.** Graphs run ahead of T, so a page asks for neighbours, then for wedges, and then drops the triangles that have

@@ -1,5 +1,7 @@
 # Three ways in which a first-seen log was misjudged
 
+*This bug was in the earlier storage, which has been removed.*
+
 **Found by** reading the repair with two faults in mind. Each test below fails on the old code.
 
 **A lost end was not a gap.** A log whose last file has lost its label, or its end, is simply shorter. It was refilled only from a log that reached all that the lanes had dropped.

@@ -1,5 +1,7 @@
 # One bad record cost a whole log, and nobody looked for it
 
+*This bug was in the earlier storage, which has been removed.*
+
 **Found by** flipping one bit in the first-seen log of each of a site's two replicas, in different records. Five minutes later status still said `redundant`.
 When the other holder was then lost and retired, the recount read both logs. Each replica met its bad record and deleted its whole log, although between them they had every byte.
 

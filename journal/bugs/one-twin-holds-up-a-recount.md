@@ -1,5 +1,7 @@
 # One full disk kept T frozen after a retirement
 
+*This bug was in the earlier storage, which has been removed.*
+
 **Found by** reading, then reproduced by `EngineTest.aReplicaWithAFullDiskDoesNotHoldUpARetirement`.
 
 **Cause.** A new generation took over only once the slower of each part's live replicas had reached T too. That is a

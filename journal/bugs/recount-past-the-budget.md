@@ -1,5 +1,7 @@
 # A recount or a backlog ran past the memory budget
 
+*This bug was in the earlier storage, which has been removed.*
+
 **Found by** reading, then shown on the simulated runtime. Only admission looked at the budget, and it can refuse only new
 batches. With four sites 60% full, retiring one took the survivors to 114%, 115% and **169%** of their budgets. The default budget is
 three quarters of what the heap leaves, so at about 133% a real node is killed; it would then load both generations again, and

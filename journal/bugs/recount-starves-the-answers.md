@@ -1,5 +1,7 @@
 # A recount starved the generation that answers
 
+*This bug was in the earlier storage, which has been removed.*
+
 **Found by** the first run of `SiteFaultTest.aLostSiteMayBeRetiredReappearAndBeReplaced` at full length, on 8 cores, where T grew 29.2 s old while
 a site was restored. A [recorded history](../evidence.md) met it too, with 30.7 s.
 

@@ -1,5 +1,7 @@
 # A replan froze T on idle machines
 
+*This bug was in the earlier storage, which has been removed.*
+
 **Found by** two runs at 2M records/s on 20 machines. A replan was accepted with nodes 40% full. Ingest was refused with `memory_full` 39 s later, and the old graphs
 were evicted. The recount then ran at 0.05 times the clock, and T stood still for the remaining 207 s.
 

@@ -1,5 +1,7 @@
 # A site that holds no edges never caught up
 
+*This bug was in the earlier storage, which has been removed.*
+
 **Found by** the simulation: 4 of its first 400 seeds, all with a replan under `central` routing. `catches up` failed with
 T fresh, nothing to repair, and the new generation still pending after 120 s.
 

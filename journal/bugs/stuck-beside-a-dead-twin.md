@@ -1,5 +1,7 @@
 # T stood still when one replica was down and the other had lost its totals
 
+*This bug was in the earlier storage, which has been removed.*
+
 **Found by** reading, then reproduced by `EngineTest.totalsAreRecountedWhenOneReplicaIsDownAndTheOtherHasLostItsDisk`: T
 stopped when the disk was emptied, and had not moved 50 s later.
 

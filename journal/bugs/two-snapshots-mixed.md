@@ -1,5 +1,7 @@
 # A backup copied over a data folder mixed two snapshots
 
+*This bug was in the earlier storage, which has been removed.*
+
 **Found by** the simulation's act `OLD_FILES_AMONG_NEW`, in 3 of its first 110 seeds. The act copies old files over the present
 ones and deletes nothing, as `cp -r` or `rsync` without `--delete` would.
 

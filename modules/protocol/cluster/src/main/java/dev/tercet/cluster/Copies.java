@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Which replicas count as good copies of a part at this moment. Nothing is dropped or deleted without asking here. */
+/**
+ * Which replicas count as good copies of a part at this moment. No replica is dropped without asking here. The graph's and
+ * the tally's stores have rules of their own for the files that they have set aside.
+ */
 public record Copies(ClusterState state, Peers peers) {
     /**
      * The live replicas whose graph and tally are on disk through all that the lanes have dropped, and have been read

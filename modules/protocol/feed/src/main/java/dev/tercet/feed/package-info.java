@@ -1,5 +1,5 @@
 /**
- * Carries epochs from lanes to slices, between slices, and on to tallies, by whichever nodes and links are working. Read
+ * Carries epochs from lanes to graphs, between their replicas, and on to tallies, by whichever nodes and links are working. Read
  * {@code Feeds} first.
  */
 package dev.tercet.feed;

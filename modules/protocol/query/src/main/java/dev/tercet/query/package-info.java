@@ -1,5 +1,5 @@
 /**
- * The last step of the path: fixes a question's watermark, and gathers the counts at it from tallies and slices. Read
+ * The last step of the path: fixes a question's watermark, and gathers the counts at it from tallies and graphs. Read
  * {@code Answerer} first.
  */
 package dev.tercet.query;

@@ -40,7 +40,7 @@ record Timetable(long retentionS, long epochMs, long parts, long seed) {
         long earliest = (stamp + 1_000 * retentionS) / epochMs + 1;
         long expiry = epochMs * (earliest + Math.floorMod(phase - earliest, laps * steps * stride));
         if (expiry <= stamp + 1_000 * retentionS || expiry > stamp + 1_000 * retentionS + slackMs) {
-            throw new IllegalStateException("the documented rule leaves the contract's bounds");
+            throw new IllegalStateException("the documented rule leaves the promised bounds");
         }
         return expiry;
     }
