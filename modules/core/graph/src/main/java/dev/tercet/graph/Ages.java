@@ -131,14 +131,23 @@ final class Ages {
             visited.keys.size = visited.neighbours.size = 0;
         };
         for (long key : keysOf(sweep.stepAt(half.epoch()))) {
-            rows.take(group.shardOf(key), key).read(0, row);
-            for (int i = LongList.lowerBound(row.values, 0, row.size, sharding.number(key)); i < row.size; i++) {
-                if (calendar.lapOf(sweep, row.values[i]) == lap) {
-                    visited.add(key, row.values[i]);
+            long number = sharding.number(key);
+            for (long through = number; through != Rows.END; ) {
+                rows.take(group.shardOf(key), key);
+                if (isHub(number)) {
+                    through = rows.readPiece(0, through, group.grouping.piece(), row);
+                } else {
+                    through = Rows.END;
+                    rows.read(0, row);
                 }
-            }
-            if (visited.size() >= SWEEP_ENTRIES) {
-                judge.run();
+                for (int i = LongList.lowerBound(row.values, 0, row.size, number); i < row.size; i++) {
+                    if (calendar.lapOf(sweep, row.values[i]) == lap) {
+                        visited.add(key, row.values[i]);
+                    }
+                }
+                if (visited.size() >= SWEEP_ENTRIES) {
+                    judge.run();
+                }
             }
         }
         judge.run();

@@ -95,6 +95,22 @@ final class Delta implements AutoCloseable {
         overlay(cell(slot, body), tailSize(slot), list, scratch);
     }
 
+    /** Like {@link #overlay}, for the neighbours after one and through another. */
+    void overlay(long slot, long after, long through, LongList list, LongList scratch) {
+        int body = size(slot) - tailSize(slot);
+        for (int[] layer : new int[][] {{0, body}, {body, size(slot)}}) {
+            int from = firstAfter(slot, layer[0], layer[1], after);
+            overlay(cell(slot, from), firstAfter(slot, from, layer[1], through) - from, list, scratch);
+        }
+    }
+
+    /** A neighbour through which the row's body has at most so many after the given one, or the largest long. */
+    long endOfPiece(long slot, long after, int most) {
+        int body = size(slot) - tailSize(slot);
+        int from = firstAfter(slot, 0, body, after);
+        return body - from > most ? Raw.get(cell(slot, from + most - 1)) : Long.MAX_VALUE;
+    }
+
     /** Has the probe search the row for a range of its numbers. */
     void search(long slot, Probe probe, int from, int to) {
         int body = size(slot) - tailSize(slot);
@@ -178,6 +194,19 @@ final class Delta implements AutoCloseable {
         slotCount = rowWords = usedWords = 1;
         rowCount = 0;
         Arrays.fill(vacated, 0);
+    }
+
+    private int firstAfter(long slot, int from, int to, long neighbour) {
+        int low = from;
+        for (int high = to; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (Raw.get(cell(slot, middle)) <= neighbour) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     private static void adjustAges(long cells, int count, long[] neighbours, int from, int to, byte[] ages) {

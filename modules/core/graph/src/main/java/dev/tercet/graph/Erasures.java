@@ -38,16 +38,18 @@ final class Erasures {
     /** Visits the edges in this group's rows and slices whose turn it is, whether or not they are spared. */
     void forEachDue(ShardGroup group, Ages.Visitor visitor) {
         long[] hubs = group.row(Hubs.LIST);
+        Rows rows = new Rows();
         for (Pending pending : all) {
             long number = pending.number();
             if (hasStep(pending)
                     && (group.grouping.groupOf(number) == group.index || Arrays.binarySearch(hubs, number) >= 0)) {
-                for (long contact : group.row(number)) {
+                long key = group.sharding.key(number);
+                rows.forEachNeighbour(group.shardOf(key), key, 0, group.grouping.piece(), contact -> {
                     if (pending.epochOf(contact, stepEpochs) == epoch) {
                         visitor.edge(
                                 group.sharding.key(Math.min(number, contact)), Math.max(number, contact), Ages.NONE);
                     }
-                }
+                });
             }
         }
     }

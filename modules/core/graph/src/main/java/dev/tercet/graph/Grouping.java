@@ -57,6 +57,11 @@ public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, i
         return Math.ceilDiv(roundBytes, 2 * Long.BYTES);
     }
 
+    /** A row that may be longer is read in pieces of this many neighbours. */
+    int piece() {
+        return Math.clamp(hubRow, 1, USUAL_HUB_ROW);
+    }
+
     public int shardsPerGroup() {
         return sharding.shards() / groups;
     }

@@ -36,6 +36,18 @@ final class LongList {
         return Arrays.copyOf(values, size);
     }
 
+    /** Keeps those of its ascending values that are after one number and not after another. */
+    void keepBetween(long after, long through) {
+        int from = firstAfter(values, 0, size, after);
+        size = firstAfter(values, from, size, through) - from;
+        System.arraycopy(values, from, values, 0, size);
+    }
+
+    /** Like {@link #lowerBound}, for the first greater value. The given one may be the largest long. */
+    static int firstAfter(long[] sorted, int from, int to, long value) {
+        return value == Long.MAX_VALUE ? to : lowerBound(sorted, from, to, value + 1);
+    }
+
     /** Of a range of ascending numbers, adds those that this ascending list lacks, and removes those that it has. */
     void flip(long[] numbers, int from, int to) {
         reserve(to - from);

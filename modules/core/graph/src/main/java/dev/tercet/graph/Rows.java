@@ -1,11 +1,15 @@
 package dev.tercet.graph;
 
+import java.util.function.LongConsumer;
+
 /**
  * A batch of rows, as they stand in all their layers. Finding a row is a chain of loads that each wait for the last.
  * Taking one link at a time for the whole batch lets those waits overlap, and lets the disk read its pages together.
  * A batch holds only while its shards do not change.
  */
 final class Rows {
+    /** As a neighbour, the end of a row. */
+    static final long END = Long.MAX_VALUE;
     /** It bounds a batch of reads, and fills a fast disk's queue. */
     static final int BATCH = 128;
     /** A row that is not long rarely spans more pages. */
@@ -155,6 +159,52 @@ final class Rows {
         }
         shard.active().overlay(activeSlots[row], list, probe.unpacked);
         return list;
+    }
+
+    /**
+     * Sets the list to the next piece of a row that may be too long for the heap. It has about so many neighbours from
+     * each layer. Returns the greatest neighbour that it could have, which is {@link #END} for the last piece.
+     */
+    long readPiece(int row, long after, int wanted, LongList list) {
+        Shard shard = shards[row];
+        list.size = 0;
+        long through = stored[row].appendRange(after, wanted, list);
+        through = Math.min(through, shard.frozen().endOfPiece(frozenSlots[row], after, wanted));
+        through = Math.min(through, shard.active().endOfPiece(activeSlots[row], after, wanted));
+        list.keepBetween(after, through);
+        shard.frozen().overlay(frozenSlots[row], after, through, list, probe.unpacked);
+        shard.active().overlay(activeSlots[row], after, through, list, probe.unpacked);
+        return through;
+    }
+
+    /**
+     * Like {@link #readPiece}, but a piece that is not the last has exactly so many neighbours. So its end does not depend
+     * on which layers hold them, and replicas agree on it.
+     */
+    long readExactPiece(int row, long after, int size, LongList list) {
+        LongList more = new LongList();
+        long through = readPiece(row, after, size, list);
+        while (list.size <= size && through != END) {
+            through = readPiece(row, through, size, more);
+            list.addAll(more.values, 0, more.size);
+        }
+        if (list.size <= size) {
+            return END;
+        }
+        list.size = size;
+        return list.values[size - 1];
+    }
+
+    /** Visits a row's neighbours after the given one, a piece at a time. */
+    void forEachNeighbour(Shard shard, long key, long after, int wanted, LongConsumer visitor) {
+        LongList piece = new LongList();
+        for (long through = after; through != END; ) {
+            // The visitor may have used these rows for other reads.
+            through = take(shard, key).readPiece(0, through, wanted, piece);
+            for (int i = 0; i < piece.size; i++) {
+                visitor.accept(piece.values[i]);
+            }
+        }
     }
 
     private void flipPresent(int row, int from, int to) {

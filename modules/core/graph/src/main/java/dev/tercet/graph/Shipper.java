@@ -17,6 +17,12 @@ final class Shipper {
     private Entries owed = new Entries();
     /** How many of those the last round left over. They are sorted. */
     private int leftOver;
+    /** The same for edges between hubs. A slice goes in pieces, since it may be of any length. */
+    private final Entries owedSlices = new Entries();
+
+    private int slicesShipped;
+    /** The neighbour through which the next of those slices has been shipped. */
+    private long sliceShippedThrough;
 
     Shipper(ShardGroup group, HalfEpoch half, Hubs hubs, Rows rows, Outbox outbox) {
         this.group = group;
@@ -75,10 +81,13 @@ final class Shipper {
             long otherKey = sharding.key(pairs.neighbour(pair));
             if (rows.take(group.shardOf(key), key).degree(0)
                     <= rows.take(group.shardOf(otherKey), otherKey).degree(0)) {
-                owed.add(key, pairs.neighbour(pair));
+                owedSlices.add(key, pairs.neighbour(pair));
             } else {
-                owed.add(otherKey, sharding.number(key));
+                owedSlices.add(otherKey, sharding.number(key));
             }
+        }
+        if (pairs.size() > 0) {
+            owedSlices.sort();
         }
     }
 
@@ -99,9 +108,33 @@ final class Shipper {
         }
         owed = owed.copy(shipped, owed.size());
         leftOver = owed.size();
-        if (leftOver > 0) {
+        while (slicesShipped < owedSlices.size() && !outbox.isFull()) {
+            shipPiece(changing);
+        }
+        if (leftOver > 0 || slicesShipped < owedSlices.size()) {
             outbox.needRound();
         }
+    }
+
+    /** Each third corner lies in one piece, so the pieces' triangles add up to those of the slice. */
+    private void shipPiece(Entries changing) {
+        long key = owedSlices.key(slicesShipped);
+        int end = owedSlices.rowEnd(slicesShipped);
+        long after = sliceShippedThrough;
+        long through = rows.take(group.shardOf(key), key).readExactPiece(0, after, group.grouping.piece(), steady);
+        long[] changes = changing.neighbours.values;
+        int rowEnd = changing.rowStart(0, key + 1);
+        int from = LongList.firstAfter(changes, changing.rowStart(0, key), rowEnd, after);
+        int to = LongList.firstAfter(changes, from, rowEnd, through);
+        if (half.departures()) {
+            steady.flip(changes, from, to);
+        }
+        outbox.pack(steady, changes, from, to);
+        for (int i = slicesShipped; i < end; i++) {
+            outbox.ship(group.index, sharding.key(owedSlices.neighbour(i)), sharding.number(key));
+        }
+        slicesShipped = through == Rows.END ? end : slicesShipped;
+        sliceShippedThrough = through == Rows.END ? 0 : through;
     }
 
     private void announceHubPairs(Entries found, int row, long hub) {
@@ -153,8 +186,7 @@ final class Shipper {
         boolean toHubs = false;
         for (int i = rows.from(row); i < rows.to(row); i++) {
             long otherKey = sharding.key(owed.neighbour(i));
-            boolean toHub = hubs.contains(owed.neighbour(i));
-            if (toHub && !hubs.contains(subscriber)) {
+            if (hubs.contains(owed.neighbour(i))) {
                 toHubs = true;
                 continue;
             }
@@ -162,7 +194,7 @@ final class Shipper {
                 outbox.pack(steady, changing.neighbours.values, changesFrom, changesTo);
                 packed = true;
             }
-            outbox.ship(toHub ? group.index : group.grouping.groupOfKey(otherKey), otherKey, subscriber);
+            outbox.ship(group.grouping.groupOfKey(otherKey), otherKey, subscriber);
         }
         if (toHubs) {
             scatter(row, subscriber, changing, changesFrom, changesTo);

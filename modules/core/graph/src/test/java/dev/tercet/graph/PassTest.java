@@ -175,6 +175,30 @@ class PassTest {
     }
 
     @Test
+    void theSlicesOfTwoHubsAreComparedAPieceAtATime() {
+        Grouping grouping = new Grouping(FOUR, 4, 100, 500, 8_000);
+        Edges stored = new Edges(0);
+        Edges recent = new Edges(0);
+        for (int i = 0; i < 60_000; i++) {
+            add(i % 3 == 0 ? recent : stored, 1, 34_000_000_000L + 1_000L * i);
+            add(i % 5 == 0 ? recent : stored, 2, 34_000_000_000L + 1_000L * i);
+        }
+        try (Replica replica = replica(FOUR, Samples.LARGE_CACHE)) {
+            replica.run(grouping, HalfEpoch.arrivalsOf(1), stored);
+            replica.run(grouping, HalfEpoch.arrivalsOf(2), new Edges(0));
+            replica.rewriteAll(2);
+            replica.run(grouping, HalfEpoch.arrivalsOf(3), recent);
+            List<Credits> credits = replica.run(grouping, HalfEpoch.arrivalsOf(4), Edges.wrap(1, 2));
+            assertThat(credits.stream().mapToLong(Credits::triangles).sum()).isEqualTo(60_000);
+            assertThat(replica.sent.stream()
+                            .mapToInt(bytes -> bytes.length)
+                            .max()
+                            .orElseThrow())
+                    .isLessThan(4_000);
+        }
+    }
+
+    @Test
     void anOrdinaryPassTakesOneRoundAndACostlyOneStaysWithinItsBudget() {
         Grouping grouping = new Grouping(FOUR, 4, Grouping.USUAL_LONG_ROW, NO_LIMIT, 20_000);
         Edges history = new Edges(0);

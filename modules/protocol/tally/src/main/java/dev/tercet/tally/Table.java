@@ -6,7 +6,6 @@ import dev.tercet.model.TercetException;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -26,6 +25,9 @@ final class Table implements AutoCloseable {
     private static final int GROUPS = SHARDS / GROUP_SHARDS;
     private static final int PARALLEL_FROM_BYTES = 64 << 10;
     private static final int LEAST_USUAL_ROW_BYTES = 3;
+
+    /** Credits take over ten times as much heap once they are unpacked. Twice as many are read once for each few shards. */
+    private static final int UNPACKED_BYTES = 1 << 20;
 
     private final Shard[] shards = new Shard[SHARDS];
     private final Set<Pool> pools = new LinkedHashSet<>();
@@ -109,20 +111,24 @@ final class Table implements AutoCloseable {
     /** @return null if the credits hold nothing for this tally, and nobody leaves */
     byte @Nullable [] prepare(long epoch, List<byte[]> credits, Entry previous) {
         int creditBytes = credits.stream().mapToInt(payload -> payload.length).sum();
-        Sorter sorter = new Sorter(previous.global(), creditBytes / SHARDS / LEAST_USUAL_ROW_BYTES);
-        credits.forEach(payload -> CreditCodec.decode(payload, identity.part().duty(), sorter));
-        Counts global = new Counts(sorter.triangles, sorter.edges);
-        if (epoch < nextLeaving
-                && global.equals(previous.global())
-                && Arrays.stream(sorter.byShard).allMatch(Objects::isNull)) {
-            return null;
+        int shardsAtATime = SHARDS / Integer.highestOneBit(Math.clamp(creditBytes / UNPACKED_BYTES, 1, SHARDS));
+        byte[][] blocks = new byte[SHARDS][0];
+        Counts global = previous.global();
+        for (int first = 0; first < SHARDS; first += shardsAtATime) {
+            Sorter sorter = new Sorter(
+                    previous.global(), creditBytes / SHARDS / LEAST_USUAL_ROW_BYTES, first, first + shardsAtATime);
+            credits.forEach(
+                    payload -> CreditCodec.decode(payload, identity.part().duty(), sorter));
+            global = new Counts(sorter.triangles, sorter.edges);
+            forEachShard(creditBytes, shard -> {
+                if (sorter.byShard[shard] != null) {
+                    blocks[shard] = shards[shard].prepare(epoch, sorter.byShard[shard]);
+                }
+            });
         }
-        byte[][] blocks = new byte[SHARDS][];
-        forEachShard(creditBytes, shard -> {
-            Rows rows = sorter.byShard[shard];
-            blocks[shard] = rows == null ? new byte[0] : shards[shard].prepare(epoch, rows);
-        });
-        return Entry.encode(epoch, previous, global, blocks);
+        boolean isUnchanged =
+                global.equals(previous.global()) && Arrays.stream(blocks).allMatch(block -> block.length == 0);
+        return epoch < nextLeaving && isUnchanged ? null : Entry.encode(epoch, previous, global, blocks);
     }
 
     /** @param blocks as from {@link Entry#blocks} */
@@ -211,10 +217,15 @@ final class Table implements AutoCloseable {
     private final class Sorter implements CreditCodec.Sink {
         private final Rows[] byShard = new Rows[SHARDS];
         private final int rowsGuessed;
+        private final int firstShard;
+        private final int endShard;
         private long triangles;
         private long edges;
 
-        Sorter(Counts global, int rowsGuessed) {
+        /** It keeps the rows of a range of shards. */
+        Sorter(Counts global, int rowsGuessed, int firstShard, int endShard) {
+            this.firstShard = firstShard;
+            this.endShard = endShard;
             this.triangles = global.triangles();
             this.edges = global.edges();
             this.rowsGuessed = rowsGuessed;
@@ -229,6 +240,9 @@ final class Table implements AutoCloseable {
         @Override
         public void row(long subscriber, long closed, long opened, long contacts) {
             int shard = shardOf(subscriber);
+            if (shard < firstShard || shard >= endShard) {
+                return;
+            }
             if (byShard[shard] == null) {
                 byShard[shard] = new Rows(rowsGuessed);
             }

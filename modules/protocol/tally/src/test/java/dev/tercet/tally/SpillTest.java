@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +34,38 @@ class SpillTest {
             scheduler.scope().async(() -> growAndRestart(platform)).join();
             assertThat(platform.counters().get(Counter.TALLY_SPILLS)).isPositive();
             assertThat(disk.list("")).containsExactly("tally");
+        }
+    }
+
+    @Test
+    void anEpochThatIsUnpackedAFewShardsAtATimeMissesNobody(@TempDir Path folder) {
+        List<byte[]> credits = IntStream.range(0, 6)
+                .mapToObj(some -> OneTally.encode(newcomers(some)))
+                .toList();
+        assertThat(credits.stream().mapToInt(bytes -> bytes.length).sum()).isGreaterThan(2 << 20);
+        List<Long> indexes =
+                LongStream.range(0, 600).map(i -> 1_000 * i).boxed().toList();
+        try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
+            Platform platform = new Platform(
+                    scheduler, scheduler.scope(), null, null, null, new FileDisk(folder), 2, 256 << 20, Map::of);
+            List<List<Counts>> counts = scheduler
+                    .scope()
+                    .async(() -> {
+                        try (Store store = OneTally.store(platform, IDENTITY)) {
+                            store.recover();
+                            store.apply(OneTally.ORIGIN + 1, credits);
+                            return new Lookup(platform, new ReadBudget(platform), store)
+                                    .subscribers(
+                                            indexes.stream()
+                                                    .map(SpillTest::number)
+                                                    .toList(),
+                                            List.of(store.applied()));
+                        }
+                    })
+                    .join();
+            assertThat(counts)
+                    .containsExactly(
+                            indexes.stream().map(index -> new Counts(index, 1)).toList());
         }
     }
 
