@@ -36,6 +36,7 @@ Splitting an epoch's credits over several feed items would make the bound strict
 A rewind reads the log one chunk at a time, so its heap is small. But a shard that goes back past its file keeps the difference in a delta, which no rewrite can free.
 Rewriting files backward would bound that, and would break the rule that a shard's newest file is its best, on which repair depends. So the usual cause was removed instead: credits that spill to disk are now synced.
 They spill only when they have waited for 30 s or fill 16 MB, so a sound cluster seldom pays for it.
+The first attempt synced in the leader's own task. `SlowDiskTest` showed that a slow disk then stopped T, so the sync runs beside the epochs.
 
 ## Measured
 

@@ -5,6 +5,7 @@ import dev.tercet.feed.EpochLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
@@ -12,18 +13,22 @@ import org.jspecify.annotations.Nullable;
 /** The credits that have left memory. One task changes the files, and any number read them. */
 final class CreditFiles {
     private final Platform platform;
+    private final Scope scope;
     private final String folder;
     private final int salt;
-    private final Signal readEnded;
+    private final Signal useEnded;
     private @Nullable EpochLog log;
     private int reads;
+    private boolean isSyncDue;
+    private boolean isSyncing;
     private boolean isDamaged;
 
-    CreditFiles(Platform platform, String folder, int salt) {
+    CreditFiles(Platform platform, Scope scope, String folder, int salt) {
         this.platform = platform;
+        this.scope = scope;
         this.folder = folder;
         this.salt = salt;
-        this.readEnded = new Signal(platform.scheduler());
+        this.useEnded = new Signal(platform.scheduler());
     }
 
     /** Keeps the files of an earlier start if they continue the given epoch, and returns the epoch that they reach. */
@@ -47,20 +52,27 @@ final class CreditFiles {
     /** @param after where the files end, if there are any */
     void append(long after, Chunk chunk) {
         if (log == null) {
+            useEnded.await(() -> !isSyncing);
             log = new EpochLog(platform, folder, after, salt);
         }
         log.append(chunk);
     }
 
-    void sync() {
-        if (log != null) {
-            log.syncThrough(log.through());
+    /** Does not wait, so that a slow disk holds up no epoch. */
+    void syncSoon() {
+        isSyncDue = true;
+        if (log != null && !isSyncing) {
+            isSyncing = true;
+            scope.spawn("sync " + folder, this::syncWhileDue);
         }
     }
 
     void dropThrough(long epoch) {
         if (log != null && log.through() <= epoch) {
-            delete();
+            log = null;
+            if (!isSyncing) {
+                deleteFiles();
+            }
         } else if (log != null) {
             log.trim(epoch);
         }
@@ -78,7 +90,7 @@ final class CreditFiles {
             throw e;
         } finally {
             reads--;
-            readEnded.fire();
+            useEnded.fire();
         }
     }
 
@@ -87,10 +99,39 @@ final class CreditFiles {
         return isDamaged;
     }
 
-    /** Waits for the reads under way, since a read would create its file again. */
     void delete() {
         log = null;
-        readEnded.await(() -> reads == 0);
+        useEnded.await(() -> !isSyncing);
+        deleteFiles();
+    }
+
+    /** If the log is dropped meanwhile, its files are left for this task to delete. */
+    private void syncWhileDue() {
+        try {
+            while (log != null && isSyncDue) {
+                isSyncDue = false;
+                trySync(log);
+            }
+            if (log == null) {
+                deleteFiles();
+            }
+        } finally {
+            isSyncing = false;
+            useEnded.fire();
+        }
+    }
+
+    private static void trySync(EpochLog log) {
+        try {
+            log.sync();
+        } catch (TercetException full) {
+            // These credits can be computed again, and the next append reports a disk that is still full.
+        }
+    }
+
+    /** Waits for the reads under way, since a read would create its file again. */
+    private void deleteFiles() {
+        useEnded.await(() -> reads == 0);
         platform.scheduler().offload(() -> platform.disk().delete(folder));
     }
 }

@@ -84,7 +84,7 @@ final class CreditLog implements FeedSource {
                 older.append(recent.start(), chunk);
                 recent.dropThrough(chunk.through());
             }
-            older.sync();
+            older.syncSoon();
         } catch (TercetException e) {
             if (e.code() != ErrorCode.DISK_FULL || recent.bytes() > tuning.creditMemoryBytes) {
                 throw e;

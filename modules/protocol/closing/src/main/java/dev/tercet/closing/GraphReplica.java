@@ -62,7 +62,7 @@ final class GraphReplica implements HostedParts.Replica {
         this.store = store;
         int salt = Long.hashCode(
                 Numbers.hash(~(part.duty() << 16 | part.index()), state.record().seed()));
-        this.creditFiles = new CreditFiles(platform, folder + "/credits", salt);
+        this.creditFiles = new CreditFiles(platform, scope, folder + "/credits", salt);
         this.credits = new CreditLog(platform, state, creditFiles);
         this.leader = new Leader(node, part, scope, store, credits);
         this.election = new Election(state, node.peers(), part);

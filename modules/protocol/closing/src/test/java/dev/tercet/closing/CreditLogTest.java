@@ -41,6 +41,7 @@ class CreditLogTest {
                     before.append(new Chunk(epoch, List.of(new Chunk.Item(epoch, Sections.of(0, new byte[40], 40)))));
                 }
             });
+            world.runFor(1_000);
             machine.losePower();
             assertThat(open(machine, record).through()).isBetween(last - inMemory, last);
         }
@@ -50,7 +51,8 @@ class CreditLogTest {
         Platform platform = machine.boot();
         return machine.call(() -> {
             Membership membership = new Membership(platform, machine.name(), 1, record, Progress.initial(record));
-            CreditLog log = new CreditLog(platform, membership.state(), new CreditFiles(platform, "credits", 1));
+            CreditLog log = new CreditLog(
+                    platform, membership.state(), new CreditFiles(platform, platform.scope(), "credits", 1));
             log.open();
             return log;
         });
