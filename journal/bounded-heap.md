@@ -8,8 +8,10 @@ Two small inputs did that to nodes with a heap of 512 MB: [57,600 records](bugs/
 |---|---|---|
 | A leader's messages | Every round of two epochs | Two rounds sent, and two from each team mate |
 | A hub that is copied or dropped | Its whole row, in one part and one epoch | Its share of each step |
+| A hub's slice that is compared, erased or swept | Read whole | Read in pieces of 65,536 contacts |
 | The table of credits | 32 bytes for each subscriber credited, and it failed at 2^36 triangles | 524,288 subscribers. A full table is emptied into packed rows |
 | Splitting and summing credits | 24 bytes a row, and as much again to sort them | 262,144 loose rows a region, or one for every 64 bytes that are packed |
+| A tally's epoch | 32 bytes a row, for all of its 16 shards at once | Beyond 2 MB of credits, a few shards at a time |
 | A rewind after a power loss | Back to the archived epoch, which an absent site can hold for hours | Back to the last credits that were synced: 30 s or 16 MB |
 
 ## A hub that is copied
@@ -44,13 +46,16 @@ On one machine, with six nodes on five cores and heaps of 512 MB, one run each:
 
 - After 38 million edges, the batch of 57,600 records closed 15.7 million triangles. T was fresh again within 15 s, and no node died. Before, nodes died eight times in 150 s.
 - A hub with 6 million contacts was copied to a second duty and on to a third, and dropped. T was fresh at each look, and no node died. Before, three of the six did.
+- One edge between two hubs with 8 million common contacts killed both nodes of their site. With only the table bounded, it still killed one. With the pieces and the tally's change too, none died, and T was 7 s old when the edge was counted.
+  The first minute of erasing one of those hubs then left T fresh.
 
 The simulation holds each run to a bound on the bytes of rounds, waiting credits, copies and rewinds (`HeapAccount`). Its graphs are too small to show a round or a copy that is too large, so directed tests hold those.
 
 ## What is still not bounded
 
 - An epoch's records and changes. Admission limits them, but does not look at the heap.
-- The packed credits, at a few bytes for each subscriber.
-- A hub's slice is read whole to erase it, to sweep it for expired edges, and to compare it with another hub's. A duty of one part has no hubs, so it reads and copies whole rows.
+- The packed credits, at a few bytes for each subscriber, and the rows of one shard of a tally.
+- A hub's edges expire in as many steps as a sweep has laps: 32 with a window of 16 hours or more, but only one with a window under an hour.
+- A duty of one part has no hubs, so it reads and copies whole rows.
 - A subscriber that becomes a hub while a transfer is paused is copied in one step, however far it has grown by then.
 - The deltas of a long rewind, when a team's credits were damaged everywhere, or one of its parts computes from far behind.
