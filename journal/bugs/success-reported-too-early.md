@@ -14,7 +14,7 @@
 | The audit log lacked the contacts that were shown, and the last of three changes | It recorded the question, and thinned changes out like look-ups | `AuditTest` |
 | A note with half a surrogate pair got a 500 | Nothing checked that text could be encoded | `AlertsTest` in `http` |
 | Eight of eleven notes kept an erased number, and so did owners | The pattern needed the country code, and only notes were searched | `SpellingsTest`, `AlertsTest` in `engine` |
-| An erasure of 400 numbers held T back, with long lists | Each number compiled a pattern for each entry, on the protocol's turn | None measures it |
+| An erasure of 400 numbers held T back, with long lists | Each number compiled a pattern for each entry, on the protocol's turn | None, since it is a matter of speed. On real processes, the command failed after 24 s before, and took 2.5 s after |
 | A restored alert named a number that was erased before the backup | `erase --again` skipped earlier erasures | `ForgettingCommandsTest` |
 | `tercet retention 0` was accepted after a leap of the clocks, and the graph was deleted | The horizon had followed the leap, so the change came after it | `LeapTest` |
 | `cluster up --restore` stopped a cluster that was catching up | It waited for a fixed time | `WaitingTest` |
