@@ -64,7 +64,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [baseline](baseline.md): the first whole version against a later one.
 - [local-links](local-links.md): distant sites on one machine.
 - [simulation](simulation.md): whole clusters under seeded faults, and what that cannot see.
-- [planted-in-storage](planted-in-storage.md): eighteen bugs that could lose data, and the tests that notice them.
+- [planted-in-storage](planted-in-storage.md): bugs that could lose data, and the tests that notice them.
 
 ## Bugs
 
@@ -79,6 +79,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [One bad bit cost a whole tally, with all its history](bugs/damage-cost-a-whole-tally.md)
 - [A node that started under load could hang for good](bugs/deadlock-while-starting.md)
 - [Ten seconds without file descriptors stopped a TLS cluster for good](bugs/descriptors-stopped-a-tls-cluster.md)
+- [A move took away a site's ability to count](bugs/duty-left-part-by-part.md)
 - [ZooKeeper's election did not settle behind a proxy](bugs/election-behind-a-proxy.md)
 - [An empty replica hid what T was waiting for](bugs/empty-replica-hid-a-wait.md)
 - [An empty replica passed for a verified copy](bugs/empty-replica-verified.md)
@@ -100,6 +101,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Ingest stopped while T was catching up](bugs/ingest-stopped-while-catching-up.md)
 - [Four seconds without a file descriptor deleted the graph](bugs/io-error-taken-for-damage.md)
 - [A node took a lane whose receipts it could not reach](bugs/lane-taken-from-a-relayed-leader.md)
+- [A lane waited for ever for a node of a retired site](bugs/lane-waited-for-a-retired-node.md)
 - [One large epoch looked like a dead link](bugs/large-epoch-looks-like-silence.md)
 - [The checker held the last count against a later recount](bugs/last-count-judged-too-late.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](bugs/leaps-of-t.md)
@@ -113,6 +115,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [The next leader forgot that receipts had been lost](bugs/lost-receipts-were-forgotten.md)
 - [No test noticed when the fsync was removed](bugs/missing-fsync-unnoticed.md)
 - [A lane that moved during an overload was taken for idle](bugs/moved-lane-taken-for-idle.md)
+- [After a retirement under load, moves showed nothing left and did not end](bugs/moves-with-nothing-left.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
 - [A new site's lane seemed to have lost the end of its log](bugs/new-site-seems-to-have-lost-its-log.md)
 - [An added site gave no local answers while it was cut off](bugs/new-site-without-answers.md)

@@ -77,6 +77,35 @@ and a full recount agreed with it. This is another change than in the table abov
 All refusals came within half a minute, in which T waited for the new home's tallies. They were near enough to T to be waited for, but were still being throttled, and more so as T grew late.
 Status said that nothing was left to copy, since it counted only shard files, and this young graph was all in its logs.
 
+## A duty moves as a whole
+
+**Problem.** Replicas moved part by part, but a site counts a duty only if it has all its parts. For most of a move, only the old home could count, with one replica of each part that had moved.
+The simulation had at most three parts, and copies that took seconds, so it never saw this. With 6 to 24 parts and slow copies, [one node's death or a second change froze T](bugs/duty-left-part-by-part.md).
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| When an old replica goes | When its own successors are complete, and both sites of the goal have every part of the duty | When every move of the duty is complete | They are the same for a move between sites. Inside a site, the second would keep a full disk full until the last part had moved, although the site can count throughout |
+| When a node starts its next copy | When the last one is verified, which means that it has all that the lanes have dropped | When the last one is within 3 s of T | T may be waiting for the next part. And a site that has all parts can compute from the lanes, so it catches up even if copying is too slow |
+| When a copy slows down for a late T | Only if two sites can count the duty without it | Always | Otherwise T or the trimming of the lanes is waiting for that copy. Under overload T is always late |
+| Whether T waits for a new home's tally | Only once it is complete | As soon as it is near T | The copy slowed down for T, and T waited for the copy, as in the run above |
+
+The price is disk: a duty is at three sites for the whole of a move, and an order is refused if they have no room for that. The alternatives were reasoned about, and not built.
+`MoveObstacles` has these rules. Each returns a reason in words, and both `Mover` and status ask it, so the reason that an operator reads is the one that applies.
+
+With these rules, `NarrowMoveTest` failed once: T was 3.1 s old on links that really carry 10 Mbit/s, where it allows 3. The margin had been thin all along, so bursts are now 300 ms long, and the throttle reaches its least pace at 2.2 s and not at 3 s.
+Yielding from 1 s on also worked, but slowed moves down wherever T is that old without any trouble.
+
+| Ten seeds of that test | Oldest T | The move took |
+|---|--:|--:|
+| Before these rules | 2.3 to 2.8 s | 37 to 43 s |
+| With them | 1.9 to 3.1 s | 39 to 43 s |
+| With bursts of 300 ms | 1.9 to 2.7 s | 38 to 41 s |
+| Yielding between 1 s and 2 s | 1.9 to 2.5 s | 43 to 51 s |
+| **Bursts of 300 ms, and yielding between 1.5 s and 2.2 s** | 2.0 to 2.4 s | 38 to 42 s |
+
+**Not solved.** A shadow site has one replica, so the death of one of its nodes stops the trimming of every lane until its parts have been copied across the WAN. Trimming sooner would break the first promise.
+That copy no longer slows down for a late T, and nothing else has changed.
+
 ## Shadow sites
 
 Each duty is counted at a second site, which is nearly free on the links if that is the lanes' partner. The first search priced a shadow by its disk alone, as half a home.
@@ -89,6 +118,9 @@ It put three of the five shadows at Oslo, which would have counted 98% of the gr
 
 These are forecasts of `tercet plan`. **A surprise:** the best plan gives one duty no triples at all, since four duties share fewer classes than five. Its site still works, as a shadow.
 Traffic without locality costs more than before: 2.5 copies under a plan made for it, and 3.1 under this one, against 4 for broadcast.
+
+Shadows made `PlannerTest` fail, and its limits were raised in the same commit: the largest share from 0.38 to 0.5, and those copies from 2.5 to 2.7 and 3.2. The old limits cannot be met by this plan,
+whose largest duty alone is 0.445 of the graph. The limits are now about 1% above the forecasts, at 0.45, 2.55 and 3.15.
 
 ## Replacing a voter
 

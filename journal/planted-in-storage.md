@@ -23,5 +23,7 @@ Each survivor now has a test that takes seconds and was seen to fail on it.
 | A tally's snapshot does not sync its log first | `StoreTest` | yes |
 | A tally's log is trimmed past its snapshot | `StoreTest` | yes |
 | A move drops a replica although the rest are at one site | `MoverTest` | yes |
+| A site is retired although it has a part's last tally | `RepairTest` | yes |
+| A removed node stops while a lane has a copy on it | `DeparturesTest` | yes |
 
 Our first test for the copied file could not fail. The log always happened to be synced before the copy ended, so the test now starts the copy right after a rewrite at its source.

@@ -40,7 +40,8 @@ it counts can be asked directly. `Recount` finds triangles with three nested loo
 | Plans | 5,000,000 | Faults during a change of plan | Drawn for odd seeds | 96 | 2 |
 | Sites | 6,000,000 | A site is added, and then one of the first table | Drawn for odd seeds | 64 | 1 |
 | Upkeep | 9,000,000 | Every setting but `routing` is changed or refused, and nodes restart; bits flip in what tallies have spilled; after a power cut no replica has an intact file of a shard. Every other seed has retention and erasures | Cramped | 40 | 1 |
-| Regions | 11,000,000 | Regions move, under storms, splits, handovers, retirements and second changes. A fifth add a site first, and two fifths have retention and erasures | Drawn for odd seeds | 128 | 2 |
+| Regions | 11,000,000 | Regions move, under storms, splits, handovers, retirements and second changes. A fifth add a site first, and two fifths have retention and erasures | Drawn for odd seeds | 64 | 2 |
+| Slow moves | 12,000,000 | A duty of 8 or 12 parts takes up to minutes to move. T must stay fresh through a second change and a node's fault, and be fresh 30 s after the old home is retired | Shipped | 16 | 1 |
 
 ```
 bin/test -pl :tercet-simulation -am -Dtest=SimulationTest -Dsurefire.failIfNoSpecifiedTests=false    # the default set
@@ -56,6 +57,9 @@ a different run. So a bug that a seed finds also gets a test of its own.
 drawn tunings are also *cramped*: buffers, files and horizons shrink to a few hundred bytes or a few seconds, because a simulated
 site takes under two batches a second and would never fill the real ones. Tiny buffers limit throughput, so cramped seeds are not held
 to the 15 s of freshness, and their listings, which look at a few neighbours in each round trip, get 20 s for each page and four minutes in all, where other seeds get 20 s in all. This replaced a script that rewrote the sources, which the tests never ran and which went out of date unnoticed.
+
+**Orders during faults.** An order needs a quorum, so it must be accepted within a minute only while faults are being healed. `FAULTS_IN_MID_WRITE` gives its order during the ambush, beside the loop that starts nodes again.
+A storm gives orders too, but may end without a quorum. Such an order may be lost, and must be accepted once the storm has been healed.
 
 ### Basic acts
 

@@ -37,5 +37,5 @@ An answer's staleness includes the time that it takes. In a later run without a 
 triangles took 5.6 s and arrived 10.4 s stale.
 
 **Other tests.** All that use real time were then read for the same mistake. `WarmUpTest` needed a record acknowledged within 15 s, and
-now tries longer warm-ups. `WanTest` needed a small transfer to end within 2 s, and now allows it 20 s. `LinkFaultTest` also expects refusals,
+now runs once, until 50,000 are. `WanTest` needed a small transfer to end within 2 s, and now allows it 20 s. `LinkFaultTest` also expects refusals,
 but its links are capped and its senders do not wait, so a faster machine changes nothing.

@@ -68,6 +68,7 @@ public record Status(
      * @param to the node that gets a new replica, or null if nothing is left to copy
      * @param started false while it waits for its turn
      * @param secondsLeft at the pace so far, or null if that is not known yet
+     * @param waitsFor what must happen before it can go on, in words, or null if nothing must
      */
     public record Move(
             String part,
@@ -76,7 +77,8 @@ public record Status(
             boolean started,
             long bytes,
             long bytesLeft,
-            @Nullable Long secondsLeft) {
+            @Nullable Long secondsLeft,
+            @Nullable String waitsFor) {
         public static final String LANES = "lanes";
         public static final String TRIPLES = "triples";
     }

@@ -95,25 +95,26 @@ class PlannerTest {
         assertThat(plan(HALVARD)).isEqualTo(plan(Topology.halvard()));
     }
 
+    /** The limits here and below are about 1% above the forecasts, so that any worse plan is noticed. */
     @Test
     void carrierTrafficCrossesLittleMoreThanOnceAndSitesShareTheWork() {
         Forecast forecast = forecast(HALVARD, 1);
-        assertThat(forecast.copies()).isBetween(1.0, 1.5);
-        assertThat(Collections.max(forecast.shares())).isLessThan(0.5);
-        assertThat(Collections.max(forecast.work())).isLessThan(0.6);
+        assertThat(forecast.copies()).isBetween(1.0, 1.35);
+        assertThat(Collections.max(forecast.shares())).isLessThan(0.45);
+        assertThat(Collections.max(forecast.work())).isLessThan(0.54);
         assertThat(plan(HALVARD).shadows()).doesNotHaveDuplicates();
         assertThat(forecast.excesses()).isEmpty();
     }
 
     @Test
     void trafficWithoutLocalityStaysWellBelowBroadcast() {
-        assertThat(forecast(HALVARD, 0).copies()).isLessThan(2.7);
+        assertThat(forecast(HALVARD, 0).copies()).isLessThan(2.55);
     }
 
     @Test
     void thePlanForCarrierTrafficCopesWithoutLocalityToo() {
         Forecast surprised = Forecast.of(HALVARD, Set.of(), Traffic.expected(HALVARD, 0), plan(HALVARD));
-        assertThat(surprised.copies()).isLessThan(3.2);
+        assertThat(surprised.copies()).isLessThan(3.15);
     }
 
     @Test

@@ -10,6 +10,8 @@ import java.util.stream.Stream;
  * the tally's stores have rules of their own for the files that they have set aside.
  */
 public record Copies(ClusterState state, Peers peers) {
+    private static final long NOT_LOADED = -1;
+
     /**
      * The live replicas whose graph and tally are on disk through all that the lanes have dropped, and have been read
      * back. There are none while tallies disagree, since any of them may be the wrong one.
@@ -47,13 +49,26 @@ public record Copies(ClusterState state, Peers peers) {
     /** Whether the node's graph and tally of the part are loaded, and have reached T give or take this time. */
     public boolean isCurrent(Part part, String node, long lateMillis) {
         long needed = state.progress().watermark() - state.record().epochs(lateMillis);
+        long reached = Math.min(graphEpoch(part, node), tallyEpoch(part, node));
+        return reached != NOT_LOADED && reached >= needed;
+    }
+
+    /** How far the node's graph of the part has got. It is negative unless that graph is running and loaded. */
+    public long graphEpoch(Part part, String node) {
         return peers.graphs(part).stream()
-                        .anyMatch(graph -> graph.node().equals(node)
-                                && graph.report().state() != GraphReport.State.LOADING
-                                && graph.report().applied() >= needed)
-                && peers.tallies(part).stream()
-                        .anyMatch(tally ->
-                                tally.node().equals(node) && tally.report().applied() >= needed);
+                .filter(graph -> graph.node().equals(node) && graph.report().state() != GraphReport.State.LOADING)
+                .mapToLong(graph -> graph.report().applied())
+                .max()
+                .orElse(NOT_LOADED);
+    }
+
+    /** The same for its tally. */
+    public long tallyEpoch(Part part, String node) {
+        return peers.tallies(part).stream()
+                .filter(tally -> tally.node().equals(node))
+                .mapToLong(tally -> tally.report().applied())
+                .max()
+                .orElse(NOT_LOADED);
     }
 
     /**

@@ -5,6 +5,7 @@ import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.StoreTuning;
+import java.util.stream.IntStream;
 
 /**
  * Holds all that a node copies from other replicas to one rate, and what it copies from other sites to a lower one.
@@ -101,7 +102,7 @@ public final class CopyThrottle {
     private double linkBytesPerMilli(int site, Part part) {
         Topology topology = state.record().topology();
         double mbitS = topology.link(state.site(), site).mbitS();
-        double share = tuning.copyLinkShare * (isFillingHere(part) ? yielded() : 1);
+        double share = tuning.copyLinkShare * (isFillingHere(part) && canWait(part.duty()) ? yielded() : 1);
         return share
                 * mbitS
                 * BYTES_PER_MILLI_IN_MBIT_S
@@ -141,9 +142,29 @@ public final class CopyThrottle {
                 .anyMatch(node -> siteOf(node) == state.site());
     }
 
-    /** What is left of a move's share as T grows late. A T that waits for a missing site says nothing about the links. */
+    /** Unless two sites can count the duty without the move, T or the trimming of the lanes is waiting for it. */
+    private boolean canWait(int duty) {
+        ClusterRecord record = state.record();
+        return IntStream.range(0, record.sites())
+                        .filter(site ->
+                                record.layout().partsOf(duty).stream().allMatch(part -> isSettledAt(site, part)))
+                        .count()
+                >= 2;
+    }
+
+    private boolean isSettledAt(int site, Part part) {
+        return peers.graphs(part).stream()
+                .anyMatch(graph -> peers.siteOf(graph.node()) == site
+                        && graph.report().state() != GraphReport.State.LOADING
+                        && !state.record().isFilling(part, graph.node()));
+    }
+
+    /**
+     * What is left of a move's share. It is least well before T is late, since the bursts that are under way still
+     * delay T for a while. A T that waits for a missing site says nothing about the links.
+     */
     private double yielded() {
         double lagMillis = peers.missingSites().isEmpty() ? clock.nowMillis() - state.watermarkMillis() : 0;
-        return Math.clamp(2 * (1 - lagMillis / lateMillis), tuning.leastCopyPace, 1);
+        return Math.clamp(3 - 4 * lagMillis / lateMillis, tuning.leastCopyPace, 1);
     }
 }

@@ -15,6 +15,7 @@ public record Frontier(ClusterState state, Peers peers) {
      * in T and slows ingest down, and so that the site can answer at T if it is cut off. A shadow site that is no duty's
      * home is waited for too, since it has no other tally. But a site is waited for only until it trails the part's
      * other site by twice {@code lateMillis}, and not at all if it has no replica within {@code lateMillis} of T.
+     * A replica that is still filling is not waited for, since its pace depends on T.
      */
     public long finished(long lateMillis) {
         Layout layout = state.record().layout();
@@ -32,9 +33,12 @@ public record Frontier(ClusterState state, Peers peers) {
 
     private long waitingFor(int site, Part part, long lateMillis) {
         long lateEpochs = state.record().epochs(lateMillis);
-        long[] bySite = bySite(peers.tallies(part), TallyReport::applied);
-        long there = bySite[site];
-        long best = ranked(bySite, 1);
+        List<From<TallyReport>> tallies = peers.tallies(part);
+        List<From<TallyReport>> settled = tallies.stream()
+                .filter(tally -> !state.record().isFilling(part, tally.node()))
+                .toList();
+        long there = bySite(settled, TallyReport::applied)[site];
+        long best = ranked(bySite(tallies, TallyReport::applied), 1);
         boolean isRecent = there > 0 && there >= state.progress().watermark() - lateEpochs;
         return isRecent ? Math.max(there, best - 2 * lateEpochs) : best;
     }

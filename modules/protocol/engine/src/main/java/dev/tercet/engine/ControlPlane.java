@@ -48,7 +48,7 @@ final class ControlPlane implements Operations {
         Goals goals = new Goals(platform.scheduler(), disks);
         Pace pace = new Pace(platform.tuning().engine(), disks);
         ClassSizes sizes = new ClassSizes(state, new GraphClient(platform, membership), disks);
-        moves = new MoveReport(platform.scheduler(), disks, new ReassignmentReport(state, pace));
+        moves = new MoveReport(platform, new Copies(state, peers), disks, new ReassignmentReport(state, pace));
         disputes = new Disputes(platform, state, peers);
         redundancy = new Redundancy(
                 state, peers, membership.links(), platform.tuning().deadlines());

@@ -13,10 +13,7 @@ record Departures(String self, Peers peers) {
     Optional<ClusterRecord> next(ClusterRecord record) {
         ClusterRecord.Pending pending = record.pending();
         return pending.leaving().stream()
-                .filter(node -> !node.equals(self)
-                        && record.partsOf(node).isEmpty()
-                        && haveLanesMoved(record)
-                        && canSpareVote(record, node))
+                .filter(node -> !node.equals(self) && obstacle(record, node).isEmpty())
                 .findFirst()
                 .map(node -> record.with(
                         record.topology().withoutNode(node),
@@ -24,6 +21,18 @@ record Departures(String self, Peers peers) {
                         record.layout(),
                         pending.withLeaving(without(pending.leaving(), node))
                                 .withGivenUp(without(pending.givenUp(), node))));
+    }
+
+    /** What the node waits for, in words. */
+    Optional<String> obstacle(ClusterRecord record, String node) {
+        if (!record.partsOf(node).isEmpty()) {
+            return Optional.of("its replicas to move");
+        } else if (!haveLanesMoved(record)) {
+            return Optional.of("every lane to have its two copies on other nodes");
+        }
+        return canSpareVote(record, node)
+                ? Optional.empty()
+                : Optional.of("a successor as voter, and a quorum of the other voters");
     }
 
     /** A leader that knows who is leaving calls its lane redundant only once no ledger has a copy on such a node. */

@@ -34,16 +34,14 @@ record Disks(Peers peers, long spareBytes) {
                 .orElse(0);
     }
 
-    /** What a new replica on the node has yet to copy. Until it has found out what it lacks, its size must tell. */
+    /** What a new replica on the node has yet to copy. It knows which shard files it lacks; for the logs, its size must tell. */
     long bytesLeft(Part part, String node) {
         Optional<GraphReport> graph = peers.graphs(part).stream()
                 .filter(replica -> replica.node().equals(node))
                 .map(From::report)
                 .findFirst();
-        long byItsSize = bytesOf(part) - graph.map(GraphReport::diskBytes).orElse(0L);
-        return graph.filter(report -> report.durable() > 0 || report.missingBytes() > 0)
-                .map(GraphReport::missingBytes)
-                .orElse(byItsSize);
+        return graph.map(report -> Math.max(report.missingBytes(), graphBytes(part) - report.diskBytes()))
+                .orElse(bytesOf(part));
     }
 
     /** What the node can still take. Nothing, if it is down. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Turns any change of nodes or sites into moves. It starts from where the replicas are, and not from an earlier goal, so
@@ -45,7 +46,7 @@ record Goals(Scheduler scheduler, Disks disks) {
     /** A node that the record's moves would give a new replica and leave without room, if there is one. */
     Optional<String> overfilled(ClusterRecord record) {
         Map<Part, List<String>> goals = new HashMap<>();
-        record.pending().moves().forEach(move -> goals.put(move.part(), move.goal()));
+        record.pending().moves().forEach(move -> goals.put(move.part(), atItsLargest(record, move)));
         Layout goal = record.layout().withReplicas(part -> goals.getOrDefault(part, record.replicas(part)));
         Sizes sizes = disks.sizes(record);
         return record.pending().moves().stream()
@@ -54,5 +55,15 @@ record Goals(Scheduler scheduler, Disks disks) {
                 .distinct()
                 .filter(node -> !Hosting.fits(goal, node, sizes))
                 .findFirst();
+    }
+
+    /** A duty leaves a site all at once, so until then its replicas there need their room too. */
+    private static List<String> atItsLargest(ClusterRecord record, Move move) {
+        Topology topology = record.topology();
+        List<Integer> sites = move.goal().stream().map(topology::siteOf).toList();
+        return Stream.concat(
+                        move.goal().stream(),
+                        record.replicas(move.part()).stream().filter(node -> !sites.contains(topology.siteOf(node))))
+                .toList();
     }
 }

@@ -2,14 +2,18 @@ package dev.tercet.engine;
 
 import dev.tercet.api.Status;
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.Copies;
 import dev.tercet.cluster.Move;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,29 +24,43 @@ final class MoveReport {
     private record Start(long bytesLeft, long atMillis) {}
 
     private final Scheduler scheduler;
+    private final Tuning tuning;
+    private final Copies copies;
     private final Disks disks;
     private final ReassignmentReport reassignment;
     private final Map<String, Start> starts = new HashMap<>();
 
-    MoveReport(Scheduler scheduler, Disks disks, ReassignmentReport reassignment) {
+    MoveReport(Platform platform, Copies copies, Disks disks, ReassignmentReport reassignment) {
         this.reassignment = reassignment;
-        this.scheduler = scheduler;
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning();
+        this.copies = copies;
         this.disks = disks;
     }
 
     /** Those that have started come first. */
     List<Status.Move> list(ClusterRecord record) {
         List<Status.Move> moves = new ArrayList<>();
-        record.pending().moves().forEach(move -> describe(record, move, moves));
+        MoveObstacles obstacles = new MoveObstacles(tuning, copies, disks, record);
+        Departures departures = new Departures(copies.state().self(), copies.peers());
+        record.pending().moves().forEach(move -> describe(record, move, obstacles, moves));
         moves.sort(Comparator.comparing(move -> !move.started()));
         record.pending()
                 .leaving()
-                .forEach(node -> moves.add(new Status.Move(Status.Move.LANES, node, null, true, 0, 0, null)));
+                .forEach(node -> moves.add(new Status.Move(
+                        Status.Move.LANES,
+                        node,
+                        null,
+                        true,
+                        0,
+                        0,
+                        null,
+                        departures.obstacle(record, node).orElse(null))));
         return Stream.concat(reassignment.of(record).stream(), timed(moves).stream())
                 .toList();
     }
 
-    private void describe(ClusterRecord record, Move move, List<Status.Move> into) {
+    private void describe(ClusterRecord record, Move move, MoveObstacles obstacles, List<Status.Move> into) {
         String name = record.nameOf(move.part());
         List<String> present = record.replicas(move.part());
         Iterator<String> old =
@@ -52,12 +70,25 @@ final class MoveReport {
         for (String node : move.goal()) {
             if (!present.contains(node) || move.filling().contains(node)) {
                 long left = Math.min(bytes, disks.bytesLeft(move.part(), node));
+                boolean isStarted = present.contains(node);
+                Optional<String> wait =
+                        isStarted ? obstacles.toCompleting(move.part(), node) : obstacles.toStarting(move.part(), node);
                 into.add(new Status.Move(
-                        name, old.hasNext() ? old.next() : null, node, present.contains(node), bytes, left, null));
+                        name,
+                        old.hasNext() ? old.next() : null,
+                        node,
+                        isStarted,
+                        bytes,
+                        left,
+                        null,
+                        wait.orElse(null)));
             }
         }
         if (old.hasNext() || into.size() == listed) {
-            into.add(new Status.Move(name, old.hasNext() ? old.next() : null, null, true, bytes, 0, null));
+            String wait = into.size() > listed
+                    ? "its new replicas"
+                    : obstacles.toDropping(move).orElse(null);
+            into.add(new Status.Move(name, old.hasNext() ? old.next() : null, null, true, bytes, 0, null, wait));
         }
     }
 
@@ -78,7 +109,14 @@ final class MoveReport {
                     ? null
                     : seconds(to, leftByNode.getOrDefault(to, 0L), queued.merge(to, move.bytesLeft(), Long::sum));
             timed.add(new Status.Move(
-                    move.part(), move.from(), to, move.started(), move.bytes(), move.bytesLeft(), seconds));
+                    move.part(),
+                    move.from(),
+                    to,
+                    move.started(),
+                    move.bytes(),
+                    move.bytesLeft(),
+                    seconds,
+                    move.waitsFor()));
         }
         return timed;
     }

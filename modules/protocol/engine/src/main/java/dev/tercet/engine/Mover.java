@@ -19,26 +19,21 @@ import java.util.stream.Stream;
  * are complete, and drops the old ones of a part whose goal is reached. It keeps nothing between steps.
  */
 final class Mover {
-    private final Tuning tuning;
     private final Copies copies;
-    private final Disks disks;
     private final ClusterRecord record;
-    private final Map<String, List<Part>> fillingByNode = new HashMap<>();
+    private final MoveObstacles obstacles;
 
     Mover(Tuning tuning, Copies copies, Disks disks, ClusterRecord record) {
-        this.tuning = tuning;
         this.copies = copies;
-        this.disks = disks;
         this.record = record;
+        this.obstacles = new MoveObstacles(tuning, copies, disks, record);
     }
 
     /** The next version of the record, or the same one if no move can go on just now. */
     ClusterRecord step() {
         List<Move> moves =
                 record.pending().moves().stream().map(this::withoutComplete).toList();
-        moves.forEach(move -> move.filling().stream()
-                .filter(move.goal()::contains)
-                .forEach(node -> fillingAt(node).add(move.part())));
+
         Map<Part, List<String>> replicas = new HashMap<>();
         Map<Part, Move> unfinished = new HashMap<>();
         for (Move move : mostAtRiskFirst(moves)) {
@@ -66,65 +61,43 @@ final class Mover {
 
     private Move withoutComplete(Move move) {
         List<String> incomplete = move.filling().stream()
-                .filter(node -> !isComplete(move.part(), node))
+                .filter(node -> obstacles.toCompleting(move.part(), node).isPresent())
                 .toList();
         return new Move(move.part(), move.goal(), incomplete);
     }
 
-    private boolean isComplete(Part part, String node) {
-        return copies.isCurrent(part, node, tuning.deadlines().lateMillis)
-                && copies.verified(part).contains(node);
-    }
-
-    /** A replica is dropped only if, at this moment, all that stay are complete, and are at two sites. */
     private boolean isReached(Move move) {
         Part part = move.part();
         List<String> present = record.replicas(part);
         if (!present.containsAll(move.goal()) || move.filling().stream().anyMatch(move.goal()::contains)) {
             return false;
         }
-        return move.goal().containsAll(present)
-                || (copies.areAtTwoSites(part, move.goal())
-                        && move.goal().stream()
-                                .allMatch(node -> record.pending().givenUp().contains(node) || isComplete(part, node)));
+        return move.goal().containsAll(present) || obstacles.toDropping(move).isEmpty();
     }
 
     /** Returns the nodes whose turn it is. */
     private List<String> start(Move move) {
         List<String> added = new ArrayList<>();
         for (String node : move.goal()) {
-            if (!record.replicas(move.part()).contains(node) && canTake(node, move.part())) {
-                fillingAt(node).add(move.part());
+            if (!record.replicas(move.part()).contains(node)
+                    && obstacles.toStarting(move.part(), node).isEmpty()) {
+                obstacles.takeTurn(move.part(), node);
                 added.add(node);
             }
         }
         return added;
     }
 
-    private boolean canTake(String node, Part part) {
-        List<Part> filling = fillingAt(node);
-        return filling.size() < tuning.engine().fillingPerNode
-                && disks.bytesOf(part)
-                                + filling.stream()
-                                        .mapToLong(other -> disks.bytesLeft(other, node))
-                                        .sum()
-                        <= disks.freeBytes(node);
-    }
-
     /** A part that has copies at only one site comes first, since the lanes cannot be trimmed until it has two. */
     private List<Move> mostAtRiskFirst(List<Move> moves) {
         Map<Part, Integer> safety = new HashMap<>();
         for (Move move : moves) {
-            List<String> verified = copies.verified(move.part());
+            List<String> verified = obstacles.verified(move.part());
             safety.put(move.part(), copies.areAtTwoSites(move.part(), verified) ? verified.size() : 0);
         }
         return moves.stream()
                 .sorted(Comparator.comparing(move -> safety.getOrDefault(move.part(), 0)))
                 .toList();
-    }
-
-    private List<Part> fillingAt(String node) {
-        return fillingByNode.computeIfAbsent(node, _ -> new ArrayList<>());
     }
 
     private static List<String> concat(List<String> some, List<String> more) {

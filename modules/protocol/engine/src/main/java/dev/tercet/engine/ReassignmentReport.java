@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Shows the way to a new plan's triples as one move. Its bytes are those that are read, of which only some are copied. */
 record ReassignmentReport(ClusterState state, Pace pace) {
@@ -51,14 +52,25 @@ record ReassignmentReport(ClusterState state, Pace pace) {
         Transfer transfer = stage.transfer();
         boolean isPaused = transfer != null && transfer.stride() == 0;
         Long secondsLeft = isPaused ? null : seconds;
+        String waitsFor = waitsFor(transfer);
         if (transfer == null || transfer.drops()) {
-            return new Status.Move(Status.Move.TRIPLES, null, null, !isPaused, bytes, bytesLeft, secondsLeft);
+            return new Status.Move(Status.Move.TRIPLES, null, null, !isPaused, bytes, bytesLeft, secondsLeft, waitsFor);
         }
         String gaining = IntStream.range(0, stage.duties())
                 .filter(transfer::copiesTo)
                 .mapToObj(record.topology()::siteName)
                 .collect(Collectors.joining(","));
         String source = record.topology().siteName(transfer.source());
-        return new Status.Move(Status.Move.TRIPLES, source, gaining, !isPaused, bytes, bytesLeft, secondsLeft);
+        return new Status.Move(
+                Status.Move.TRIPLES, source, gaining, !isPaused, bytes, bytesLeft, secondsLeft, waitsFor);
+    }
+
+    private static String waitsFor(@Nullable Transfer transfer) {
+        if (transfer == null) {
+            return "history_s to pass since the last copy, or room for the next";
+        } else if (transfer.stride() == 0) {
+            return "a fresh T, and room on the disks that it fills";
+        }
+        return transfer.drops() ? "edges to be dropped" : "edges to be copied";
     }
 }

@@ -15,6 +15,7 @@ import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
+import dev.tercet.model.Settings;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,7 @@ class MoverTest {
     /** A move does not wait for a node that is given up, but such a node is no copy either. */
     @Test
     void theOldReplicaStaysWhileThoseThatAreLeftAreAtOneSite() {
-        try (World world = new World(1, Topologies.of(3, 1)).bootAll()) {
+        try (World world = new World(1, Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 1))).bootAll()) {
             ClusterRecord first = Founding.record(world.topology(), 1, 0);
             Layout layout = first.layout().withReplicas(_ -> PRESENT);
             ClusterRecord moving = first.with(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.cluster.HostedParts;
 import dev.tercet.engine.PermanentRecord.Kind;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Damage to the permanent record of one part, mostly together with a second fault. Most tests end with a power cut, after
@@ -176,14 +178,17 @@ class RepairTest {
         cluster.assertDisksHoldEveryEdge();
     }
 
-    /** The operator would go on to reuse its machines. */
-    @Test
-    void aSiteThatIsKnownToHaveTheLastCopyIsNotRetired() {
+    /** The operator would go on to reuse its machines. The other site has lost the graph, the tally, or both. */
+    @ParameterizedTest
+    @ValueSource(strings = {HostedParts.GRAPHS, HostedParts.TALLIES, ""})
+    void aSiteThatIsKnownToHaveTheLastCopyIsNotRetired(String lost) {
         growCold(Kind.SHARD_FILE);
         world.cutSite(HOME);
         Machine shadow = cluster.replicas(PART).getLast();
         shadow.kill();
-        PermanentRecord.allFiles(shadow, PART).forEach(shadow.disk()::delete);
+        PermanentRecord.allFiles(shadow, PART).stream()
+                .filter(path -> path.startsWith(lost))
+                .forEach(shadow.disk()::delete);
         cluster.start(shadow);
         world.runFor(20_000);
 

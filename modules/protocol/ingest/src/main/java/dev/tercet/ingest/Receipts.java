@@ -123,7 +123,7 @@ final class Receipts {
     }
 
     boolean isRedundant() {
-        return log.isRedundant();
+        return log.isRedundantExceptForLosses();
     }
 
     long savedThrough() {

@@ -91,6 +91,11 @@ final class Bookies {
         return !peers.isAlive(node);
     }
 
+    /** As far as this node has heard. Nothing is given up for lost on this alone. */
+    boolean isGone(String node) {
+        return state.record().isGone(node);
+    }
+
     /** Requests to bookies are not relayed. */
     boolean isReachable(String node) {
         return peers.isAlive(node) && !links.needsRelay(node);
@@ -122,13 +127,12 @@ final class Bookies {
             return false;
         }
         long now = scheduler.monotonicMillis();
-        return state.record().isGone(node)
-                || now - deadSinceMillis.computeIfAbsent(node, _ -> now) >= tuning.replaceAfterMillis;
+        return isGone(node) || now - deadSinceMillis.computeIfAbsent(node, _ -> now) >= tuning.replaceAfterMillis;
     }
 
     /** Asks the registry, because the end of a log rests on the answer and gossip may be out of date. */
     boolean isLostForGood(String node) {
-        if (!state.record().isGone(node)) {
+        if (!isGone(node)) {
             return false;
         }
         CompletableFuture<Registry.Document> read = platform.registry().read(ClusterRecord.KEY);

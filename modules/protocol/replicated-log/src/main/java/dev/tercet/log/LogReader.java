@@ -40,10 +40,11 @@ public final class LogReader {
     public @Nullable LogRecord next() {
         for (Segment segment = locate(); segment != null; segment = locate()) {
             if (reader == null || reader.ledger() != segment.ledger()) {
-                if (segment.nodes().stream().allMatch(bookies::isDown)) {
+                if (segment.nodes().stream().allMatch(bookies::isDown)
+                        && !segment.nodes().stream().allMatch(bookies::isGone)) {
                     throw new TercetException(ErrorCode.NOT_READY, segment.nodes() + " hold the records, and are down");
                 }
-                reader = new SegmentReader(platform, catalog, segment, bookies.nearestFirst(segment.nodes()));
+                reader = new SegmentReader(platform, bookies, catalog, segment);
             }
             Entry entry;
             try {
@@ -81,9 +82,11 @@ public final class LogReader {
         return current().mark();
     }
 
-    /** Those that are down, of the nodes that hold the next record. */
+    /** Those that are down and may return, of the nodes that hold the next record. */
     public List<String> absentNodes() {
-        return current().nodes().stream().filter(bookies::isDown).toList();
+        return current().nodes().stream()
+                .filter(node -> bookies.isDown(node) && !bookies.isGone(node))
+                .toList();
     }
 
     private Segment current() {

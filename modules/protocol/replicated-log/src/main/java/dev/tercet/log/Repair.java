@@ -26,6 +26,9 @@ final class Repair {
     /** The ledgers in which a scrub has found a damaged copy. */
     private final Set<Long> damaged = new TreeSet<>();
 
+    /** The ledgers that have an entry of which no copy is left. */
+    private final Set<Long> lost = new TreeSet<>();
+
     Repair(Platform platform, Bookies bookies, Catalog catalog) {
         this.platform = platform;
         this.bookies = bookies;
@@ -33,8 +36,12 @@ final class Repair {
     }
 
     boolean isWhole() {
-        return catalog.closed().values().stream()
-                .allMatch(segment -> bookies.areIntact(segment.copies()) && !isDamaged(segment));
+        return catalog.closed().values().stream().allMatch(this::isWhole);
+    }
+
+    boolean hasWorkLeft() {
+        return !catalog.closed().values().stream()
+                .allMatch(segment -> isWhole(segment) || lost.contains(segment.ledger()));
     }
 
     boolean isDamaged(Segment segment) {
@@ -70,6 +77,7 @@ final class Repair {
      * later.
      */
     void repairAll() {
+        lost.removeIf(ledger -> !catalog.lists(ledger));
         for (Segment segment : List.copyOf(catalog.closed().values()).reversed()) {
             try {
                 if (catalog.closed().containsKey(segment.number())) {
@@ -78,9 +86,15 @@ final class Repair {
             } catch (TercetException failed) {
                 if (failed.code() == ErrorCode.FENCED) {
                     throw failed;
+                } else if (failed.code() == ErrorCode.NOT_FOUND) {
+                    lost.add(segment.ledger());
                 }
             }
         }
+    }
+
+    private boolean isWhole(Segment segment) {
+        return bookies.areIntact(segment.copies()) && !isDamaged(segment);
     }
 
     private void repair(Segment segment) {
@@ -115,7 +129,7 @@ final class Repair {
     }
 
     private void copyElsewhere(Segment segment) {
-        SegmentReader reader = new SegmentReader(platform, catalog, segment, bookies.nearestFirst(segment.nodes()));
+        SegmentReader reader = new SegmentReader(platform, bookies, catalog, segment);
         Entry opening = reader.read(0, segment.last());
         Draft draft = new Draft(platform, bookies, catalog.author());
         try {

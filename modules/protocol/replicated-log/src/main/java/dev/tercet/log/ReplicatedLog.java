@@ -152,8 +152,12 @@ public final class ReplicatedLog implements AutoCloseable {
 
     /** Whether, as far as this node has heard, every record has two copies. */
     public boolean isRedundant() {
-        Segment open = appender.confirmed();
-        return bookies.areIntact(open.copies()) && !repair.isDamaged(open) && repair.isWhole();
+        return isOpenSegmentIntact() && repair.isWhole();
+    }
+
+    /** The same, apart from segments that are beyond repair. It is for a log whose readers can do without those. */
+    public boolean isRedundantExceptForLosses() {
+        return isOpenSegmentIntact() && !repair.hasWorkLeft();
     }
 
     /** Also true once this writer has learned that another has taken over. */
@@ -165,6 +169,11 @@ public final class ReplicatedLog implements AutoCloseable {
     public void close() {
         appender.close(closed());
         scope.close();
+    }
+
+    private boolean isOpenSegmentIntact() {
+        Segment open = appender.confirmed();
+        return bookies.areIntact(open.copies()) && !repair.isDamaged(open);
     }
 
     private TercetException closed() {

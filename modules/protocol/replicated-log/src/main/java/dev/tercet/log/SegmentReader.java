@@ -24,18 +24,19 @@ final class SegmentReader {
     private static final int ATTEMPTS = 4;
 
     private final Platform platform;
+    private final Bookies bookies;
     private final long ledger;
     private final List<String> nodes;
     private final int readAhead;
     private final TreeMap<Long, CompletableFuture<Entry>> reads = new TreeMap<>();
 
-    /** @param nodes the bookies to ask, in order of preference */
-    SegmentReader(Platform platform, Catalog catalog, Segment segment, List<String> nodes) {
+    SegmentReader(Platform platform, Bookies bookies, Catalog catalog, Segment segment) {
         this.platform = platform;
+        this.bookies = bookies;
         this.ledger = segment.ledger();
         long entryBytes = Math.max(1, catalog.bytesOf(segment) / Math.max(1, segment.last()));
         readAhead = (int) Math.min(platform.tuning().log().readAheadBytes / entryBytes, MAX_READ_AHEAD);
-        this.nodes = new ArrayList<>(nodes);
+        this.nodes = new ArrayList<>(bookies.nearestFirst(segment.nodes()));
     }
 
     static CompletableFuture<Entry> read(Ledgers ledgers, String node, long ledger, long entryId) {
@@ -74,7 +75,7 @@ final class SegmentReader {
         return low;
     }
 
-    /** Fails with NOT_FOUND only if every bookie has said that it lacks the entry. */
+    /** Fails with NOT_FOUND only if every bookie has said that it lacks the entry, or is gone for good and has not given it. */
     private Entry readFirstOf(long entryId, long step, long last) {
         Set<String> lacking = new HashSet<>();
         LogTuning tuning = platform.tuning().log();
@@ -92,8 +93,11 @@ final class SegmentReader {
                 platform.counters().increment(Counter.LEDGER_READ_RETRIES);
                 reads.clear();
                 boolean lacks = failed.code() == ErrorCode.NOT_FOUND;
-                if (lacks && lacking.add(nodes.getFirst()) && lacking.size() == nodes.size()) {
-                    throw failed;
+                if ((lacks || bookies.isLostForGood(nodes.getFirst()))
+                        && lacking.add(nodes.getFirst())
+                        && lacking.size() == nodes.size()) {
+                    throw new TercetException(
+                            ErrorCode.NOT_FOUND, nodes + " have lost entry " + entryId + " of ledger " + ledger);
                 }
                 Collections.rotate(nodes, 1);
                 if (timeout.failures() == ATTEMPTS) {

@@ -31,6 +31,7 @@ const moveTable = new Table(byId('moves'), [
   {title: 'Copied', cell: row => (row.started ? element('progress', {max: row.bytes || 1, value: row.bytes - row.bytes_left}) : 'waiting')},
   {title: 'Left', numeric: true, cell: row => bytes(row.bytes_left)},
   {title: 'Time left', numeric: true, cell: row => (row.seconds_left == null ? '–' : age(1000 * row.seconds_left))},
+  {title: 'Waits for', cell: row => row.waits_for ?? '–'},
 ]);
 
 export function showOperations(status) {

@@ -148,7 +148,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
                 false,
                 List.of("lane oslo/0"),
                 List.of("the disk of oslo-1 is nearly full"),
-                List.of(new Status.Move("oslo/0", "oslo-1", "oslo-2", true, 9, 4, 2L)),
+                List.of(new Status.Move("oslo/0", "oslo-1", "oslo-2", true, 9, 4, 2L, "oslo-2 to copy the graph")),
                 List.of(new Status.Site(
                         "oslo", true, false, watermark, watermark, List.of(new Status.Region("oslo", List.of("47"))))),
                 List.of(new Status.Node(

@@ -9,13 +9,13 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,20 +47,20 @@ final class ScratchClients {
     }
 
     /** Returns how many records were acknowledged. */
-    long runUntil(Instant end) {
+    long runUntil(LongPredicate isOver) {
         try (ExecutorService clients = Executors.newCachedThreadPool()) {
             for (int site = 0; site < sites.size(); site++) {
                 int at = site;
-                clients.execute(() -> produce(at, end));
-                clients.execute(() -> ask(at, end));
+                clients.execute(() -> produce(at, isOver));
+                clients.execute(() -> ask(at, isOver));
             }
         }
         return acknowledged.get();
     }
 
-    private void produce(int site, Instant end) {
+    private void produce(int site, LongPredicate isOver) {
         SplittableRandom random = new SplittableRandom(site);
-        for (long sequence = 0; Instant.now().isBefore(end); sequence++) {
+        for (long sequence = 0; !isOver.test(acknowledged.get()); sequence++) {
             int records = 1 + random.nextInt(sequence % LARGE_ONE_IN == 0 ? 2 * LARGE_BATCH : 2 * SMALL_BATCH);
             String path = "/v1/edges?producer=p" + random.nextInt(4) + "&sequence=" + sequence;
             if (call(site, path, batch(site, records, random))) {
@@ -94,9 +94,9 @@ final class ScratchClients {
         return (10 + site) * SUBSCRIBERS + Math.floorMod(Numbers.hash(person, 0), SUBSCRIBERS);
     }
 
-    private void ask(int site, Instant end) {
+    private void ask(int site, LongPredicate isOver) {
         SplittableRandom random = new SplittableRandom(site);
-        while (Instant.now().isBefore(end)) {
+        while (!isOver.test(acknowledged.get())) {
             long number = number(random.nextInt(sites.size()), random.nextInt(10 * HUBS));
             String path = switch (random.nextInt(8)) {
                 case 0 -> "/v1/surges?window_s=" + (1 + random.nextInt(2)) + "&limit=20";

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +72,9 @@ final class WarmUp implements AutoCloseable {
                 () -> {
                     LOG.info("Warming up on a scratch cluster for {} s", length.toSeconds());
                     try {
-                        LOG.info("The warm-up is over, after {} made-up records", run(folder, threads, end));
+                        LOG.info(
+                                "The warm-up is over, after {} made-up records",
+                                run(folder, threads, _ -> Instant.now().isAfter(end)));
                     } catch (IOException | RuntimeException e) {
                         LOG.warn("The warm-up was cut short: {}", e.toString());
                     }
@@ -81,11 +84,15 @@ final class WarmUp implements AutoCloseable {
                 Thread.ofPlatform().daemon().name("warm-up")::start);
     }
 
-    /** Returns how many records were acknowledged. */
-    static long run(Path folder, int threads, Instant end) throws IOException {
+    /**
+     * Returns how many records were acknowledged.
+     *
+     * @param isOver is given their number so far
+     */
+    static long run(Path folder, int threads, LongPredicate isOver) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try (WarmUp warmUp = new WarmUp(folder, threads)) {
-                return warmUp.play(end);
+                return warmUp.play(isOver);
             } catch (IOException portTaken) {
                 if (attempt == ATTEMPTS) {
                     throw portTaken;
@@ -94,7 +101,7 @@ final class WarmUp implements AutoCloseable {
         }
     }
 
-    private long play(Instant end) throws IOException {
+    private long play(LongPredicate isOver) throws IOException {
         // A crash may have left the last one's files.
         deleteFolder();
         TokenIssuer issuer = TokenIssuer.loadOrCreate(folder);
@@ -114,7 +121,7 @@ final class WarmUp implements AutoCloseable {
             opened.push(server);
             urls.add(URI.create("http://" + HOST + ":" + server.port()));
         }
-        return new ScratchClients(urls, issuer.issue("warm-up", Role.OPERATOR).token()).runUntil(end);
+        return new ScratchClients(urls, issuer.issue("warm-up", Role.OPERATOR).token()).runUntil(isOver);
     }
 
     private Backend startEngine(String name) throws IOException {

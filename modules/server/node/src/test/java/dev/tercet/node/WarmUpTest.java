@@ -12,17 +12,21 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
 class WarmUpTest {
+    /** More than the largest batch, so that one lucky request is not enough. */
+    private static final long RECORDS = 50_000;
+
     @Test
     void theScratchClusterTakesRecordsAndLeavesNothingBehind(@TempDir Path data) throws IOException {
         Files.createFile(Files.createDirectories(data.resolve("scratch")).resolve("left by a crash"));
 
-        // A warm-up ends on time whatever it has achieved, so a slow machine needs a longer one.
-        long records = 0;
-        for (int seconds = 8; records == 0 && seconds <= 128; seconds *= 2) {
-            records = WarmUp.run(data.resolve("scratch"), 2, Instant.now().plusSeconds(seconds));
-        }
+        // It goes on until it has done its work, however busy the machine is. The limit only ends one that hangs.
+        Instant limit = Instant.now().plusSeconds(120);
+        long records = WarmUp.run(
+                data.resolve("scratch"),
+                2,
+                acknowledged -> acknowledged >= RECORDS || Instant.now().isAfter(limit));
 
-        assertThat(records).isPositive();
+        assertThat(records).isGreaterThanOrEqualTo(RECORDS);
         assertThat(data).isEmptyDirectory();
     }
 }

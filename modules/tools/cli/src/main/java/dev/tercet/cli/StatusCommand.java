@@ -5,10 +5,12 @@ import dev.tercet.client.TercetClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Collectors;
@@ -147,11 +149,13 @@ final class StatusCommand implements Callable<Integer> {
         return "Moves left: " + moves.size() + ", with " + Words.bytes(bytesLeft(moves)) + " to copy" + time + ".";
     }
 
-    /** Those that are waiting for their turn are listed only with --all. */
+    /** Of those that have not started, only one for each reason is listed without --all. */
     private String moves(Status status) {
-        List<Status.Move> shown =
-                status.moves().stream().filter(move -> all || move.started()).toList();
-        Table table = new Table("MOVING", "FROM", "TO", ">SIZE", ">LEFT", ">TIME LEFT");
+        Set<String> reasons = new HashSet<>();
+        List<Status.Move> shown = status.moves().stream()
+                .filter(move -> all || move.started() || reasons.add(String.valueOf(move.waitsFor())))
+                .toList();
+        Table table = new Table("MOVING", "FROM", "TO", ">SIZE", ">LEFT", ">TIME LEFT", "WAITS FOR");
         for (Status.Move move : shown) {
             Long seconds = move.secondsLeft();
             table.row(
@@ -160,7 +164,8 @@ final class StatusCommand implements Callable<Integer> {
                     move.to(),
                     Words.bytes(move.bytes()),
                     move.started() ? Words.bytes(move.bytesLeft()) : "waiting",
-                    seconds == null ? null : Words.span(1_000 * seconds));
+                    seconds == null ? null : Words.span(1_000 * seconds),
+                    move.waitsFor());
         }
         return shown.isEmpty() ? "" : table + "\n";
     }

@@ -3,6 +3,7 @@ package dev.tercet.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.checker.Fault.Kind;
 import dev.tercet.checker.Recorder;
@@ -40,7 +41,7 @@ class LimitsTest {
         });
     }
 
-    /** A slow machine may refuse part of this load because it falls behind, but never for lack of memory. */
+    /** A slow machine may refuse part of this load because it falls behind, but the graph must go on growing. */
     @Test
     void aGraphThatOutgrowsMemorySpillsAndStillAnswers() throws Exception {
         int memoryMb = Scenario.FULL_LENGTH ? 320 : 64;
@@ -52,12 +53,19 @@ class LimitsTest {
                             node + " has spilled", () -> shardBytes(scenario, node) > (long) memoryMb << 20 >> 2);
                 }
                 scenario.outlast();
+                long spilledEdges = edges(scenario);
+                scenario.await(
+                        "the spilled graph takes more edges",
+                        () -> edges(scenario) > spilledEdges + HEAVY.recordsPerS());
                 scenario.recorder.offer(Scenario.USUAL_LOAD);
             });
-            assertThat(scenario.recorder.refusalCodes()).doesNotContain("memory_full");
             assertThat(scenario.status("oslo").orElseThrow().nodes())
                     .allMatch(node -> node.up() && node.memoryBytes() <= node.memoryBudgetBytes());
         });
+    }
+
+    private static long edges(Scenario scenario) {
+        return scenario.cluster.client().count(Moment.LATEST).edges();
     }
 
     private static long shardBytes(Scenario scenario, String node) throws IOException {

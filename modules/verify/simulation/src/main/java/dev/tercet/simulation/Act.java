@@ -78,7 +78,11 @@ enum Act {
     /** While it does, a storm begins, or the sites are split. */
     REGION_MOVES_IN_A_STORM(Family.REGIONS, 2),
     /** Or regions, triples or nodes change again, or leaders hand over, or a site is retired. */
-    REGION_MOVES_AND_MORE(Family.REGIONS, 3);
+    REGION_MOVES_AND_MORE(Family.REGIONS, 3),
+    /** A region takes minutes to move, perhaps to one site and then another, and a node stops midway. */
+    SLOW_MOVE_AND_A_FAULT(Family.SLOW_MOVES, 2),
+    /** Its old home is destroyed midway, and retired. */
+    SLOW_MOVE_AND_A_LOSS(Family.SLOW_MOVES, 1);
 
     final Family family;
     private final int weight;

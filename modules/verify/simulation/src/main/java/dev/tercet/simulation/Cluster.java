@@ -82,7 +82,7 @@ final class Cluster {
         this.scenario = scenario;
         this.world = world;
         this.random = world.random();
-        this.topology = world.topology();
+        this.topology = scenario.topology();
         this.accepted = topology;
         this.plantedBug = plantedBug;
         IntStream.range(topology.regions(), sites()).forEach(this::giveUp);
@@ -170,11 +170,11 @@ final class Cluster {
     }
 
     boolean hasLetGo(Machine machine) {
-        return isLeaving(machine)
-                && Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class)
-                        .topology()
-                        .node(machine.name())
-                        .isEmpty();
+        return isLeaving(machine) && record().topology().node(machine.name()).isEmpty();
+    }
+
+    ClusterRecord record() {
+        return Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class);
     }
 
     boolean hasUnorderedChanges() {

@@ -98,6 +98,8 @@ final class Director {
             case REGION_MOVES_IN_A_STORM ->
                 regions.interrupt(cluster.oneIn(4) ? regions::split : new Storm(cluster, faults, true)::run);
             case REGION_MOVES_AND_MORE -> regions.interrupt(anotherChange());
+            case SLOW_MOVE_AND_A_FAULT -> new SlowMoves(cluster, faults, history).moveThroughOneFault();
+            case SLOW_MOVE_AND_A_LOSS -> new SlowMoves(cluster, faults, history).loseTheOldHome();
             case NEW_TRIPLES -> mildly("new triples", plans::reassign);
             case NEW_TRIPLES_IN_A_STORM -> plans.interrupt(new Storm(cluster, faults, true)::run);
             case NEW_TRIPLES_AND_MORE ->

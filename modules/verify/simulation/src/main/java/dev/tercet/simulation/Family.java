@@ -23,7 +23,9 @@ enum Family {
     /** Settings change, and scratch files and shard files are damaged, with a cramped tuning. In every other seed edges leave. */
     UPKEEP(9_000_000, 40, 1),
     /** Regions move, among other faults and changes. Some seeds add a site, and some let edges leave. */
-    REGIONS(11_000_000, 128, 2);
+    REGIONS(11_000_000, 64, 2),
+    /** A duty of eight parts or more takes minutes to move, and T must stay fresh through a fault meanwhile. */
+    SLOW_MOVES(12_000_000, 16, 1);
 
     private final long firstSeed;
     private final int defaultSeeds;

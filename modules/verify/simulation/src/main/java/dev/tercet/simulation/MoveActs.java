@@ -4,6 +4,7 @@ import static dev.tercet.simulation.Faults.announce;
 
 import dev.tercet.fakes.Machine;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Faults and changes that strike while files are rewritten, replicas move, or leaders hand over. */
@@ -76,19 +77,25 @@ final class MoveActs {
 
     /** Nothing is destroyed, so these faults may strike at every site. */
     void faultsInMidWrite() {
-        if (!cluster.oneIn(3)) {
-            changes.orderAny();
-        }
         int rarity = cluster.pick(List.of(1, 3, 10));
         cluster.world.onOpen((machine, path) -> {
             if (StoredFiles.isDraft(path) && cluster.oneIn(rarity)) {
                 announce(ambush(machine) + " as it opens " + path);
             }
         });
+        // The order is given beside the ambush, since a node that it has stopped is started again only by the loop
+        // below.
+        CompletableFuture<?> ordered = cluster.world.scope().async(() -> {
+            if (!cluster.oneIn(3)) {
+                changes.orderAny();
+            }
+            return true;
+        });
         for (long end = cluster.now() + MID_WRITE_MILLIS; cluster.now() < end; cluster.heal()) {
             cluster.sleep(2_000 + cluster.random.nextLong(5_000));
         }
         cluster.world.onOpen((_, _) -> {});
+        cluster.world.scheduler().await(ordered);
     }
 
     private String ambush(Machine machine) {

@@ -6,6 +6,7 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.platform.Scope;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /** Every site's producers. They retry, give up, repeat themselves, reuse sequences, and ask what became of batches. */
@@ -33,6 +34,16 @@ final class Producers {
             int at = site;
             scope.spawn("producer", () -> produce(at));
         }
+    }
+
+    /** Makes the graph large enough that a copy of it takes far longer than catching up with the live traffic. */
+    void sendBallast() {
+        Batch batch = new Batch(0, "ballast", 0, traffic.ballast(), false);
+        history.batches.add(batch);
+        cluster.retryUntilAnswered(Recovery.PROMISE, "the ballast", () -> {
+            send(batch);
+            return batch.acknowledgement().isPresent() ? Optional.empty() : Optional.of(batch.toString());
+        });
     }
 
     /** Returns once every attempt has had its outcome. */

@@ -16,10 +16,14 @@ final class Retirement {
     private final String name;
 
     Retirement(Cluster cluster, Faults faults, History history) {
+        this(cluster, faults, history, cluster.pick(cluster.liveSites()));
+    }
+
+    Retirement(Cluster cluster, Faults faults, History history, int site) {
         this.cluster = cluster;
         this.faults = faults;
         this.history = history;
-        this.site = cluster.pick(cluster.liveSites());
+        this.site = site;
         this.name = cluster.topology().siteName(site);
     }
 
@@ -30,9 +34,7 @@ final class Retirement {
             new Storm(cluster, faults, false).run();
         }
         lose();
-        cluster.order("retires", operations -> operations.retire(name));
-        long retiredMillis = cluster.now();
-        announce("site " + name + " is retired");
+        long retiredMillis = retire();
         if (cluster.oneIn(2)) {
             reappear();
         }
@@ -54,6 +56,23 @@ final class Retirement {
             announce("site " + name + " is restored");
             cluster.takeBack(site);
         }
+    }
+
+    /** The site is lost for good, and all else heals. No move that is under way is an excuse for a stale T afterwards. */
+    void destroy() {
+        cluster.giveUp(site);
+        announce(faults.cutPower(cluster.machines(site)));
+        cluster.sleep(5_000);
+        cluster.heal();
+        long retiredMillis = retire();
+        history.retirements.add(new History.Span(name, retiredMillis, Long.MAX_VALUE, List.of(site)));
+        demandFreshness(retiredMillis);
+    }
+
+    private long retire() {
+        cluster.order("retires", operations -> operations.retire(name));
+        announce("site " + name + " is retired");
+        return cluster.now();
     }
 
     private void demandFreshness(long retiredMillis) {

@@ -40,6 +40,8 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
             case REGIONS ->
                 seed % 2 == 0 ? regions(seed, random) : regions(seed, random).tuned(random);
             case UPKEEP -> upkeep(seed, random);
+            case SLOW_MOVES ->
+                new Scenario(seed, Shapes.forSlowMoves(random), List.of(Act.draw(random, Family.SLOW_MOVES)));
             case TUNED -> basic(seed, random).tuned(random);
             case FORGETTING ->
                 seed % 3 == 0
@@ -136,6 +138,15 @@ record Scenario(long seed, Topology topology, List<Act> acts, Tuning tuning, boo
         return Family.of(seed) == Family.UPKEEP
                 ? MEMORY_BYTES.getFirst()
                 : Shapes.pick(new SplittableRandom(seed), MEMORY_BYTES);
+    }
+
+    boolean movesSlowly() {
+        return Family.of(seed) == Family.SLOW_MOVES;
+    }
+
+    /** Links that are only configured as narrow slow down the copies, which keep to a share of them, and nothing else. */
+    Topology realTopology() {
+        return movesSlowly() ? Shapes.withLinksOf(topology, 1_000) : topology;
     }
 
     boolean forgets() {

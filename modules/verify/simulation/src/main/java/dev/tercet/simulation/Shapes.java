@@ -12,6 +12,8 @@ final class Shapes {
     /** Tallies take snapshots and trim their logs only once history has expired, which must happen within a run. */
     private static final int SHORT_HISTORY_S = 6;
 
+    private static final double SLOW_MBIT_S = 1.0;
+
     private Shapes() {}
 
     static boolean hasShortHistory(Topology topology) {
@@ -52,6 +54,22 @@ final class Shapes {
                 .toList();
         int parts = pick(random, List.of(1, 1, 2, 2, 3));
         return new Topology(line.sites(), links, settings.withParts(parts, pick(random, List.of(1, 2, 3))));
+    }
+
+    /** More parts than a site fills at once, and links on which a copy of a duty takes minutes. */
+    static Topology forSlowMoves(RandomGenerator random) {
+        Topology drawn = draw(random, List.of(3, 4, 4));
+        Settings settings = Settings.DEFAULT.withEpochs(500, 1).withParts(pick(random, List.of(8, 8, 12)), 1);
+        List<Integer> nodes =
+                drawn.sites().stream().map(site -> site.nodes().size()).toList();
+        return withLinksOf(Topologies.of(nodes, settings), SLOW_MBIT_S);
+    }
+
+    static Topology withLinksOf(Topology topology, double mbitS) {
+        List<Topology.Link> links = topology.links().stream()
+                .map(link -> new Topology.Link(link.between(), link.roundTripMs(), mbitS))
+                .toList();
+        return new Topology(topology.sites(), links, topology.settings());
     }
 
     static <T> T pick(RandomGenerator random, List<T> choices) {

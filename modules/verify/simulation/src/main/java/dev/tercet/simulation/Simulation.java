@@ -56,7 +56,7 @@ final class Simulation {
 
     /** @param plantedBug stands between each engine and its platform */
     static Outcome run(Scenario scenario, UnaryOperator<Platform> plantedBug) {
-        try (World world = new World(scenario.seed(), scenario.topology())) {
+        try (World world = new World(scenario.seed(), scenario.realTopology())) {
             VirtualLog.follow(world);
             LOG.info("Playing {} on {}", scenario, scenario.topology());
             Simulation simulation = new Simulation(new Cluster(world, scenario, plantedBug));
@@ -115,6 +115,9 @@ final class Simulation {
         analysts.start();
         Director director = new Director(cluster, history, analysts);
         director.open();
+        if (cluster.scenario.movesSlowly()) {
+            producers.sendBallast();
+        }
         acts.forEach(director::play);
         producers.stop();
         new Audit(cluster, history).run(producers, analysts);

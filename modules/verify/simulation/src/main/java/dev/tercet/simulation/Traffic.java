@@ -16,6 +16,8 @@ final class Traffic {
     private static final int MAX_EDGES = 6;
     private static final int GIANT_EDGES = 30_000;
     private static final int CRAMPED_GIANT_EDGES = 300;
+    private static final int BALLAST_EDGES = 50_000;
+    private static final long FIRST_BALLAST = 100_000_000_000_000L;
     private static final int GIANT_ONE_IN = 4_000;
     private static final int FAN_ONE_IN = 30;
     private static final int BULK_EDGES = 90;
@@ -60,6 +62,14 @@ final class Traffic {
         }
         LongStream more = cluster.oneIn(GIANT_ONE_IN) ? giant() : isBulky ? bulk() : LongStream.empty();
         return LongStream.concat(LongStream.of(ends), more).toArray();
+    }
+
+    /** A batch with many edges among numbers of the first region that occur only once. */
+    long[] ballast() {
+        return LongStream.concat(
+                        LongStream.of(nextBatch()),
+                        cluster.random.longs(2L * BALLAST_EDGES, FIRST_BALLAST, 2 * FIRST_BALLAST))
+                .toArray();
     }
 
     /**

@@ -66,9 +66,9 @@ public final class StoreTuning extends DerivedSection {
     public final double copyLinkShare = 0.4;
 
     /** A copy from another site asks for this long's worth of its share at a time. That is over a round trip. */
-    public final long copyBurstMillis = 500;
+    public final long copyBurstMillis = 300;
 
-    /** A move keeps this fraction of its share when T is late, since it may be what restores redundancy. */
+    /** A move keeps this fraction of its share when T is late, so that it ends even under a lasting overload. */
     public final double leastCopyPace = 0.125;
 
     /** A replica that is silent for this long is left for the next one. */
