@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 final class Analysts {
     private static final int MAX_GAP_MILLIS = 400;
     private static final int PULSE_MILLIS = 1_000;
-    private static final long CRAMPED_LISTING_MILLIS = 240_000;
+    private static final long CRAMPED_LISTING_MILLIS = 40_000;
     private static final int RECENT_BATCHES = 20;
 
     private final Cluster cluster;
@@ -75,7 +75,7 @@ final class Analysts {
         return reply;
     }
 
-    /** A cramped listing looks at three neighbours in each round trip, so all the pages of a hub take hundreds. */
+    /** A cramped listing looks at 16 neighbours in each round trip, so all the pages of a hub take longer. */
     private long timeoutMillis(Question question) {
         return cluster.scenario.cramped() && question instanceof Question.Triangles
                 ? CRAMPED_LISTING_MILLIS
