@@ -30,10 +30,12 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [backup](backup.md): a backup as plain numbers, read while T moves on, and a restore that counts nothing again.
 - [replicas](replicas.md): a replica as a log and files, and one way to fill it, whatever it lacks.
 - [shard-files](shard-files.md): the graph in immutable files on disk, the steps of an epoch, hubs, and what they cost.
+- [bounded-heap](bounded-heap.md): what an epoch may hold, so that no acknowledged batch kills every replica that replays it.
 - [costly-batches](costly-batches.md): refusing a batch that would hold T back by itself.
 - [credits](credits.md): sending credits to a subscriber's home, against gathering partial counts for each question.
 - [tally](tally.md): totals and their history; repairing them piece by piece; letting subscribers leave.
 - [reading-the-past](reading-the-past.md): listings at T from a graph that has moved on, with hubs and departures.
+- [read-budget](read-budget.md): the threads that all questions share, so that they cannot stop counting.
 - [restart](restart.md): snapshots of the graph, and why loading it could not be made much faster.
 - [retention](retention.md): an age beside each edge, and a sweep that all parts agree on without talking.
 - [success-that-was-not](success-that-was-not.md): what tokens, backups, backfills, erasures and retention do so that a command which succeeds has done its work.
@@ -62,7 +64,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [baseline](baseline.md): the first whole version against a later one.
 - [local-links](local-links.md): distant sites on one machine.
 - [simulation](simulation.md): whole clusters under seeded faults, and what that cannot see.
-- [planted-in-storage](planted-in-storage.md): eighteen bugs that could lose data, and the tests that notice them.
+- [planted-in-storage](planted-in-storage.md): bugs that could lose data, and the tests that notice them.
 
 ## Bugs
 
@@ -77,6 +79,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [One bad bit cost a whole tally, with all its history](bugs/damage-cost-a-whole-tally.md)
 - [A node that started under load could hang for good](bugs/deadlock-while-starting.md)
 - [Ten seconds without file descriptors stopped a TLS cluster for good](bugs/descriptors-stopped-a-tls-cluster.md)
+- [A move took away a site's ability to count](bugs/duty-left-part-by-part.md)
 - [ZooKeeper's election did not settle behind a proxy](bugs/election-behind-a-proxy.md)
 - [An empty replica hid what T was waiting for](bugs/empty-replica-hid-a-wait.md)
 - [An empty replica passed for a verified copy](bugs/empty-replica-verified.md)
@@ -93,10 +96,12 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A change of `history_s` made subscribers read as zero](bugs/history-changed-answers.md)
 - [Replicas gave up history that a peer still had](bugs/history-given-up-too-soon.md)
 - [T waited for a home that its shadow had long passed](bugs/home-behind-narrow-links.md)
+- [A change of plan ran out of heap on one quiet hub](bugs/hub-copied-in-one-step.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [Ingest stopped while T was catching up](bugs/ingest-stopped-while-catching-up.md)
 - [Four seconds without a file descriptor deleted the graph](bugs/io-error-taken-for-damage.md)
 - [A node took a lane whose receipts it could not reach](bugs/lane-taken-from-a-relayed-leader.md)
+- [A lane waited for ever for a node of a retired site](bugs/lane-waited-for-a-retired-node.md)
 - [One large epoch looked like a dead link](bugs/large-epoch-looks-like-silence.md)
 - [The checker held the last count against a later recount](bugs/last-count-judged-too-late.md)
 - [T leapt on busy machines, and was stale again after it had been fresh](bugs/leaps-of-t.md)
@@ -104,11 +109,13 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A listing could show a triangle that closed after its watermark](bugs/listing-across-twins.md)
 - [A hub's listing crawled while T was frozen](bugs/listing-at-a-frozen-t.md)
 - [A look-up waited at a lane that had just moved](bugs/look-up-at-a-fenced-lane.md)
+- [Fifty look-ups of the past froze T](bugs/look-ups-froze-t.md)
 - [A lane that had lost both copies of its end went on as if nothing had happened](bugs/lost-end-of-a-lane.md)
 - [Three ways in which a first-seen log was misjudged](bugs/lost-end-of-a-log.md)
 - [The next leader forgot that receipts had been lost](bugs/lost-receipts-were-forgotten.md)
 - [No test noticed when the fsync was removed](bugs/missing-fsync-unnoticed.md)
 - [A lane that moved during an overload was taken for idle](bugs/moved-lane-taken-for-idle.md)
+- [After a retirement under load, moves showed nothing left and did not end](bugs/moves-with-nothing-left.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
 - [A new site's lane seemed to have lost the end of its log](bugs/new-site-seems-to-have-lost-its-log.md)
 - [An added site gave no local answers while it was cut off](bugs/new-site-without-answers.md)
@@ -138,6 +145,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A rewind left no memory for the caches, and T stood for minutes](bugs/rewind-starved-the-caches.md)
 - [A rewind counted its way back to 1970](bugs/rewind-to-1970.md)
 - [Leaders that had rewound waited for ever, and T with them](bugs/rewound-behind-the-archive.md)
+- [A rewrite began without room to finish](bugs/rewrite-filled-the-disk.md)
 - [Bookies trusted a registry that had been rolled back](bugs/rolled-back-registry.md)
 - [A change of plan never got to its next stage](bugs/sample-outlasted-the-history.md)
 - [One flipped bit in a scratch file gave a wrong answer](bugs/scratch-files-unchecked.md)
@@ -162,6 +170,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [Files and Kafka counted the wrong person](bugs/two-parsers.md)
 - [A backup copied over a data folder mixed two snapshots](bugs/two-snapshots-mixed.md)
 - [Status was redundant while a replica synced nothing](bugs/unsynced-shadow-passed.md)
+- [Settings that passed validation stopped every node](bugs/valid-settings-could-not-be-founded.md)
 - [T would have stopped for good after some years](bugs/version-wraps.md)
 - [One flipped bit on one voter lost an acknowledged edge](bugs/voter-fell-back-to-an-old-snapshot.md)
 - [Status did not say what it was waiting for](bugs/waits-without-a-name.md)

@@ -52,6 +52,16 @@ public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, i
         return group * shardsPerGroup() + sharding.shardOfNumber(number) % shardsPerGroup();
     }
 
+    /** How many a pass adds up in its table before it packs their credits. They then fill as many bytes as a round. */
+    public int creditedSubscribers() {
+        return Math.ceilDiv(roundBytes, 2 * Long.BYTES);
+    }
+
+    /** A row that may be longer is read in pieces of this many neighbours. */
+    int piece() {
+        return Math.clamp(hubRow, 1, USUAL_HUB_ROW);
+    }
+
     public int shardsPerGroup() {
         return sharding.shards() / groups;
     }

@@ -10,6 +10,7 @@ import dev.tercet.model.Assignment;
 import dev.tercet.model.Part;
 import dev.tercet.model.Sections;
 import dev.tercet.model.Transfer;
+import dev.tercet.platform.Holding;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
 import java.util.ArrayList;
@@ -82,7 +83,7 @@ final class Transfers implements AutoCloseable {
                 .boxed()
                 .toList();
         List<Long> classes = gaining.stream().map(transfer.gains()::get).toList();
-        List<byte[]> bodies = team.compute(group -> step.copy(group, classes));
+        List<byte[]> bodies = step.copy(team, classes);
         return IntStream.range(0, gaining.size())
                 .mapToObj(i -> Sections.of(Transfer.tagFor(gaining.get(i)), bodies.get(i), bodies.get(i).length))
                 .toList();
@@ -102,6 +103,7 @@ final class Transfers implements AutoCloseable {
             throw platform.scheduler().halt("the source of a transfer has no step at epoch " + epoch);
         }
         byte[] section = found.getFirst().payloads().getFirst();
+        platform.counters().hold(Holding.TRANSFER, section.length, section.length);
         return Arrays.copyOfRange(section, Sections.HEADER_BYTES, section.length);
     }
 }

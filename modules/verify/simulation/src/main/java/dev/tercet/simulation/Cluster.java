@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -81,7 +82,7 @@ final class Cluster {
         this.scenario = scenario;
         this.world = world;
         this.random = world.random();
-        this.topology = world.topology();
+        this.topology = scenario.topology();
         this.accepted = topology;
         this.plantedBug = plantedBug;
         IntStream.range(topology.regions(), sites()).forEach(this::giveUp);
@@ -169,11 +170,11 @@ final class Cluster {
     }
 
     boolean hasLetGo(Machine machine) {
-        return isLeaving(machine)
-                && Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class)
-                        .topology()
-                        .node(machine.name())
-                        .isEmpty();
+        return isLeaving(machine) && record().topology().node(machine.name()).isEmpty();
+    }
+
+    ClusterRecord record() {
+        return Json.read(world.document(ClusterRecord.KEY).bytes(), ClusterRecord.class);
     }
 
     boolean hasUnorderedChanges() {
@@ -191,6 +192,11 @@ final class Cluster {
     /** The sum over every process that has run so far. */
     long count(Counter counter) {
         return counters.stream().mapToLong(some -> some.get(counter)).sum();
+    }
+
+    /** Of any process that has run so far. */
+    long most(ToLongFunction<Counters> figure) {
+        return counters.stream().mapToLong(figure).max().orElse(0);
     }
 
     void boot(Machine machine) {
