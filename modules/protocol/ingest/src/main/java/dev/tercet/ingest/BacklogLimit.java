@@ -26,7 +26,7 @@ final class BacklogLimit {
     private Totals newestCounted;
     private long admitted;
     private long limit;
-    private double turnoverPerS;
+
     private long busyMillis;
     private long startingUntilMillis = Long.MIN_VALUE;
 
@@ -55,12 +55,6 @@ final class BacklogLimit {
         double backlogMillis = share * tuning.busiestBacklogMillis + (1 - share) * tuning.quietestBacklogMillis;
         long measuredMillis = Math.max(tuning.minMeasureMillis, nowMillis - newestCounted.atMillis + overdueMillis);
         limit = (long) ((newestCounted.admitted - newestCounted.counted) * backlogMillis / measuredMillis);
-        turnoverPerS = 1_000.0 * Math.max(limit, tuning.minBacklogRecords) / measuredMillis;
-    }
-
-    /** The records a second that a full backlog lets through, if each takes as long to be counted as the last did. */
-    double turnoverPerS() {
-        return turnoverPerS;
     }
 
     /** Whether one more batch, of any size, may come in. */

@@ -12,12 +12,10 @@ import java.util.Deque;
 /**
  * The queue in which one lane's batches wait for a stamp. A stamped batch holds T back until it is saved and counted;
  * one that waits here can still be refused. A pause and an overload begin alike, so batches are held before any is
- * refused. They leave in order, when all of these hold:
+ * refused. They leave in order, when both of these hold:
  *
  * <ul>
  *   <li>counting has room: the lane is under its {@link BacklogLimit}, or the controller's allowance has tokens;
- *   <li>in an overload, the lane is on pace. Room comes in lumps, whenever T moves. Filling it at once would make a few
- *       huge epochs, which go through one stage at a time while the other stages are idle;
  *   <li>the log has room: less is in flight than it can confirm promptly. This is the in-flight window.
  * </ul>
  */
@@ -32,11 +30,11 @@ final class LaneGate {
     private final Stamper stamper;
     private final BacklogLimit backlog;
     private final TokenBucket allowance;
-    private final TokenBucket pace;
+
     private final Deque<Signal> queue = new ArrayDeque<>();
     private long queuedBytes;
     private long windowBytes;
-    private long pacedUntilMillis = Long.MIN_VALUE;
+
     private boolean closed;
 
     /** @param configuredPerS the lane's share of its site's rate, or 0 if that is not known */
@@ -58,7 +56,7 @@ final class LaneGate {
         long lateMillis = platform.tuning().deadlines().lateMillis;
         newUntilMillis = scheduler.monotonicMillis() + lateMillis;
         allowance = new TokenBucket(lateMillis, tuning.periodMillis);
-        pace = new TokenBucket(tuning.paceBurstMillis, tuning.paceDebtMillis);
+
         windowBytes = tuning.minWindowBytes;
     }
 
@@ -75,7 +73,7 @@ final class LaneGate {
         queuedBytes += bytes;
         try {
             if (!turn.await(
-                    () -> closed || (queue.getFirst() == turn && countingHasRoom() && isOnPace() && logHasRoom()),
+                    () -> closed || (queue.getFirst() == turn && countingHasRoom() && logHasRoom()),
                     deadline.remainingMillis())) {
                 // At a new leader, the batch has spent its time on the failover, which is no sign of overload.
                 throw scheduler.monotonicMillis() < newUntilMillis
@@ -95,7 +93,7 @@ final class LaneGate {
 
     void stamped(long stamp, int records) {
         backlog.add(scheduler.monotonicMillis(), stamp, records, controller.isRefusing());
-        pace.take(scheduler.monotonicMillis(), records, tuning.paceGain * backlog.turnoverPerS());
+
         if (controller.hasAllowance()) {
             double perS = controller.allowancePerS(throughput.perS(id), (double) configuredPerS);
             allowance.take(scheduler.monotonicMillis(), records, perS);
@@ -113,11 +111,9 @@ final class LaneGate {
     /** To be called several times a second, with T as a stamp, and how long it has stood still. */
     void observe(long watermark, long stillMillis) {
         // In an overload, T moves in large steps anyway.
-        long overdueMillis = isPaced() ? 0 : Math.max(0, stillMillis - tuning.usualStillMillis);
+        long overdueMillis = controller.isRefusing() ? 0 : Math.max(0, stillMillis - tuning.usualStillMillis);
         backlog.observe(scheduler.monotonicMillis(), watermark, throughput.shareOfBusiest(id), overdueMillis);
-        if (controller.isRefusing() && !countingHasRoom()) {
-            pacedUntilMillis = scheduler.monotonicMillis() + tuning.periodMillis;
-        }
+
         wakeFirst();
     }
 
@@ -131,20 +127,12 @@ final class LaneGate {
         return backlog.hasRoom(nowMillis) || (controller.hasAllowance() && allowance.hasTokens(nowMillis));
     }
 
-    private boolean isPaced() {
-        return scheduler.monotonicMillis() < pacedUntilMillis;
-    }
-
-    private boolean isOnPace() {
-        return !isPaced() || pace.hasTokens(scheduler.monotonicMillis());
-    }
-
     private boolean logHasRoom() {
         return stamper.stalledMillis() < tuning.logStalledMillis && stamper.unconfirmedBytes() < windowBytes;
     }
 
     private TercetException refusal() {
-        return countingHasRoom() && !isPaced()
+        return countingHasRoom()
                 ? new TercetException(
                         ErrorCode.BUFFERS_FULL,
                         "batches arrive faster than " + stamper.partner() + " takes their second copies")

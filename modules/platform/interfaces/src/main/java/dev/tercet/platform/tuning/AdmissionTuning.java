@@ -26,15 +26,6 @@ public final class AdmissionTuning extends DerivedSection {
     /** How long the initial allowance lasts: until the first batches have been counted and timed. */
     public final long startMillis = 4_000;
 
-    /** In an overload a lane admits at most this many times what its backlog lets through, so that it can still speed up. */
-    public final double paceGain = 1.25;
-
-    /** A paced lane may make up for this much unused time, since it is looked at only once in each poll. */
-    public final long paceBurstMillis = 2 * deadlines.pollMillis;
-
-    /** However large a batch is, the pace holds the next one back no longer than this. */
-    public final long paceDebtMillis = 1_000;
-
     /** A lane counts as idle after this long without a backlog. It is longer than any batch is held. */
     public final long idleMillis = 6_000;
 
