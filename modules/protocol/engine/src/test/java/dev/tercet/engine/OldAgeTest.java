@@ -7,6 +7,7 @@ import dev.tercet.api.Moment;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.Schedule;
 import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Registry;
@@ -15,13 +16,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** T is published some ten times a second, and the registry counts a document's versions in 32 bits. */
+/** With epochs of 100 ms, T is published some ten times a second, and the registry counts a document's versions in 32 bits. */
 @Tag("slow")
 class OldAgeTest {
     @ParameterizedTest
     @ValueSource(longs = {1L << 31, 1L << 32})
     void theWatermarkGoesOnWhenTheRegistrysVersionWraps(long writes) {
-        try (Cluster cluster = new Cluster()) {
+        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS.withEpochs(100, 2)))) {
             Progress old = new Progress(writes - 150, 0, 0, false, Schedule.FIRST);
             cluster.world.putDocument(Progress.KEY, new Registry.Document(old.registryVersion(), Json.write(old)));
             cluster.startAll().assertExact();

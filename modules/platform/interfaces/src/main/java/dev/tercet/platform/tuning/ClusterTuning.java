@@ -39,7 +39,7 @@ public final class ClusterTuning extends DerivedSection {
     public final long recordRefreshMillis = 2 * deadlines.freshMillis;
 
     /** How often free disk space is measured. Ingest is refused while there are still seconds of space left. */
-    public final long diskCheckMillis = 500;
+    public final long diskCheckMillis = longestRoundMillis;
 
     /** Replicas with less disk than this can no longer be expected to append to their logs. */
     public final long fullDiskBytes = 64 << 20;

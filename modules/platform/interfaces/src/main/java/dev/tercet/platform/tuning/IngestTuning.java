@@ -35,8 +35,8 @@ public final class IngestTuning extends DerivedSection {
     /** The lanes of a site that is out of reach go to its partner after this long. A short cut is not worth two moves. */
     public final long siteAwayMillis = shrink(12_000, 1_000);
 
-    /** Once T is this old, lanes stamp only one epoch in each step. A cluster with time to spare stays below it. */
-    public final long coarseFromMillis = deadlines.lateMillis * 2 / 3;
+    /** Once T is this old, lanes stamp only one epoch in each step. By then, moves have already given way. */
+    public final long coarseFromMillis = deadlines.freshMillis / 6;
 
     /** They go on doing so until T has been younger for this long. */
     public final long coarseForMillis = deadlines.freshMillis * 2 / 3;
