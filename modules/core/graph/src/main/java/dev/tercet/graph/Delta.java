@@ -325,13 +325,24 @@ final class Delta implements AutoCloseable {
         free(old, (long) oldCount * SLOT_BYTES);
     }
 
-    /** Copies the live rows to a larger block. */
+    /** Adds room at the end, unless over a third of the block is places that rows have left. */
     private void growRows(int moreWords) {
         long live = 1L + moreWords;
         for (int place = 0; place < slotCount; place++) {
             live += (long) Integer.signum(offset(firstSlot(place))) * words(size(firstSlot(place)));
         }
-        int words = Math.toIntExact(live + live / 2);
+        long needed = (long) usedWords + moreWords;
+        if (rows == NOTHING || 2 * needed > 3 * live) {
+            compactRows(Math.toIntExact(live + live / 2));
+        } else {
+            int words = Math.toIntExact(needed + needed / 4);
+            rows = memory.grow(rows, (long) rowWords * Long.BYTES, (long) words * Long.BYTES);
+            rowWords = words;
+        }
+    }
+
+    /** Copies the live rows to a new block. */
+    private void compactRows(int words) {
         long larger = memory.allocate((long) words * Long.BYTES);
         Prefetch prefetch = new Prefetch();
         usedWords = 1;

@@ -22,7 +22,7 @@ class OldAgeTest {
     @ParameterizedTest
     @ValueSource(longs = {1L << 31, 1L << 32})
     void theWatermarkGoesOnWhenTheRegistrysVersionWraps(long writes) {
-        try (Cluster cluster = new Cluster(5, Topologies.of(3, 2, Cluster.FEW_SHARDS.withEpochs(100, 2)))) {
+        try (Cluster cluster = new Cluster(5, Topologies.of(4, 2, Cluster.FEW_SHARDS.withEpochs(100, 2)))) {
             Progress old = new Progress(writes - 150, 0, 0, false, Schedule.FIRST);
             cluster.world.putDocument(Progress.KEY, new Registry.Document(old.registryVersion(), Json.write(old)));
             cluster.startAll().assertExact();

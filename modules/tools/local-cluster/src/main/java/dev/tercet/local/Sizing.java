@@ -67,6 +67,8 @@ record Sizing(int cores, long machineMb, int nodes) {
         List<String> flags = new ArrayList<>(List.of(
                 "-Xms" + heapMb / 2 + "m",
                 "-Xmx" + heapMb + "m",
+                // Memory that is touched for the first time is dear, in a virtual machine most of all.
+                "-XX:MaxNewSize=" + Math.clamp(heapMb / 3, 170, 512) + "m",
                 "-XX:+UseTransparentHugePages",
                 // Otherwise, loading the libraries would cause several full collections.
                 "-XX:MetaspaceSize=160m",

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -23,6 +24,7 @@ public final class Memory {
     private static final long MAPPED_FROM_BYTES = 512 << 10;
     private static final int PROT_READ_WRITE = 0x3;
     private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+    private static final int MREMAP_MAYMOVE = 1;
     private static final int MADV_HUGEPAGE = 14;
     private static final int MADV_POPULATE_WRITE = 23;
 
@@ -47,6 +49,29 @@ public final class Memory {
         }
         inUseBytes.addAndGet(footprint(bytes));
         return address;
+    }
+
+    /** Returns where the block lies now, with zeros added at its end. A big block keeps its pages, and is not copied. */
+    public long grow(long address, long bytes, long largerBytes) {
+        long moved;
+        try {
+            moved = isMapped(bytes) ? Pages.extend(address, footprint(bytes), footprint(largerBytes)) : 0;
+        } catch (Throwable e) {
+            throw new IllegalStateException("cannot call the allocator", e);
+        }
+        if (moved != 0) {
+            inUseBytes.addAndGet(footprint(largerBytes) - footprint(bytes));
+            return moved;
+        }
+        long larger = allocate(largerBytes);
+        MemorySegment.copy(segment(address, bytes), 0, segment(larger, bytes), 0, bytes);
+        free(address, bytes);
+        return larger;
+    }
+
+    @SuppressWarnings("restricted")
+    private static MemorySegment segment(long address, long bytes) {
+        return MemorySegment.ofAddress(address).reinterpret(bytes);
     }
 
     public void free(long address, long bytes) {
@@ -85,6 +110,8 @@ public final class Memory {
         private static final MethodHandle MMAP = link(
                 "mmap",
                 FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+        private static final MethodHandle MREMAP =
+                link("mremap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT));
         private static final MethodHandle MUNMAP = link("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
         private static final MethodHandle MADVISE =
                 link("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
@@ -102,6 +129,16 @@ public final class Memory {
             MADVISE.invokeExact(address, bytes, MADV_HUGEPAGE);
             MADVISE.invokeExact(address, bytes, MADV_POPULATE_WRITE);
             return address;
+        }
+
+        /** Returns 0, and leaves the block as it is, if the kernel cannot. */
+        static long extend(long address, long bytes, long largerBytes) throws Throwable {
+            long moved = (long) MREMAP.invokeExact(address, bytes, largerBytes, MREMAP_MAYMOVE);
+            if (moved == -1) {
+                return 0;
+            }
+            MADVISE.invokeExact(moved + bytes, largerBytes - bytes, MADV_POPULATE_WRITE);
+            return moved;
         }
 
         static void unmap(long address, long bytes) throws Throwable {
