@@ -24,7 +24,7 @@ final class LocalShape {
             names = "--parts",
             paramLabel = "N",
             description =
-                    "How many parts each site's work is split into. Default: as many as its nodes, and at least 2.")
+                    "How many parts each site's work is split into. Default: one for each of its nodes or for every 8 cores, and at least 2.")
     private int parts;
 
     @Option(
