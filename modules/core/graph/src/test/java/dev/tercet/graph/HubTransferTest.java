@@ -64,15 +64,27 @@ class HubTransferTest {
         fill(hub);
         source.duty = duty(0, 0, ALL, DROP);
         for (long epoch = SINCE; epoch < SINCE + STEPS; epoch++) {
-            long now = epoch;
             close(source, epoch, new Edges(0), List.of());
-            source.each(member -> {
-                new TransferStep(DROP, CALENDAR, member.agenda, now).drop(member);
-                return true;
-            });
+            drop(epoch);
             assertThat(changed(source)).isLessThan(MOST_CHANGES_A_STEP);
         }
         assertThat(source.replica.neighbours(hub)).isEmpty();
+    }
+
+    /** The subscriber's own step may still be ahead, but a hub's edges go in the steps of their other ends. */
+    @Test
+    void noEdgeOutlastsADropDuringWhichASubscriberBecomesAHub() {
+        long number = 999;
+        close(source, SINCE - 1, star(number, 200), List.of());
+        assertThat(source.replica.hubs()).isEmpty();
+        source.duty = duty(0, 0, ALL, DROP);
+        // The first step is taken before the subscriber turns.
+        drop(SINCE);
+        for (long epoch = SINCE + 1; epoch < SINCE + STEPS; epoch++) {
+            close(source, epoch, new Edges(0), List.of());
+            drop(epoch);
+        }
+        assertThat(source.replica.neighbours(number)).isEmpty();
     }
 
     /** A turn changes when a subscriber's edges are due, perhaps to a step that is over. */
@@ -108,13 +120,24 @@ class HubTransferTest {
     }
 
     private void fill(long hub) {
-        Edges star = new Edges(CONTACTS);
-        LongStream.range(1_000, 1_000 + CONTACTS)
-                .filter(contact -> contact != hub)
-                .forEach(contact -> star.add(Math.min(hub, contact), Math.max(hub, contact)));
-        close(source, 1, star, List.of());
+        close(source, 1, star(hub, CONTACTS), List.of());
         close(source, 2, new Edges(0), List.of());
         assertThat(source.replica.hubs()).containsExactly(hub);
+    }
+
+    private static Edges star(long hub, int contacts) {
+        Edges star = new Edges(contacts);
+        LongStream.range(1_000, 1_000 + contacts)
+                .filter(contact -> contact != hub)
+                .forEach(contact -> star.add(Math.min(hub, contact), Math.max(hub, contact)));
+        return star;
+    }
+
+    private void drop(long epoch) {
+        source.each(member -> {
+            new TransferStep(DROP, CALENDAR, member.agenda, epoch).drop(member);
+            return true;
+        });
     }
 
     private void beginCopy() {

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CoarsenessTest {
     private static final long STEP_MILLIS = 500;
@@ -32,6 +34,22 @@ class CoarsenessTest {
             assertThat(cluster.readers.values())
                     .allSatisfy(reader ->
                             assertThat(reader.batches).hasSize(60).isEqualTo(cluster.readers.get("a-1").batches));
+        }
+    }
+
+    /** The first epoch of the step may have been sealed by then. The cut comes in either half of a step. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, STEP_MILLIS / 2})
+    void stampsNeverGoBackWhenTheyBecomeCoarse(long delayMillis) {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            cluster.world.runFor(12_000 + delayMillis);
+            cluster.world.cutSite(2);
+            List<Long> stamps = new ArrayList<>();
+            for (long end = cluster.world.nowMillis() + 5_000; cluster.world.nowMillis() < end; ) {
+                stamps.add(cluster.save("a-1", Cluster.batch("switch", ++batches, 1)));
+            }
+            assertThat(stamps).isSorted();
+            assertThat(stamps(cluster)).allMatch(stamp -> stamp % STEP_MILLIS == 0);
         }
     }
 

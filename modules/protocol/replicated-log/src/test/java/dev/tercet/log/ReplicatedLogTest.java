@@ -113,6 +113,26 @@ class ReplicatedLogTest {
         }
     }
 
+    /** Whoever is told that a record is lost may give it up. */
+    @Test
+    void aRecordIsNotLostWhileItsLastCopyIsOnANodeThatMayReturn() {
+        try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+            Writers.Writer writer = writers.takeOver("a-2");
+            writers.write(writer, 0, 20);
+            Machine partner = writers.world.machine(writer.log().partner());
+            partner.kill();
+            writer.machine().disk().damageLedgers(entry -> entry == 10);
+            writers.world.runFor(10_000);
+
+            assertThatThrownBy(() -> writers.marks(writer, 0))
+                    .isInstanceOfSatisfying(
+                            TercetException.class, e -> assertThat(e.code()).isNotEqualTo(ErrorCode.NOT_FOUND));
+            writers.boot(partner);
+            writers.world.runFor(5_000);
+            assertThat(writers.marks(writer, 0)).isEqualTo(Writers.range(0, 20));
+        }
+    }
+
     @Test
     void anOldDiskAloneCannotEndTheLog() {
         try (Writers writers = new Writers(3, Topologies.of(3, 2))) {

@@ -52,6 +52,18 @@ class ForgettingTest {
     }
 
     @Test
+    void aNumberThatWasInNoTriangleLeavesToo() {
+        machine.run(() -> {
+            store.recover();
+            store.apply(OneTally.ORIGIN + 1, List.of(oneContact(1)));
+            store.apply(OneTally.ORIGIN + 2, List.of(oneContact(-1)));
+        });
+        assertThat(isStored(ERASED)).isTrue();
+        idle(BOUND_MINUTES, true);
+        assertThat(isStored(ERASED)).isFalse();
+    }
+
+    @Test
     void aNumberStaysWhileAFrozenWatermarkNeedsItAndThenLeaves() {
         addAndErase();
         idle(10 * BOUND_MINUTES, false);
@@ -144,6 +156,10 @@ class ForgettingTest {
                 .filter(path -> path.startsWith(folder))
                 .mapToLong(path -> machine.disk().read(path).length)
                 .sum();
+    }
+
+    private static byte[] oneContact(int sign) {
+        return OneTally.encode(new Credits(0, sign, 1, new long[] {ERASED}, new long[1], new int[] {sign}));
     }
 
     private static byte[] credits(int sign, long... numbers) {

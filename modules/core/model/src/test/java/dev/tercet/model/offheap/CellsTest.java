@@ -66,6 +66,13 @@ class CellsTest {
     }
 
     @Test
+    void aCopyDoesNotHideDamage() {
+        file[WORDS - 1] = 4;
+        Cells larger = Cells.inMemory(MemorySegment.ofArray(new long[2 * WORDS]));
+        assertThatThrownBy(() -> larger.copyFrom(cells)).isInstanceOf(TercetException.class);
+    }
+
+    @Test
     void aWriteUnderWayIsNotTakenForDamage() {
         cells.setLong(0, 5);
         CompletableFuture<Void> writer = CompletableFuture.runAsync(() -> {
