@@ -27,3 +27,20 @@ Each survivor now has a test that takes seconds and was seen to fail on it.
 | A removed node stops while a lane has a copy on it | `DeparturesTest` | yes |
 
 Our first test for the copied file could not fail. The log always happened to be synced before the copy ended, so the test now starts the copy right after a rewrite at its source.
+
+## Twelve more, after hubs, credits and stamps were reworked
+
+The method was the same, and so is the meaning of a survivor. Two of the twelve repeat the last two rows above, and both were caught.
+
+| Planted bug | Caught by | Was that test new? |
+|---|---|---|
+| A piece of a hub's slice keeps its departing edges | `PassTest` | |
+| A leader forgets a round, and still claims to have it | `ExchangeTest` | |
+| Spilled credits are not synced | `CreditLogTest` | |
+| A duty leaves a site part by part | `SlowMoveTest` | |
+| A restart lets T pass a leap of the time | `LeapTest` | |
+| A drop takes no note of subscribers that become hubs | `HubTransferTest` | yes |
+| A copy of scratch cells does not verify them | `CellsTest` | yes |
+| A lane that turns coarse stamps into an epoch that it has sealed | `CoarsenessTest` | yes |
+| A record counts as lost while its last copy is on a node that is only down | `ReplicatedLogTest` | yes |
+| A subscriber who was in no triangle never leaves the tally | The tally's `ForgettingTest` | yes |
