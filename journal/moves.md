@@ -86,7 +86,7 @@ The simulation had at most three parts, and copies that took seconds, so it neve
 |---|---|---|---|
 | When an old replica goes | When its own successors are complete, and both sites of the goal have every part of the duty | When every move of the duty is complete | They are the same for a move between sites. Inside a site, the second would keep a full disk full until the last part had moved, although the site can count throughout |
 | When a node starts its next copy | When the last one is verified, which means that it has all that the lanes have dropped | When the last one is within 3 s of T | T may be waiting for the next part. And a site that has all parts can compute from the lanes, so it catches up even if copying is too slow |
-| When a copy slows down for a late T | Only if two sites can count the duty without it | Always | Otherwise T or the trimming of the lanes is waiting for that copy. Under overload T is always late |
+| When a copy slows down to less than its usual share for a late T | Only if two sites can count the duty without it | Always | Otherwise T or the trimming of the lanes is waiting for that copy. Under overload T is always late |
 | Whether T waits for a new home's tally | Only once it is complete | As soon as it is near T | The copy slowed down for T, and T waited for the copy, as in the run above |
 
 The price is disk: a duty is at three sites for the whole of a move, and an order is refused if they have no room for that. The alternatives were reasoned about, and not built.
@@ -104,7 +104,7 @@ Yielding from 1 s on also worked, but slowed moves down wherever T is that old w
 | **Bursts of 300 ms, and yielding between 1.5 s and 2.2 s** | 2.0 to 2.4 s | 38 to 42 s |
 
 **Not solved.** A shadow site has one replica, so the death of one of its nodes stops the trimming of every lane until its parts have been copied across the WAN. Trimming sooner would break the first promise.
-That copy no longer slows down for a late T, and nothing else has changed.
+That copy now takes [between 40% and 80% of the link](bugs/moves-with-nothing-left.md), and nothing else has changed.
 
 ## Shadow sites
 

@@ -5,4 +5,18 @@
 **Cause**, in the simulation. The bytes left counted only shard files, and a young graph is all in its change logs. Those grew about as fast as the throttle let a move copy them, so the first replicas kept their turns.
 The new site never had all parts, and so could not compute the epochs from the lanes instead.
 
-**Fix.** A turn ends when the copy is verified, and a copy that restores redundancy does not slow down for a late T. The bytes left include the logs, and status says what each move waits for.
+**First fix.** A turn ends when the copy is verified, and a copy that restores redundancy keeps its share when T is late. The bytes left include the logs, and status says what each move waits for.
+
+**That was not enough.** The test allows 240 s. One later version missed that, and the next took 209 s. The new site copies 16 parts, whose logs at first grow by about 65 kB/s in all,
+while its share of the link is 37 kB/s. It gains ground only as the test's graph fills up and fewer records are new.
+
+| One run of the test each | Redundant after |
+|---|--:|
+| 40% of the link | 209 s |
+| 40%, and a site's only new replica computes as soon as the lanes allow | 170 s |
+| 80%, whatever the age of T | 90 s |
+| **80% while T is fresh, and 40% when it is late** | 74 s |
+
+**Second fix.** The last row. Computing sooner gained less, and would have changed who leads. A fixed 80% could crowd out live traffic, which the test's links are too wide to show.
+
+**Not solved.** A load that adds to the logs faster than that share, for good, can still keep a move from ending. Status then shows how far behind T each new replica is.

@@ -102,11 +102,18 @@ public final class CopyThrottle {
     private double linkBytesPerMilli(int site, Part part) {
         Topology topology = state.record().topology();
         double mbitS = topology.link(state.site(), site).mbitS();
-        double share = tuning.copyLinkShare * (isFillingHere(part) && canWait(part.duty()) ? yielded() : 1);
+        double share = isFillingHere(part) ? shareOfAMove(part.duty()) : tuning.copyLinkShare;
         return share
                 * mbitS
                 * BYTES_PER_MILLI_IN_MBIT_S
                 / Math.max(1, topology.nodeNames(state.site()).size());
+    }
+
+    /** A move that restores redundancy takes more while T is fresh, and gives way only down to the usual share. */
+    private double shareOfAMove(int duty) {
+        return canWait(duty)
+                ? tuning.copyLinkShare * yielded()
+                : Math.max(tuning.copyLinkShare, tuning.urgentCopyLinkShare * yielded());
     }
 
     /** This node's own for one that has left. */

@@ -68,8 +68,11 @@ public final class StoreTuning extends DerivedSection {
     /** The rate of all of a node's copies together. The lanes' fsyncs share its disk and its network. */
     public final long copyBytesPerMilli = 150_000;
 
-    /** Copies from another site take at most this share of the link, divided among this site's nodes. */
+    /** Copies from another site take this share of the link, divided among this site's nodes. */
     public final double copyLinkShare = 0.4;
+
+    /** A move that restores redundancy may take this share instead, since it chases logs that grow with the load. */
+    public final double urgentCopyLinkShare = 0.8;
 
     /** A copy from another site asks for this long's worth of its share at a time. That is over a round trip. */
     public final long copyBurstMillis = 300;
