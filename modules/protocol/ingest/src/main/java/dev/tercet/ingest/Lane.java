@@ -84,7 +84,7 @@ final class Lane {
         stamper = new Stamper(platform, clock, record, coarseness, log);
         feed = new LaneFeed(platform, record.epochs(tuning.feedCacheMillis), peers::liveNodes, log);
         long configuredPerS = record.topology().sites().get(id.site()).recordsPerS() / settings.lanesPerSite();
-        gate = new LaneGate(platform, health.controller, health.throughput, id, configuredPerS, stamper);
+        gate = new LaneGate(platform, health.controller, health.throughput, id, configuredPerS, settings, stamper);
         traffic = new TrafficMix(
                 scheduler, tuning.trafficHalfLifeMillis, record.topology().regions());
         loaded = new Signal(scheduler);
@@ -143,7 +143,7 @@ final class Lane {
         }
         if (!isResend(batchId)) {
             checkRoom();
-            gate.awaitTurn(batch.bytes().length, stampBy);
+            gate.awaitTurn(batch.records(), batch.bytes().length, stampBy);
         }
         // Another attempt at the same batch may have been stamped while this one waited.
         return settings.stampOf(
@@ -213,7 +213,7 @@ final class Lane {
             receipts().checkRoomFor(batchId);
         }
         Stamper.Append append = stamper.stamp(batch);
-        gate.stamped(settings.stampOf(append.epoch()), batch.records());
+        gate.stamped(append.epoch(), batch.records());
         if (batchId != null) {
             inFlight.put(batchId, new Unconfirmed(batch.contentHash(), append));
         }

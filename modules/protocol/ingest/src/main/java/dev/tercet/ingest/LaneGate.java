@@ -1,6 +1,7 @@
 package dev.tercet.ingest;
 
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
@@ -12,11 +13,12 @@ import java.util.Deque;
 /**
  * The queue in which one lane's batches wait for a stamp. A stamped batch holds T back until it is saved and counted;
  * one that waits here can still be refused. A pause and an overload begin alike, so batches are held before any is
- * refused. They leave in order, when both of these hold:
+ * refused. They leave in order, when all of these hold:
  *
  * <ul>
  *   <li>counting has room: the lane is under its {@link BacklogLimit}, or the controller's allowance has tokens;
- *   <li>the log has room: less is in flight than it can confirm promptly. This is the in-flight window.
+ *   <li>the log has room: less is in flight than it can confirm promptly. This is the in-flight window;
+ *   <li>the open epoch has room for the batch, under the {@link EpochLimit}.
  * </ul>
  */
 final class LaneGate {
@@ -27,7 +29,9 @@ final class LaneGate {
     private final Throughput throughput;
     private final LaneId id;
     private final long configuredPerS;
+    private final Settings settings;
     private final Stamper stamper;
+    private final EpochLimit epochLimit;
     private final BacklogLimit backlog;
     private final TokenBucket allowance;
 
@@ -44,6 +48,7 @@ final class LaneGate {
             Throughput throughput,
             LaneId id,
             long configuredPerS,
+            Settings settings,
             Stamper stamper) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
@@ -51,7 +56,9 @@ final class LaneGate {
         this.throughput = throughput;
         this.id = id;
         this.configuredPerS = configuredPerS;
+        this.settings = settings;
         this.stamper = stamper;
+        epochLimit = new EpochLimit(tuning, settings.parts(), stamper::openEpoch);
         backlog = new BacklogLimit(tuning, platform.threads(), scheduler.monotonicMillis());
         long lateMillis = platform.tuning().deadlines().lateMillis;
         newUntilMillis = scheduler.monotonicMillis() + lateMillis;
@@ -61,24 +68,28 @@ final class LaneGate {
     }
 
     /** Returns when the batch may be stamped, or the gate is closed. The caller must stamp it without waiting again. */
-    void awaitTurn(int bytes, Deadline deadline) {
+    void awaitTurn(int records, int bytes, Deadline deadline) {
         if (refusesAtOnce()) {
             throw controller.refusal();
         }
         if (queue.size() >= tuning.maxQueuedBatches || queuedBytes + bytes > tuning.maxQueuedBytes) {
-            throw refusal();
+            throw refusal(records);
         }
         Signal turn = new Signal(scheduler);
         queue.add(turn);
         queuedBytes += bytes;
         try {
             if (!turn.await(
-                    () -> closed || (queue.getFirst() == turn && countingHasRoom() && logHasRoom()),
+                    () -> closed
+                            || (queue.getFirst() == turn
+                                    && countingHasRoom()
+                                    && logHasRoom()
+                                    && epochLimit.hasRoom(records)),
                     deadline.remainingMillis())) {
                 // At a new leader, the batch has spent its time on the failover, which is no sign of overload.
                 throw scheduler.monotonicMillis() < newUntilMillis
                         ? new TercetException(ErrorCode.NOT_READY, "the lane's leader was not ready in time")
-                        : refusal();
+                        : refusal(records);
             }
         } finally {
             queuedBytes -= bytes;
@@ -91,8 +102,9 @@ final class LaneGate {
         return controller.isRefusing() && !closed && !countingHasRoom();
     }
 
-    void stamped(long stamp, int records) {
-        backlog.add(scheduler.monotonicMillis(), stamp, records, controller.isRefusing());
+    void stamped(long epoch, int records) {
+        epochLimit.add(epoch, records);
+        backlog.add(scheduler.monotonicMillis(), settings.stampOf(epoch), records, controller.isRefusing());
 
         if (controller.hasAllowance()) {
             double perS = controller.allowancePerS(throughput.perS(id), (double) configuredPerS);
@@ -131,12 +143,15 @@ final class LaneGate {
         return stamper.stalledMillis() < tuning.logStalledMillis && stamper.unconfirmedBytes() < windowBytes;
     }
 
-    private TercetException refusal() {
-        return countingHasRoom()
-                ? new TercetException(
-                        ErrorCode.BUFFERS_FULL,
-                        "batches arrive faster than " + stamper.partner() + " takes their second copies")
-                : controller.refusal();
+    private TercetException refusal(int records) {
+        if (!countingHasRoom()) {
+            return controller.refusal();
+        }
+        return new TercetException(
+                ErrorCode.BUFFERS_FULL,
+                epochLimit.hasRoom(records)
+                        ? "batches arrive faster than " + stamper.partner() + " takes their second copies"
+                        : "a lane takes at most " + epochLimit.records() + " records in an epoch");
     }
 
     private void wakeFirst() {

@@ -53,10 +53,15 @@ final class Stamper {
         mark = Math.max(log.mark(), record.firstEpoch());
     }
 
-    /** Puts the batch into the epoch that is open now, or into the first that is not sealed. Never waits. */
+    /** The epoch of this moment, or else the first that is not sealed. */
+    long openEpoch() {
+        return Math.max(mark, coarseness.sealable(settings.epochAt(clock.nowMillis()))) + 1;
+    }
+
+    /** Puts the batch into the open epoch. Never waits. */
     Append stamp(StoredBatch batch) {
         clock.checkFitToStamp(settings.stampOf(mark + 1));
-        mark = Math.max(mark, coarseness.sealable(settings.epochAt(clock.nowMillis())));
+        mark = openEpoch() - 1;
         return append(batch, batch.bytes());
     }
 

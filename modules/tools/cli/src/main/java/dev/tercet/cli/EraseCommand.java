@@ -94,8 +94,7 @@ final class EraseCommand implements Callable<Integer> {
                         ? "There is nobody to erase from the graph."
                         : "Subscribers erased: " + Words.number(result.subscribers)
                                 + ". No count includes them from stamp " + result.done
-                                + ".\nSurges and rings can name them for as long as their windows reach back before that stamp,"
-                                + " and so can questions about earlier times.\n" + ErasuresCommand.WHAT_STAYS
+                                + ".\n" + ErasuresCommand.WHAT_STAYS
                                 + "\n`tercet erasures` says when the rest has left the disks.");
         return 0;
     }

@@ -19,7 +19,8 @@ import picocli.CommandLine.Option;
         description = "Say whether erased numbers have left the disks, or export the list of erasures.")
 final class ErasuresCommand implements Callable<Integer> {
     static final String WHAT_STAYS =
-            "The audit logs, backups and exports keep the numbers. Notes lose them as they are usually written, but keep names.";
+            "Surges and rings can name an erased number until their windows have passed its erasure, and so can questions about earlier times.\n"
+                    + "The audit logs, backups and exports keep the numbers. Notes lose them as they are usually written, but keep names.";
 
     /** @param due when the last of those that are left should be gone, or null if none is left */
     private record Result(

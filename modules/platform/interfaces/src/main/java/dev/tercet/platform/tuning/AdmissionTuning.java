@@ -69,6 +69,12 @@ public final class AdmissionTuning extends DerivedSection {
     /** Bounds the tasks that queue for the window. */
     public final int maxQueuedBatches = 4_096;
 
+    /** A lane stamps this many records into an epoch for each part of a duty. It bounds the heap of a part's leader. */
+    public final long epochRecordsPerPart = 125_000;
+
+    /** With few parts it may still stamp this many, since the largest batch must go into one epoch anyway. */
+    public final long minEpochRecords = 1_000_000;
+
     /** Ingest is refused when a disk has less room than this. The rest is for the backlog. */
     public final long minFreeDiskBytes = 512 << 20;
 
