@@ -84,6 +84,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [An empty replica hid what T was waiting for](bugs/empty-replica-hid-a-wait.md)
 - [An empty replica passed for a verified copy](bugs/empty-replica-verified.md)
 - [An empty voter was taken as a witness at a cold start](bugs/empty-voter-as-a-witness.md)
+- [Large batches that came together ran a duty out of heap](bugs/epoch-without-a-limit.md)
 - [An erased number waited for a scan that never came](bugs/erased-number-waited-for-a-scan.md)
 - [One small batch ran a duty out of heap, at every replay](bugs/every-round-was-kept.md)
 - [Two damaged replicas could not mend each other](bugs/files-that-could-not-mend-each-other.md)

@@ -6,7 +6,7 @@ old under eightfold load, 80 s of work has been acknowledged. It would also refu
 
 ## The rule
 
-A batch waits in its lane's queue (`LaneGate`), without a stamp, until counting and the log both have room for it.
+A batch waits in its lane's queue (`LaneGate`), without a stamp, until counting, the log and [the open epoch](bounded-heap.md#an-epochs-records) all have room for it.
 
 **Counting has room while the lane's records above T are fewer than T passes in 3.5 s** (`BacklogLimit`). The speed is
 measured from the arrival of the newest counted batch up to now, so it fades while T stands still and is not overstated

@@ -6,6 +6,7 @@ Two small inputs did that to nodes with a heap of 512 MB: [57,600 records](bugs/
 
 | What | Before | Now |
 |---|---|---|
+| An epoch's records | Whatever was admitted | A million from each lane, or 125,000 for each part |
 | A leader's messages | Every round of two epochs | Two rounds sent, and two from each team mate |
 | A hub that is copied or dropped | Its whole row, in one part and one epoch | Its share of each step |
 | A hub's slice that is compared, erased or swept | Read whole | Read in pieces of 65,536 contacts |
@@ -13,6 +14,17 @@ Two small inputs did that to nodes with a heap of 512 MB: [57,600 records](bugs/
 | Splitting and summing credits | 24 bytes a row, and as much again to sort them | 262,144 loose rows a region, or one for every 64 bytes that are packed |
 | A tally's epoch | 32 bytes a row, for all of its 16 shards at once | Beyond 2 MB of credits, a few shards at a time |
 | A rewind after a power loss | Back to the archived epoch, which an absent site can hold for hours | Back to the last credits that were synced: 30 s or 16 MB |
+
+## An epoch's records
+
+[Eleven batches of a million](bugs/epoch-without-a-limit.md) once went into one epoch. Now a lane holds a batch back when the open epoch is full (`EpochLimit`).
+We wanted a limit whose worst case fits 512 MB, and which never holds back 10 million records/s on 8 parts, or 6 million on 4, with ten lanes and epochs of 500 ms. Only the second holds.
+
+- Those rates put 500,000 and 300,000 records into each lane's epoch, if the lanes are even. The limit is a million, so they have room to spare.
+- A batch has one stamp, and may have a million records. So no lower limit would make the worst case smaller, and ten lanes can always bring 10 million.
+- Lanes could take turns with their large batches. But the rate itself brings 5 million in an epoch, so that would at best halve the worst case, and would delay such batches by seconds.
+
+A strict bound needs a leader that takes an epoch in pieces, which we have not built.
 
 ## A hub that is copied
 
@@ -51,9 +63,24 @@ On one machine, with six nodes on five cores and heaps of 512 MB, one run each:
 
 The simulation holds each run to a bound on the bytes of rounds, waiting credits, copies and rewinds (`HeapAccount`). Its graphs are too small to show a round or a copy that is too large, so directed tests hold those.
 
+## Where 512 MB ends
+
+Three sites of two nodes, with 4 parts, on four cores, one run each. On so small a machine, nodes use the serial collector and only the quick compiler.
+For the records, one site was stopped while 16 batches of a million new edges of one class went to the other two, with epochs of a second.
+
+| Run | Result |
+|---|---|
+| Two lanes, without the limit | 11 million in one epoch. Nodes died seven times in a minute, and T did not move |
+| Two lanes | 2 million in each epoch. No node died, and all were counted 70 s after the site came back |
+| Four lanes | 4 million in each epoch. Two nodes died |
+| Retention of 10 s is turned on, with one hub of 1 or 2 million contacts | All edges left, and no node died |
+| The same with 4 million | Two nodes died |
+
+Spreading a hub's expiry over more epochs would change the [moment at which an edge leaves](../docs/forgetting.md#the-exact-moment), so it was left as it is.
+
 ## What is still not bounded
 
-- An epoch's records and changes. Admission limits them, but does not look at the heap.
+- An epoch's records are limited by the number of lanes, and not by the heap.
 - The packed credits, at a few bytes for each subscriber, and the rows of one shard of a tally.
 - A hub's edges expire in as many steps as a sweep has laps: 32 with a window of 16 hours or more, but only one with a window under an hour.
 - A duty of one part has no hubs, so it reads and copies whole rows.

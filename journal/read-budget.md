@@ -30,6 +30,8 @@ The nodes that do the work do not know who asked. Fairness comes from the door, 
 
 During the last run, forty analysts who shared one token asked every kind of question with pauses of a second. All 1,203 were answered, in a median of 0.14 s and at worst 4.9 s.
 
+**Planted bugs.** With no deadline, `ReadBudgetTest` and `LookupTest` fail. With no limit on threads, `ReadBudgetTest` fails. With no turns at the door and no look at whether the client has left, three cases of `AnswersTest` in `http` fail.
+
 **What is left.**
 
 - No message tells a node that its caller has gone. So a read whose client disconnects, or which another replica has already answered, goes on within the budget until it ends or its deadline comes.
