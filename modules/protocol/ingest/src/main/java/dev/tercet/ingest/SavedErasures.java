@@ -35,7 +35,7 @@ final class SavedErasures {
 
     /** Takes every batch, in the order of the log. */
     void note(StoredBatch batch, long epoch) {
-        List<Erasure> erasures = batch.records() == 0 ? Erasure.decode(batch.edges()) : List.of();
+        List<Erasure> erasures = batch.erasures();
         if (!erasures.isEmpty()) {
             waiting.add(new Saved(erasures, epoch, scheduler.monotonicMillis() + graceMillis));
             added.fire();

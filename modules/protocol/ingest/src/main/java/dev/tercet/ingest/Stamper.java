@@ -61,7 +61,8 @@ final class Stamper {
     /** Puts the batch into the open epoch. Never waits. */
     Append stamp(StoredBatch batch) {
         clock.checkFitToStamp(settings.stampOf(mark + 1));
-        mark = openEpoch() - 1;
+        // An erasure must not get an earlier stamp than a record that another lane has just acknowledged.
+        mark = batch.erasures().isEmpty() ? openEpoch() - 1 : Math.max(mark, settings.epochAt(clock.nowMillis()));
         return append(batch, batch.bytes());
     }
 

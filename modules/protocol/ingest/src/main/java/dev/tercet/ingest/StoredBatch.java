@@ -69,6 +69,10 @@ record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] b
         return batch.mark() + 1;
     }
 
+    List<Erasure> erasures() {
+        return records == 0 ? Erasure.decode(edges()) : List.of();
+    }
+
     byte[] edges() {
         return Arrays.copyOfRange(bytes, HEADER_BYTES, bytes.length);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
+import dev.tercet.model.Erasure;
 import dev.tercet.model.Settings;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,25 @@ class CoarsenessTest {
             }
             assertThat(stamps).isSorted();
             assertThat(stamps(cluster)).allMatch(stamp -> stamp % STEP_MILLIS == 0);
+        }
+    }
+
+    @Test
+    void anErasureIsNeverStampedEarly() {
+        try (Cluster cluster = new Cluster(3, Topologies.of(3, 2))) {
+            cluster.world.cutSite(2);
+            cluster.world.runFor(8_000);
+            Lanes lanes = cluster.nodes.get("a-1").lanes();
+            for (int sequence = 0; sequence < 10; sequence++) {
+                long sentMillis = cluster.world.nowMillis();
+                long ownSequence = sequence;
+                assertThat(cluster.world
+                                .machine("a-1")
+                                .call(() -> lanes.erase("e", ownSequence, List.of(new Erasure(7, 1)))
+                                        .stamp()))
+                        .isGreaterThanOrEqualTo(sentMillis);
+                cluster.world.runFor(530);
+            }
         }
     }
 
