@@ -24,7 +24,7 @@ that disagree for a moment only waste time. What remains is to get all leaders t
 - **Chosen: the slowest wins.** Each leader starts where its own logs end, and asks the others for their messages from there. One that is ahead rewinds its shards, by undoing changes
   from its log. The log is never cut, so the epochs that are computed again are compared with it, which checks the node for nothing. The same rule serves a failover, a power loss and lost credits.
 
-A replica that is more than 3 s behind another copies from it, and a site computes only while every part has a ready replica there. So either some site is advancing, or nobody is behind and all stay as they are.
+A replica that is more than 7.5 s behind another ([at first 3 s](larger-epochs.md#what-lost)) copies from it, and a site computes only while every part has a ready replica there. So either some site is advancing, or nobody is behind and all stay as they are.
 
 ## Measured
 

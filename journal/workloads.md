@@ -27,6 +27,9 @@ Measured at seed 1, by the recount that `tercet load --workload W --records N --
 A small `kronecker` graph is too crowded to be 90% new; it needs about 3M records. Hubs reach their full size at 300M records.
 One core generates a record in 75 to 91 ns for `carrier`, and 61 ns for `kronecker`.
 
+Three workloads came later, and `WorkloadsTest` holds each to its description. `storm` is `hubs` with nine new edges in ten, of which over a third bring a hub a contact. `one-region` is such a young `carrier` with every number
+under the first site's prefix. `steady` is for a retention of 60 s: it repeats a working set of the newest edges by rank, and one record in twenty replaces the oldest of them.
+
 ## The recount
 
 `tercet verify` shares neither code nor method with the kernel. It builds the finished graph with each edge's first stamp, keeps each edge
