@@ -75,6 +75,7 @@ For the records, one site was stopped while 16 batches of a million new edges of
 | Four lanes | 4 million in each epoch. Two nodes died |
 | Retention of 10 s is turned on, with one hub of 1 or 2 million contacts | All edges left, and no node died |
 | The same with 4 million | Two nodes died |
+| One part, and two subscribers with nearly 16 million common contacts | All their edges were counted. Then one edge between the two killed three nodes |
 
 Spreading a hub's expiry over more epochs would change the [moment at which an edge leaves](../docs/forgetting.md#the-exact-moment), so it was left as it is.
 
