@@ -3,6 +3,47 @@
 What has been checked, how, and with what result. [Guarantees](../docs/guarantees.md) lists the promises, and
 [performance](../docs/performance.md) has the figures for speed.
 
+## Faults at the full rate
+
+These runs are of `0ac607c5`. Twenty nodes of 4 cores ran at five sites, without TLS, behind the reference network's delays and caps, with an MTU of 1500, 0.1% loss and 10 ms of jitter.
+At each site one more machine ran `tercet load`. Together they offered 2M records/s of `carrier`, after 30 s at a quarter of that, and asked with 40 analysts.
+A driver sends a refused batch again every 200 ms, and then makes up for lost time, so after any delay more than 2M records/s are offered. Refusals are counted by attempt.
+Each row is one run on a new cluster, whose nodes were restarted without `--jvm-warm-up`. The machines' speed varies up to twofold, and the scripts that dealt the faults are not in this source tree.
+
+**No run lost an acknowledged edge, gave a wrong answer or moved T backward. But three of the four missed their target, and all three refused batches for minutes.**
+
+| Faults | Target | Result | Oldest T | Refusals | Slowest answer | Counts checked, all right |
+|---|---|---|--:|--:|--:|--:|
+| A lane's leader is killed, and started 40 s later. Another is paused for 20 s, and a third is wiped | T at most 5 s old | **Missed:** 6.4 s at the kill, 9.2 s in the pause and 8.9 s at the wipe. The promised 15 s held | 9.2 s | 177,726 | 8.5 s | 57,811 |
+| Power loss everywhere, and a start 10 s later | Fresh 45 s after the start, and for good | **Missed:** fresh after 97 s. It then stayed fresh | 66 s | 165,936 | 7.9 s | 40,058 |
+| Virginia is lost, and retired 30 s later | Fresh 15 s after the retirement | Fresh 2 s after the command, and at most 4.2 s old from then on. Redundant after 48 s, under load | 33 s | 0 | 2.0 s | 53,083 |
+| Singapore is cut off for 3 minutes, and a node at Oslo is down for one of them | Fresh 30 s after the return, and for good. From then on the other sites refuse nothing | **Missed:** fresh after 7 s, but stale again from 22 to 56 s, by up to 30 s. The other sites refused until 187 s after the return | 183 s | 390,272 | 4.3 s | 93,439 |
+
+The first run was recounted in full. In the others only the watched subscribers were, so the count of the whole graph was not checked there.
+
+| Refusals by site | Oslo | Madrid | Virginia | Oregon | Singapore |
+|---|--:|--:|--:|--:|--:|
+| Three nodes fail | 39,971 | 23,881 | 45,443 | 30,768 | 37,663 |
+| Power loss | 33,841 | 38,463 | 20,879 | 32,170 | 40,583 |
+| Singapore is cut off | 47,647 | 42,150 | 74,959 | 69,329 | 156,187 |
+
+- **One node's return cost more than its death.** While it was dead, 3 attempts were refused. Ten seconds after its start T was 5.5 s old, and soon every site refused with `falling_behind`.
+  Intake fell to half before the next fault, and the refusals lasted until the load ended, two minutes later. One batch took 63 s to be saved, but no site went more than 8.7 s without an acknowledgement.
+- **After the power loss, T did not move for 55 s from the start.** For 40 s of that, admission was in the state `OUTAGE` and took 2.4M records/s or more, while the replicas were still catching up on the same processors.
+  This is the [known gap](#combined-faults-on-separate-machines) in that state, and it is still open.
+- **Status named what each of the 24 moves after the retirement waited for,** once it had started. Later a machine at Singapore vanished, which was not planned, and T stayed under 3 s old.
+  Three of its six replicas were still being read back 113 s after their moves began, with "1 s left" all the same. They had about 340 MB each.
+- **When T was stale again after the cut, status mostly named the graphs of the node that had been down.** Another machine at Singapore vanished 38 s after the return, which may have prolonged this but did not begin it.
+  Of the refusals at the other four sites, all but 40 or so were `falling_behind`, and they went on for two minutes after T was fresh.
+- `tercet verify` reported one problem in the run with the retirement: the driver at the lost site never got an answer that reached its last stamp, having no node left to ask. The other sites confirmed that its last batches were saved, and that those it never got through were not.
+
+**A fifth run used `bin/checker`,** at 250,000 records/s for four minutes, for the promises that the load driver does not check. A node was killed and wiped while another was paused for 20 s.
+Singapore was cut off for 25 s while Madrid's clocks were 3 hours ahead. Then power was lost everywhere. Two hubs were erased along the way.
+All 20 checks held, with 55M records saved and 35,563 comparisons with a full recount. T was at most 7.8 s old with all sites present, and was fresh 4 s after the cut and 28 s after the power came back.
+The longest wait for a batch's reply, with the upload, was 5.9 s; the promise of 5 s counts from when a node has read the batch, and was not judged.
+
+These runs did not try damaged or old disks, narrow links, full disks, retention, backups or alerts.
+
 ## The methods
 
 | Method | What it can show | What it cannot |
