@@ -56,10 +56,11 @@ a different run. So a bug that a seed finds also gets a test of its own.
 **Drawn tunings.** Every value of `Tuning` that has a range is drawn from that range, and all promises must still hold. Half of the
 drawn tunings are also *cramped*: buffers, files and horizons shrink to a few hundred bytes or a few seconds, because a simulated
 site takes under two batches a second and would never fill the real ones. Tiny buffers limit throughput, so cramped seeds are not held
-to the 15 s of freshness, and their listings, which look at a few neighbours in each round trip, get 20 s for each page and 40 s in all, where other seeds get 20 s in all. The longest in about 50 cramped seeds took 11 s. This replaced a script that rewrote the sources, which the tests never ran and which went out of date unnoticed.
+to the 15 s of freshness. Their listings get 20 s for all pages together, as in every other seed. Drawing the tunings replaced a script that rewrote the sources, which the tests never ran and which went out of date unnoticed.
 
 **Orders during faults.** An order needs a quorum, so it must be accepted within a minute only while faults are being healed. `FAULTS_IN_MID_WRITE` gives its order during the ambush, beside the loop that starts nodes again.
 A storm gives orders too, but may end without a quorum. Such an order may be lost, and must be accepted once the storm has been healed.
+After a retirement, `SECOND_CHANGE` gives any such order again at once, without waiting for the cluster to recover.
 
 ### Basic acts
 

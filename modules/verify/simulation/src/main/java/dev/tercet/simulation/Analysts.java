@@ -3,8 +3,6 @@ package dev.tercet.simulation;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.fakes.Machine;
-import dev.tercet.model.ErrorCode;
-import dev.tercet.model.TercetException;
 import dev.tercet.platform.Scope;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +15,6 @@ import java.util.stream.Stream;
 final class Analysts {
     private static final int MAX_GAP_MILLIS = 400;
     private static final int PULSE_MILLIS = 1_000;
-    private static final long CRAMPED_LISTING_MILLIS = 40_000;
     private static final int RECENT_BATCHES = 20;
 
     private final Cluster cluster;
@@ -66,31 +63,12 @@ final class Analysts {
     /** Returns the reply, having recorded it if it was an answer. */
     Cluster.Reply<Question.Result> ask(Machine machine, Question question, Moment moment) {
         long askedMillis = cluster.now();
-        Cluster.Reply<Question.Result> reply = cluster.ask(
-                machine, timeoutMillis(question), engine -> question.ask(engine.answers(), moment, pageTimeout()));
+        Cluster.Reply<Question.Result> reply = cluster.ask(machine, engine -> question.ask(engine.answers(), moment));
         if (reply.isOk()) {
             history.answers.add(new History.Answer(
                     machine.name(), machine.site(), question, moment, askedMillis, cluster.now(), reply.get()));
         }
         return reply;
-    }
-
-    /** A cramped listing looks at 16 neighbours in each round trip, so all the pages of a hub take longer. */
-    private long timeoutMillis(Question question) {
-        return cluster.scenario.cramped() && question instanceof Question.Triangles
-                ? CRAMPED_LISTING_MILLIS
-                : Cluster.CLIENT_TIMEOUT_MILLIS;
-    }
-
-    /** However long a whole listing may take, a client gives up on any one page after its usual timeout. */
-    private Runnable pageTimeout() {
-        long[] askedMillis = {cluster.now()};
-        return () -> {
-            if (cluster.now() - askedMillis[0] > Cluster.CLIENT_TIMEOUT_MILLIS) {
-                throw new TercetException(ErrorCode.NO_REPLY, "a page of a listing took too long");
-            }
-            askedMillis[0] = cluster.now();
-        };
     }
 
     List<Question> oneOfEachKind() {

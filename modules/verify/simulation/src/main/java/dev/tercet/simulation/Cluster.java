@@ -52,11 +52,11 @@ final class Cluster {
         }
     }
 
-    static final long CLIENT_TIMEOUT_MILLIS = 20_000;
     static final long RETRY_MILLIS = 15_000;
     static final long OPERATOR_TIMEOUT_MILLIS = 60_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Cluster.class);
+    private static final long CLIENT_TIMEOUT_MILLIS = 20_000;
     private static final int MAX_CLIENT_DELAY_MILLIS = 10;
 
     final World world;
@@ -253,10 +253,6 @@ final class Cluster {
 
     /** One request from a client beside the node, which it can reach whatever the state of the cluster's network. */
     <T> Reply<T> ask(Machine machine, Function<Engine, T> request) {
-        return ask(machine, CLIENT_TIMEOUT_MILLIS, request);
-    }
-
-    <T> Reply<T> ask(Machine machine, long timeoutMillis, Function<Engine, T> request) {
         sleep(random.nextLong(MAX_CLIENT_DELAY_MILLIS));
         if (!machine.isUp()) {
             return new Reply<>(null, ErrorCode.NOT_READY, "connection refused");
@@ -270,7 +266,7 @@ final class Cluster {
             }
         });
         try {
-            return world.scheduler().await(reply, timeoutMillis);
+            return world.scheduler().await(reply, CLIENT_TIMEOUT_MILLIS);
         } catch (TercetException silence) {
             return new Reply<>(null, null, "no reply");
         }

@@ -66,11 +66,7 @@ final class MoveActs {
                 bury(cluster.isLeaving(old) && cluster.oneIn(2) ? old : either);
             }
             case 2 -> changes.orderAny();
-            default -> {
-                // It may end in a storm, in which no order need be accepted. Recovery gives any that is left.
-                retirement.run();
-                return;
-            }
+            default -> retirement.run();
         }
         cluster.orderChanges();
     }

@@ -16,11 +16,6 @@ sealed interface Question {
 
     Result ask(Answers answers, Moment moment);
 
-    /** The same, but a question that takes several requests runs the check after each of them. */
-    default Result ask(Answers answers, Moment moment, Runnable afterEachPage) {
-        return ask(answers, moment);
-    }
-
     /** What is wrong with the reply, if anything. */
     Optional<String> fault(Result result, Recount truth);
 
@@ -73,16 +68,10 @@ sealed interface Question {
     record Triangles(long number, int limit) implements Question {
         @Override
         public Result ask(Answers answers, Moment moment) {
-            return ask(answers, moment, () -> {});
-        }
-
-        @Override
-        public Result ask(Answers answers, Moment moment, Runnable afterEachPage) {
             List<Answers.TrianglePage> pages = new ArrayList<>();
             do {
                 pages.add(answers.triangles(
                         number, limit, pages.isEmpty() ? null : pages.getLast().next(), moment));
-                afterEachPage.run();
             } while (pages.getLast().next() != null);
             return new Result(pages.getFirst().watermark(), pages.toArray(Answers.TrianglePage[]::new));
         }
