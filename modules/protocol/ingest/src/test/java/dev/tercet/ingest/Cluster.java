@@ -56,6 +56,7 @@ final class Cluster implements AutoCloseable {
     final Map<String, Node> nodes = new TreeMap<>();
     final Map<String, Reader> readers = new TreeMap<>();
     long millisPerBatch;
+    long millisPerEdge;
     long worstLagMillis;
     private ClusterRecord record;
     private Progress progress;
@@ -237,7 +238,7 @@ final class Cluster implements AutoCloseable {
                 for (int i = 0; i < edges.size(); i++) {
                     sizes.merge(edges.first(i), 1, Integer::sum);
                 }
-                platform.scheduler().sleep(millisPerBatch * sizes.size());
+                platform.scheduler().sleep(millisPerBatch * sizes.size() + millisPerEdge * edges.size());
                 long stamp = record.settings().stampOf(epoch.epoch());
                 sizes.forEach((number, size) -> reader.batches
                         .computeIfAbsent(number, _ -> new ArrayList<>())
