@@ -157,9 +157,12 @@ and tests of moves, spilling and restarts from disk hold their promises.
 - Six tests in `RepairTest` ended without reading the repaired files back. All 15 of their cases pass when they end with a power cut.
 - Three cramped sizes of queries were raised, together with a real fix, after two seeds had failed. Both seeds pass with the old sizes.
 - The simulation's flipped bits can land in the padding behind a shard file's label, where they harm nothing.
-- No real cluster is flooded with batches of a million records any more.
+- No real cluster is flooded with batches of a million records any more. [A simulated one now is](bugs/flood-that-was-absorbed.md).
 
 The later changes to tests, from `a4d15e8` to `6ea57a0`, were compared in the same way. One lost strictness: to save time, `ShapeTest` no longer orders a second prefix to move during the first.
+
+**`PlannerTest` is not as strict as it was, and the present plan cannot meet its old limits.** They were 0.38 for the largest share of the graph, and 2.5 for the copies of traffic without locality.
+They are now 0.45, and 2.55 or 3.15, which is about 1% above the forecasts. So the test notices a plan that gets worse, and no longer shows that the old targets are met. [Shadow sites](moves.md) are the cause.
 
 `ArchitectureTest` had left out the three new modules, and now covers them.
 
