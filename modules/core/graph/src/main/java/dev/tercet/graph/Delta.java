@@ -325,14 +325,14 @@ final class Delta implements AutoCloseable {
         free(old, (long) oldCount * SLOT_BYTES);
     }
 
-    /** Adds room at the end, unless over a third of the block is places that rows have left. */
+    /** Adds room at the end, unless the block would be copied anyway, or over a third of it is vacant. */
     private void growRows(int moreWords) {
         long live = 1L + moreWords;
         for (int place = 0; place < slotCount; place++) {
             live += (long) Integer.signum(offset(firstSlot(place))) * words(size(firstSlot(place)));
         }
         long needed = (long) usedWords + moreWords;
-        if (rows == NOTHING || 2 * needed > 3 * live) {
+        if (!Memory.isMapped((long) rowWords * Long.BYTES) || 2 * needed > 3 * live) {
             compactRows(Math.toIntExact(live + live / 2));
         } else {
             int words = Math.toIntExact(needed + needed / 4);

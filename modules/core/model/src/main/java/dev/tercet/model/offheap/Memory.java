@@ -87,7 +87,8 @@ public final class Memory {
         inUseBytes.addAndGet(-footprint(bytes));
     }
 
-    private static boolean isMapped(long bytes) {
+    /** Whether a block of this size can grow without being copied. */
+    public static boolean isMapped(long bytes) {
         return LINUX && bytes >= MAPPED_FROM_BYTES;
     }
 
