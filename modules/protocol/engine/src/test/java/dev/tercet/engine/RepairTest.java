@@ -38,6 +38,7 @@ class RepairTest {
     private static final long COLD_MILLIS = 30_000;
 
     private static final long SCRUB_MILLIS = 40_000;
+    private static final int NEW_SHADOW = 0;
     private static final int HOME = 1;
     private static final int SHADOW = 2;
     private static final Part PART = new Part(HOME, 0);
@@ -149,6 +150,12 @@ class RepairTest {
         world.machines(SHADOW).forEach(Machine::losePower);
         world.machines(HOME).forEach(machine -> on(machine, kind).erase(0.3, 0.7));
         cluster.operate(operations -> operations.retire("c"));
+        // The new shadow may already have fetched the edges from the home site's memory.
+        for (Machine machine : world.machines(NEW_SHADOW)) {
+            machine.kill();
+            PermanentRecord.allFiles(machine, PART).forEach(machine.disk()::delete);
+            cluster.start(machine);
+        }
         world.machines(HOME).forEach(cluster::start);
         world.runFor(10_000 + SCRUB_MILLIS);
         assertThat(cluster.status().redundant()).isFalse();
