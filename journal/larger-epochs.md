@@ -21,6 +21,7 @@ The first three of those runs had an MTU of 1500 inside the sites too. Two more 
 - **Coarse stamps** (`ingest.Coarseness`). While T is over 2.5 s old, a lane keeps one epoch open for a whole step of 500 ms, and leaves the other empty. From 16 parts on it always does. This changes only the input, so the proof stands as it is.
   A stamp may be 250 ms early, or 400 ms with epochs of 100 ms. With the clock's error of 1.5 s, the promised 2 s leaves no room for a longer step.
 - **A delta grows by remapping its pages**, and is copied only when a third of it is vacant. Applying an entry fell from 200 to 290 ns to 145 to 200 ns in a loop over random rows. On `carrier` the gain is smaller, since all rows grow together, and so vacate their places together.
+  At first small deltas kept their vacant places too, although a small block is copied anyway. `RewriteTest` caught the cost: a tight budget left less for the cache, and a rewind took 5,420 reads in place of 1,980. They are now compacted.
 
 With the first of these, the cluster took 5M/s for 50 s with no refusal, and a p99 of 4.3 s. A second run fell behind after 30 s.
 
@@ -55,4 +56,9 @@ Only fewer sweeps would help much: epochs of several seconds, which stamps canno
 
 At 5M/s, seven tenths of the processor time is work on records, and it is spread thinly: 24% in the pass, 20% in three tallies, 12% in three deltas, and 5% in summing credits. A team goes at the pace of its slowest machine.
 An overloaded cluster takes only 3 to 4M/s, less than it can take steadily, and we have not found the whole reason. Refusals cost 5% of the time, and tallies that turn to the other site double the traffic between sites.
+On one machine the peak is now [0.76 times](../docs/performance.md#with-epochs-of-250-ms) that of the version in memory. Late in such a run, credits take 16% of the time, and 4% is the emptying of their table, which [the bound on the heap](bounded-heap.md) added.
+
+When a node returned at 2M/s, it kept three of its four cores busy for a minute, and fetched changes from other sites. Round trips from its site doubled, and T waited for the tallies at the node's neighbours.
+We suspect that catching up crowds out the live credits on the links, but have not tested that. The producers' backlog then kept the cluster overloaded.
+
 `tercet status --all` shows where each node's busiest leader spends its time.
