@@ -34,11 +34,13 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 @Tag("slow")
 class RepairTest {
+    /** A log keeps 200 epochs in memory, which must be less than {@link #COLD_MILLIS}. */
+    private static final int EPOCH_MILLIS = 100;
+
     /** After this, new edges have left the lanes and the nodes' buffers. */
     private static final long COLD_MILLIS = 30_000;
 
     private static final long SCRUB_MILLIS = 40_000;
-    private static final int NEW_SHADOW = 0;
     private static final int HOME = 1;
     private static final int SHADOW = 2;
     private static final Part PART = new Part(HOME, 0);
@@ -150,12 +152,6 @@ class RepairTest {
         world.machines(SHADOW).forEach(Machine::losePower);
         world.machines(HOME).forEach(machine -> on(machine, kind).erase(0.3, 0.7));
         cluster.operate(operations -> operations.retire("c"));
-        // The new shadow may already have fetched the edges from the home site's memory.
-        for (Machine machine : world.machines(NEW_SHADOW)) {
-            machine.kill();
-            PermanentRecord.allFiles(machine, PART).forEach(machine.disk()::delete);
-            cluster.start(machine);
-        }
         world.machines(HOME).forEach(cluster::start);
         world.runFor(10_000 + SCRUB_MILLIS);
         assertThat(cluster.status().redundant()).isFalse();
@@ -364,7 +360,7 @@ class RepairTest {
     private void start(Kind kind) {
         boolean inFiles = kind == Kind.SHARD_FILE;
         Settings settings =
-                new Settings(null, null, null, inFiles ? 6 : null, Settings.Routing.CENTRAL).withParts(1, 1);
+                new Settings(EPOCH_MILLIS, null, null, inFiles ? 6 : null, Settings.Routing.CENTRAL).withParts(1, 1);
         List<Topology.Site> sites = new ArrayList<>(Topologies.of(3, 2).sites());
         sites.set(
                 HOME,
