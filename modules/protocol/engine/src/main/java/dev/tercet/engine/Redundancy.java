@@ -11,6 +11,7 @@ import dev.tercet.cluster.Report;
 import dev.tercet.model.Part;
 import dev.tercet.platform.tuning.Deadlines;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,8 @@ final class Redundancy {
     private final LinkHealth links;
     private final long lateMillis;
     private final long freshMillis;
+    /** For each voter, the version of the record in which this node first saw it as one. */
+    private final Map<String, Integer> votersSince = new HashMap<>();
 
     Redundancy(ClusterState state, Peers peers, LinkHealth links, Deadlines deadlines) {
         this.state = state;
@@ -37,7 +40,9 @@ final class Redundancy {
 
     /** Empty when redundancy is whole. */
     List<String> repairs() {
-        return Stream.of(lanes(), parts(), nodes()).flatMap(List::stream).toList();
+        return Stream.of(lanes(), parts(), nodes(), voters())
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** Whether the node's graph and tally of the part have reached T, give or take the usual jitter. */
@@ -144,6 +149,18 @@ final class Redundancy {
                             result.name() + " on " + report.node() + " is not verified: " + result.problem()));
         }
         return repairs;
+    }
+
+    /** A new voter says itself that it is catching up, but only once it has learned that it is one. */
+    private List<String> voters() {
+        ClusterRecord record = state.record();
+        List<String> voters = record.topology().voters();
+        votersSince.keySet().retainAll(voters);
+        voters.forEach(voter -> votersSince.putIfAbsent(voter, record.version()));
+        return voters.stream()
+                .filter(voter -> peers.isAlive(voter) && !peers.hasSeenRecord(voter, votersSince.get(voter)))
+                .map(voter -> voter + " has yet to learn that it is a voter")
+                .toList();
     }
 
     /** Each as its node and folder. They are listed among the moves, and are not expected to be verified yet. */
