@@ -44,6 +44,24 @@ The longest wait for a batch's reply, with the upload, was 5.9 s; the promise of
 
 These runs did not try damaged or old disks, narrow links, full disks, retention, backups or alerts.
 
+### The repeat at `fe85f85c`
+
+The first two runs were repeated once each, at `fe85f85c` and at the older `7b2bb8de`. The machines were the same, but for three that had vanished and were replaced; one of those went between the runs with three nodes and the rest.
+**No run lost an acknowledged edge, gave a wrong answer or moved T backward. Both commits missed both targets.**
+
+| Faults | Commit | Result | Refusals | Counts checked, all right |
+|---|---|---|--:|--:|
+| Three nodes fail | `7b2bb8de` | **Missed:** T was 7.6 s old at the kill, 8.4 s in the pause and 7.9 s at the wipe | 34 | 58,866 |
+| | `fe85f85c` | **Missed:** 5.8 s, 8.0 s and 7.8 s | 34 | 59,935 |
+| Power loss everywhere | `7b2bb8de` | **Missed:** fresh 126 s after the start, and up to 69 s old | 284,703 | 54,680 |
+| | `fe85f85c` | **Missed:** fresh 66 s after the start, and up to 53 s old. It then stayed fresh, and refusals ended 91 s after the start | 70,054 | 42,242 |
+| None, for five minutes | `fe85f85c` | From record to answer, the median was 1.3 to 1.4 s and the 99th percentile 1.8 to 1.9 s, by site. The nodes kept 20.6 cores busy, and WAN traffic was 8.3 copies | 0 | 96,909 |
+
+All were recounted in full, except the power loss at `7b2bb8de`, where only the watched subscribers were.
+The minutes of refusals after one node's return did not recur. Their cause was not found, and one run cannot tell a cure from luck.
+The run with `bin/checker` was repeated too, and all 20 checks held, with 55M records saved and 33,420 comparisons. T was at most 11.0 s old with all sites present, and was fresh 4 s after the cut and 35 s after the power came back.
+The longest wait for a batch's reply, with the upload, was 5.6 s. The retirement and the cut of three minutes were not repeated.
+
 ## The methods
 
 | Method | What it can show | What it cannot |
