@@ -55,7 +55,7 @@ The first two runs were repeated once each, at `fe85f85c` and at the older `7b2b
 | | `fe85f85c` | **Missed:** 5.8 s, 8.0 s and 7.8 s | 34 | 59,935 |
 | Power loss everywhere | `7b2bb8de` | **Missed:** fresh 126 s after the start, and up to 69 s old | 284,703 | 54,680 |
 | | `fe85f85c` | **Missed:** fresh 66 s after the start, and up to 53 s old. It then stayed fresh, and refusals ended 91 s after the start | 70,054 | 42,242 |
-| None, for five minutes | `fe85f85c` | From record to answer, the median was 1.3 to 1.4 s and the 99th percentile 1.8 to 1.9 s, by site. The nodes kept 20.6 cores busy, and WAN traffic was 8.3 copies | 0 | 96,909 |
+| None, for five minutes | `fe85f85c` | From record to answer, the median was 1.2 s and the p99 1.7 s. By each site's own answers, the p99 was 1.8 to 1.9 s. The nodes kept 20.6 cores busy, and sent 1.66 copies between sites | 0 | 96,909 |
 
 All were recounted in full, except the power loss at `7b2bb8de`, where only the watched subscribers were.
 The minutes of refusals after one node's return did not recur. Their cause was not found, and one run cannot tell a cure from luck.

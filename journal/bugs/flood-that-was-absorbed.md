@@ -46,6 +46,8 @@ Lanes, feeds and gossip are real. Counting is a stand-in that takes a second for
 | 1 s, with `BacklogLimit` changed to allow three times as much | **20.3 s: fails** |
 | 2 s | **19.7 s: fails** |
 
+The test supplements the real flood, and does not replace it: it has no HTTP, heap or recount.
+
 **The last row is a limit of the system, and is not fixed.** A lane that has room takes one more batch of any size, so six lanes can bring six million records at once, however slow counting is.
 
 **Other tests.** All that use real time were then read for the same mistake. `WarmUpTest` needed a record acknowledged within 15 s, and
