@@ -11,7 +11,6 @@ import dev.tercet.cluster.Report;
 import dev.tercet.model.Part;
 import dev.tercet.platform.tuning.Deadlines;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,7 +27,7 @@ final class Redundancy {
     private final long lateMillis;
     private final long freshMillis;
     /** For each voter, the version of the record in which this node first saw it as one. */
-    private final Map<String, Integer> votersSince = new HashMap<>();
+    private final Map<String, Integer> votersSince = new TreeMap<>();
 
     Redundancy(ClusterState state, Peers peers, LinkHealth links, Deadlines deadlines) {
         this.state = state;
@@ -157,9 +156,10 @@ final class Redundancy {
         List<String> voters = record.topology().voters();
         votersSince.keySet().retainAll(voters);
         voters.forEach(voter -> votersSince.putIfAbsent(voter, record.version()));
-        return voters.stream()
-                .filter(voter -> peers.isAlive(voter) && !peers.hasSeenRecord(voter, votersSince.get(voter)))
-                .map(voter -> voter + " has yet to learn that it is a voter")
+        return votersSince.entrySet().stream()
+                .filter(since ->
+                        peers.isAlive(since.getKey()) && !peers.hasSeenRecord(since.getKey(), since.getValue()))
+                .map(since -> since.getKey() + " has yet to learn that it is a voter")
                 .toList();
     }
 
