@@ -14,6 +14,9 @@ when T jumps. A lane may always hold 10,000 records. An idle lane has no measure
 records for each thread beyond two (50,000 at least, 2 million at most), [unless its node is refusing](bugs/moved-lane-taken-for-idle.md). Quieter lanes may hold up to 5 s of work, so they
 grow at the busier lanes' cost until the shares are even.
 
+**A batch may overdraw that limit. But in an overload, one that is larger than the whole limit waits for its lane's turn** (`Turns`). A turn comes when all lanes together hold less than 5 s of work,
+and goes first to the lane that has lately had least ([the bug](bugs/flood-that-was-absorbed.md)).
+
 **The log has room while less is in flight than it confirms in 1 s.** A stamped batch holds T back until it is saved,
 and a longer queue makes a narrow link look dead ([the bug](bugs/starved-links.md)).
 
@@ -67,5 +70,5 @@ The rule's earlier mistakes are in [narrow-everywhere](bugs/narrow-everywhere.md
 ## What it cannot do
 
 - About a second of traffic is in before anything shows. So a sudden drop in capacity to much under a twelfth can put T
-  over 15 s behind once, and so can a single batch that takes that long to count.
+  over 15 s behind once, and so can a first batch in every lane, if together they take that long to count.
 - After an outage, a cluster that cannot count even one batch from each lane in 5 s does not catch up until its producers send less.

@@ -37,18 +37,20 @@ An answer's staleness includes the time that it takes. In a later run without a 
 triangles took 5.6 s and arrived 10.4 s stale.
 
 **Batches of a million.** The new flood has none, so `FloodTest` sends them in simulated time: 24 senders at each of three sites, while a lane's leader is killed and started again.
-Lanes, feeds and gossip are real. Counting is a stand-in that takes a second for each batch, and no batch has a million records' worth of bytes.
+Lanes, feeds and gossip are real. Counting is a stand-in that takes two seconds for each batch, and no batch has a million records' worth of bytes.
 
 | Counting takes, for each batch | Oldest T |
 |---|--:|
 | 0.2 s (not kept, since it takes a minute to run) | 5.2 s |
-| **1 s (the test)** | 10.7 s |
+| 1 s | 10.7 s |
 | 1 s, with `BacklogLimit` changed to allow three times as much | **20.3 s: fails** |
 | 2 s | **19.7 s: fails** |
+| **2 s, with turns (the test)** | 12.3 s |
 
 The test supplements the real flood, and does not replace it: it has no HTTP, heap or recount.
 
-**The last row is a limit of the system, and is not fixed.** A lane that has room takes one more batch of any size, so six lanes can bring six million records at once, however slow counting is.
+**The 19.7 s were a bug.** A lane that had room took one more batch of any size, so six lanes brought six million records at once each time that T moved, and a new leader added a seventh.
+Lanes now [take turns](../admission.md#the-rule) with such batches. The 12.3 s that remain are the first six, which an idle cluster takes before anything has been measured.
 
 **Other tests.** All that use real time were then read for the same mistake. `WarmUpTest` needed a record acknowledged within 15 s, and
 now runs once, until 50,000 are. `WanTest` needed a small transfer to end within 2 s, and now allows it 20 s. `LinkFaultTest` also expects refusals,

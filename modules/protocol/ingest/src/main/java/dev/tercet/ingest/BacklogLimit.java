@@ -57,9 +57,13 @@ final class BacklogLimit {
         limit = (long) ((newestCounted.admitted - newestCounted.counted) * backlogMillis / measuredMillis);
     }
 
-    /** Whether one more batch, of any size, may come in. */
+    /** Whether one more batch may come in. It may overdraw the limit. */
     boolean hasRoom(long nowMillis) {
-        return backlog() < Math.max(limit, nowMillis < startingUntilMillis ? startRecords : tuning.minBacklogRecords);
+        return backlog() < limit(nowMillis);
+    }
+
+    long limit(long nowMillis) {
+        return Math.max(limit, nowMillis < startingUntilMillis ? startRecords : tuning.minBacklogRecords);
     }
 
     /** @param overloaded then a lane with no measured speed gets no initial allowance, since counting has none to spare */

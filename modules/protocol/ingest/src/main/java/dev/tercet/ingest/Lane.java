@@ -154,7 +154,7 @@ final class Lane {
 
     /** @param batch null for one without a producer */
     boolean refuses(@Nullable BatchId batch) {
-        return receipts != null && !isResend(batch) && gate.refusesAtOnce();
+        return receipts != null && !isResend(batch) && gate.refusesAtOnce(0);
     }
 
     /** Null if the batch is not saved, and this node was still the leader after the question came. */

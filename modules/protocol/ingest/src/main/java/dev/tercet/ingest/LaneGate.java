@@ -16,7 +16,8 @@ import java.util.Deque;
  * refused. They leave in order, when all of these hold:
  *
  * <ul>
- *   <li>counting has room: the lane is under its {@link BacklogLimit}, or the controller's allowance has tokens;
+ *   <li>counting has room: the lane is under its {@link BacklogLimit}, and has its {@link Turns turn} if the batch is
+ *       larger than that; or the controller's allowance has tokens;
  *   <li>the log has room: less is in flight than it can confirm promptly. This is the in-flight window;
  *   <li>the open epoch has room for the batch, under the {@link EpochLimit}.
  * </ul>
@@ -33,6 +34,7 @@ final class LaneGate {
     private final Stamper stamper;
     private final EpochLimit epochLimit;
     private final BacklogLimit backlog;
+    private final Turns turns;
     private final TokenBucket allowance;
 
     private final Deque<Signal> queue = new ArrayDeque<>();
@@ -60,6 +62,7 @@ final class LaneGate {
         this.stamper = stamper;
         epochLimit = new EpochLimit(tuning, settings.parts(), stamper::openEpoch);
         backlog = new BacklogLimit(tuning, platform.threads(), scheduler.monotonicMillis());
+        turns = new Turns(tuning, throughput, id, scheduler.monotonicMillis());
         long lateMillis = platform.tuning().deadlines().lateMillis;
         newUntilMillis = scheduler.monotonicMillis() + lateMillis;
         allowance = new TokenBucket(lateMillis, tuning.periodMillis);
@@ -69,7 +72,7 @@ final class LaneGate {
 
     /** Returns when the batch may be stamped, or the gate is closed. The caller must stamp it without waiting again. */
     void awaitTurn(int records, int bytes, Deadline deadline) {
-        if (refusesAtOnce()) {
+        if (refusesAtOnce(records)) {
             throw controller.refusal();
         }
         if (queue.size() >= tuning.maxQueuedBatches || queuedBytes + bytes > tuning.maxQueuedBytes) {
@@ -82,7 +85,7 @@ final class LaneGate {
             if (!turn.await(
                     () -> closed
                             || (queue.getFirst() == turn
-                                    && countingHasRoom()
+                                    && countingHasRoom(records)
                                     && logHasRoom()
                                     && epochLimit.hasRoom(records)),
                     deadline.remainingMillis())) {
@@ -98,8 +101,9 @@ final class LaneGate {
         }
     }
 
-    boolean refusesAtOnce() {
-        return controller.isRefusing() && !closed && !countingHasRoom();
+    /** @param records 0 if the batch has not been read yet */
+    boolean refusesAtOnce(int records) {
+        return controller.isRefusing() && !closed && !countingHasRoom(records);
     }
 
     void stamped(long epoch, int records) {
@@ -125,7 +129,7 @@ final class LaneGate {
         // In an overload, T moves in large steps anyway.
         long overdueMillis = controller.isRefusing() ? 0 : Math.max(0, stillMillis - tuning.usualStillMillis);
         backlog.observe(scheduler.monotonicMillis(), watermark, throughput.shareOfBusiest(id), overdueMillis);
-
+        turns.observe(scheduler.monotonicMillis());
         wakeFirst();
     }
 
@@ -134,9 +138,11 @@ final class LaneGate {
         wakeFirst();
     }
 
-    private boolean countingHasRoom() {
+    private boolean countingHasRoom(int records) {
         long nowMillis = scheduler.monotonicMillis();
-        return backlog.hasRoom(nowMillis) || (controller.hasAllowance() && allowance.hasTokens(nowMillis));
+        boolean awaitsTurn = controller.isRefusing() && records > backlog.limit(nowMillis) && !turns.isOurs();
+        return (backlog.hasRoom(nowMillis) && !awaitsTurn)
+                || (controller.hasAllowance() && allowance.hasTokens(nowMillis));
     }
 
     private boolean logHasRoom() {
@@ -144,7 +150,7 @@ final class LaneGate {
     }
 
     private TercetException refusal(int records) {
-        if (!countingHasRoom()) {
+        if (!countingHasRoom(records)) {
             return controller.refusal();
         }
         return new TercetException(

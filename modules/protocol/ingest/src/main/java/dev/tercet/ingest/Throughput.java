@@ -2,23 +2,33 @@ package dev.tercet.ingest;
 
 import dev.tercet.cluster.LaneReport;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * How fast T has lately passed the records of each lane in the cluster, as a moving average. It comes from gossip, so
- * a lane's next leader knows it too.
+ * How fast T has lately passed the records of each lane in the cluster, as a moving average, and how many it has still to
+ * pass. It comes from gossip, so a lane's next leader knows it too.
  */
 final class Throughput {
     /** Bounds the memory while T is frozen. Beyond it, each report replaces the one before. */
     private static final int MAX_REPORTS = 100;
 
+    /** @param records all that the lane has saved, under all its leaders */
+    private record Saved(long sealed, long records) {}
+
     private static final class Rate {
-        final Deque<LaneReport> aboveWatermark = new ArrayDeque<>();
-        long passedTerm;
-        long passedRecords;
+        final Deque<Saved> aboveWatermark = new ArrayDeque<>();
+        LaneReport heard;
+        long saved;
+        long passed;
         double perS;
+
+        Rate(LaneReport first) {
+            heard = first;
+        }
     }
 
     private final long averageMillis;
@@ -32,11 +42,19 @@ final class Throughput {
     }
 
     void hear(LaneId id, LaneReport report) {
-        Deque<LaneReport> reports = lanes.computeIfAbsent(id, _ -> new Rate()).aboveWatermark;
-        if (reports.size() == MAX_REPORTS) {
-            reports.removeLast();
+        Rate rate = lanes.computeIfAbsent(id, _ -> new Rate(report));
+        long more = report.records() - (report.term() == rate.heard.term() ? rate.heard.records() : 0);
+        if (report.term() < rate.heard.term() || more < 0) {
+            return;
         }
-        reports.add(report);
+        rate.heard = report;
+        if (more > 0) {
+            if (rate.aboveWatermark.size() == MAX_REPORTS) {
+                rate.aboveWatermark.removeLast();
+            }
+            rate.saved += more;
+            rate.aboveWatermark.add(new Saved(report.sealed(), rate.saved));
+        }
     }
 
     /** @param typical false during and after a fault, when T's speed says nothing about the usual rate */
@@ -48,16 +66,14 @@ final class Throughput {
         lastEpoch = epoch;
         movedMillis = nowMillis;
         for (Rate rate : lanes.values()) {
-            long records = 0;
-            while (!rate.aboveWatermark.isEmpty()
-                    && rate.aboveWatermark.getFirst().sealed() <= epoch) {
-                LaneReport report = rate.aboveWatermark.removeFirst();
-                records += rate.passedTerm == report.term() ? report.records() - rate.passedRecords : 0;
-                rate.passedTerm = report.term();
-                rate.passedRecords = report.records();
+            long before = rate.passed;
+            // A report includes the records of the epoch that was still open.
+            while (!rate.aboveWatermark.isEmpty() && rate.aboveWatermark.getFirst().sealed < epoch) {
+                rate.passed = rate.aboveWatermark.removeFirst().records;
             }
             if (typical) {
-                rate.perS = (rate.perS * averageMillis + records * 1_000.0) / (averageMillis + elapsedMillis);
+                rate.perS = (rate.perS * averageMillis + (rate.passed - before) * 1_000.0)
+                        / (averageMillis + elapsedMillis);
             }
         }
     }
@@ -71,5 +87,22 @@ final class Throughput {
         double busiestPerS =
                 lanes.values().stream().mapToDouble(rate -> rate.perS).max().orElse(0);
         return busiestPerS < 1 ? 1 : perS(id) / busiestPerS;
+    }
+
+    /** Whether T would pass what all lanes hold in this time. */
+    boolean passesAllWithin(long millis) {
+        return lanes.values().stream()
+                        .mapToDouble(rate -> rate.perS * millis / 1_000 - (rate.saved - rate.passed))
+                        .sum()
+                >= 0;
+    }
+
+    /** The lanes that hold nothing above T, beginning with the one that has lately had least. */
+    List<LaneId> emptyLanes() {
+        return lanes.entrySet().stream()
+                .filter(lane -> lane.getValue().aboveWatermark.isEmpty())
+                .map(Map.Entry::getKey)
+                .sorted(Comparator.comparingDouble(this::perS))
+                .toList();
     }
 }

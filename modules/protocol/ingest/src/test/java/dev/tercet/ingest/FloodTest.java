@@ -27,7 +27,7 @@ class FloodTest {
     private static final int SITES = 3;
     private static final int SENDERS_PER_SITE = 24;
     private static final int EDGES_PER_BATCH = 50;
-    private static final long MILLIS_PER_BATCH = 1_000;
+    private static final long MILLIS_PER_BATCH = 2_000;
     private static final long RETRY_MILLIS = 500;
     private static final long BATCH_NUMBER = 7;
 

@@ -8,6 +8,9 @@ public final class AdmissionTuning extends DerivedSection {
     /** The quietest lane may hold more. All lanes wait for the same T, so it grows at the others' cost. */
     public final long quietestBacklogMillis = deadlines.freshMillis / 3;
 
+    /** When lanes take turns with large batches, each waits this long for news of the one before. */
+    public final long turnMillis = 750;
+
     /** Counting speed is measured over at least this long, since a few records can pass in an instant. */
     public final long minMeasureMillis = 600;
 
