@@ -1,6 +1,5 @@
 package dev.tercet.kernel;
 
-import dev.tercet.model.Credits;
 import java.util.Arrays;
 import java.util.List;
 

@@ -1,6 +1,5 @@
 package dev.tercet.kernel;
 
-import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Numbers;

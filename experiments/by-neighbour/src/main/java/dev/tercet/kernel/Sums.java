@@ -1,6 +1,5 @@
 package dev.tercet.kernel;
 
-import dev.tercet.model.Credits;
 import java.util.Arrays;
 
 /** Adds up one shard's credits by subscriber, in a scratch table that stays in cache. */

@@ -2,7 +2,6 @@ package dev.tercet.kernel;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Plan;

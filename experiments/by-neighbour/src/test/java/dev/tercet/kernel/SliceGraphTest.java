@@ -3,7 +3,6 @@ package dev.tercet.kernel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Numbers;
 import java.util.HashSet;

@@ -42,18 +42,15 @@ public final class GraphTrial {
     /** The credits of an epoch, with the subscribers' shares reduced to a checksum. */
     private record Summary(long triangles, long edges, long checksum) {
         static Summary of(List<Credits> all) {
-            long checksum = 0;
+            long[] checksum = {0};
             for (Credits credits : all) {
-                for (int row = 0; row < credits.size(); row++) {
-                    long subscriber = credits.subscribers()[row];
-                    checksum += Numbers.hash(subscriber, 1) * credits.closed()[row]
-                            + Numbers.hash(subscriber, 2) * credits.contacts()[row];
-                }
+                credits.forEach((subscriber, closed, contacts) ->
+                        checksum[0] += Numbers.hash(subscriber, 1) * closed + Numbers.hash(subscriber, 2) * contacts);
             }
             return new Summary(
                     all.stream().mapToLong(Credits::triangles).sum(),
                     all.stream().mapToLong(Credits::edges).sum(),
-                    checksum);
+                    checksum[0]);
         }
     }
 
@@ -185,7 +182,7 @@ public final class GraphTrial {
         filesWallNanos += System.nanoTime() - startWall;
         Edges fresh = sift(epoch);
         List<Credits> byKernel =
-                slices.stream().map(slice -> slice.apply(fresh)).toList();
+                slices.stream().map(slice -> slice.apply(fresh).asInProduct()).toList();
         kernelNanos += cpuNanos() - middle;
         filesNanos += middle - start;
         Summary summary = Summary.of(byFiles);

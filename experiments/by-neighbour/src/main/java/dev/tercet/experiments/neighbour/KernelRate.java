@@ -5,7 +5,7 @@ import dev.tercet.experiments.core.Longs;
 import dev.tercet.experiments.core.Recording;
 import dev.tercet.experiments.core.Result;
 import dev.tercet.kernel.SliceGraph;
-import dev.tercet.model.Credits;
+import dev.tercet.kernel.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Numbers;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package dev.tercet.experiments.cells;
 import dev.tercet.experiments.core.Recording;
 import dev.tercet.experiments.neighbour.KernelRate;
 import dev.tercet.kernel.SliceGraph;
-import dev.tercet.model.Credits;
+import dev.tercet.kernel.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Numbers;

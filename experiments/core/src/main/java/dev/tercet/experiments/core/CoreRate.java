@@ -163,19 +163,18 @@ public final class CoreRate {
         }
 
         private List<long[]> split(Credits all) {
-            int[] lengths = new int[grouping.groups()];
-            for (int row = 0; row < all.size(); row++) {
-                lengths[Numbers.part(all.subscribers()[row], SEED, lengths.length)] +=
-                        2 * Long.signum(all.closed()[row]);
-            }
-            long[][] pairs = Arrays.stream(lengths).mapToObj(long[]::new).toArray(long[][]::new);
-            for (int row = 0; row < all.size(); row++) {
-                if (all.closed()[row] > 0) {
-                    int part = Numbers.part(all.subscribers()[row], SEED, lengths.length);
-                    pairs[part][--lengths[part]] = all.closed()[row];
-                    pairs[part][--lengths[part]] = all.subscribers()[row];
+            long[][] pairs = new long[grouping.groups()][1024];
+            int[] lengths = new int[pairs.length];
+            all.forEach((subscriber, closed, _) -> {
+                int part = Numbers.part(subscriber, SEED, pairs.length);
+                if (lengths[part] == pairs[part].length) {
+                    pairs[part] = Arrays.copyOf(pairs[part], 2 * lengths[part]);
                 }
-            }
+                pairs[part][lengths[part]] = subscriber;
+                pairs[part][lengths[part] + 1] = closed;
+                lengths[part] += 2 * Long.signum(closed);
+            });
+            Arrays.setAll(pairs, part -> Arrays.copyOf(pairs[part], lengths[part]));
             return List.of(pairs);
         }
     }

@@ -2,6 +2,7 @@ package dev.tercet.graph;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 
@@ -31,6 +32,16 @@ final class ChangeList {
             changed.addIf(before[i] == after[i] ? 0 : 1, entries.key(i), entries.neighbour(i));
         }
         return add(Changes.Cause.AGES, changed, ages);
+    }
+
+    /** Begins with the lists of some strands, in the order that one list would have. */
+    ChangeList join(List<ChangeList> strands) {
+        for (ChangeList strand : strands) {
+            log.addAll(strand.log);
+            latest.putAll(strand.latest);
+        }
+        log.sort(Comparator.comparingLong(changes -> changes.entries().key(0)));
+        return this;
     }
 
     List<Changes> toList() {

@@ -64,13 +64,17 @@ public final class Duty {
 
     /** Credits each entry as a contact, and the one at an edge's smaller end as the edge, as far as the duty counts them. */
     void creditEdges(Entries entries, Sharding sharding, CreditSums sums) {
-        for (int i = 0; i < entries.size(); i++) {
-            long subscriber = sharding.number(entries.key(i));
-            int pair = homes.of(subscriber) * Regions.MAX + homes.of(entries.neighbour(i));
-            sums.addEdges(countsEdge[pair] & (int) (subscriber - entries.neighbour(i) >>> 63));
-            if (countsContact[pair] == 1) {
-                sums.addContacts(subscriber, 1);
+        for (int from = 0, to; from < entries.size(); from = to) {
+            to = entries.rowEnd(from);
+            long subscriber = sharding.number(entries.key(from));
+            int pairs = homes.of(subscriber) * Regions.MAX;
+            int contacts = 0;
+            for (int i = from; i < to; i++) {
+                int pair = pairs + homes.of(entries.neighbour(i));
+                sums.addEdges(countsEdge[pair] & (int) (subscriber - entries.neighbour(i) >>> 63));
+                contacts += countsContact[pair];
             }
+            sums.addContacts(subscriber, contacts);
         }
     }
 

@@ -19,6 +19,11 @@ public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, i
     /** The rows of about 10,000 new edges at degree 200. */
     public static final int USUAL_ROUND_BYTES = 8 << 20;
 
+    /** A power of two. */
+    private static final int MAX_STRANDS = 8;
+    /** A strand is worth its cost once it has a record for this many of a round's bytes: usually 4,096 records. */
+    private static final int ROUND_BYTES_A_STRAND_RECORD = 2 << 10;
+
     public Grouping {
         if (groups < 1 || sharding.shards() % groups != 0) {
             throw new IllegalArgumentException(
@@ -52,9 +57,9 @@ public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, i
         return group * shardsPerGroup() + sharding.shardOfNumber(number) % shardsPerGroup();
     }
 
-    /** How many a pass adds up in its table before it packs their credits. They then fill as many bytes as a round. */
-    public int creditedSubscribers() {
-        return Math.ceilDiv(roundBytes, 2 * Long.BYTES);
+    /** How many credits a pass collects before it packs them. They then fill as many bytes as a round. */
+    public int looseCredits() {
+        return Math.ceilDiv(roundBytes, Long.BYTES);
     }
 
     /** A row that may be longer is read in pieces of this many neighbours. */
@@ -64,6 +69,22 @@ public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, i
 
     public int shardsPerGroup() {
         return sharding.shards() / groups;
+    }
+
+    /** A power of two. */
+    public int mostStrands() {
+        return Math.min(MAX_STRANDS, Integer.highestOneBit(shardsPerGroup()));
+    }
+
+    /** Into how many {@link Strand}s a pass is split. That shapes its messages, so it must not depend on the machine. */
+    int strandsFor(int records) {
+        int worthIt = records / Math.max(2, roundBytes / ROUND_BYTES_A_STRAND_RECORD);
+        return Integer.highestOneBit(Math.clamp(worthIt, 1, mostStrands()));
+    }
+
+    /** Which of so many equal ranges of its group's shards has this one. A range is two of those of twice as many. */
+    public int strandOf(int shard, int strands) {
+        return shard % shardsPerGroup() * strands / shardsPerGroup();
     }
 
     int groupOfKey(long key) {

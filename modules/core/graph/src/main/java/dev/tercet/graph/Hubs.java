@@ -2,6 +2,7 @@ package dev.tercet.graph;
 
 import dev.tercet.model.Numbers;
 import java.util.Arrays;
+import java.util.function.LongFunction;
 
 /**
  * The subscribers whose rows are sliced, as one pass knows and changes them. Each group has the <em>slice</em> of a
@@ -74,11 +75,28 @@ final class Hubs {
         return (filter[bit >>> 6] >>> bit & 1) != 0 && Arrays.binarySearch(hubs, number) >= 0;
     }
 
-    /** Each row that grows must be shown here. */
+    /** Each row that grows must be shown here. Only this and {@link #contains} may be called by several threads. */
     void note(long subscriber, long weight) {
         if (weight > hubRow && !contains(subscriber)) {
-            noted.add(subscriber);
+            synchronized (noted) {
+                noted.add(subscriber);
+            }
         }
+    }
+
+    /** For an edge between hubs, each group ships the shorter of its two slices to itself. Puts that one's key first. */
+    Entries shorterFirst(Entries pairs) {
+        Entries turned = new Entries(pairs.size());
+        for (int pair = 0; pair < pairs.size(); pair++) {
+            long key = pairs.key(pair);
+            long otherKey = sharding.key(pairs.neighbour(pair));
+            if (degree(key) <= degree(otherKey)) {
+                turned.add(key, pairs.neighbour(pair));
+            } else {
+                turned.add(otherKey, sharding.number(key));
+            }
+        }
+        return turned;
     }
 
     /** For sorted entries that arrive outside a pass. Returns what the list of those that are due gains. */
@@ -99,11 +117,11 @@ final class Hubs {
     }
 
     /** A hub's own group judges it by its slice, which is a fair sample of the row. */
-    void noteDepartures(Entries departing) {
+    void noteDepartures(LongFunction<Entries> departingByKey) {
         for (long hub : hubs) {
             long key = sharding.key(hub);
             if (group.owns(key)) {
-                long left = rows.take(group.shardOf(key), key).degree(0) - departing.row(key).length;
+                long left = degree(key) - departingByKey.apply(key).row(key).length;
                 if (left * group.grouping.groups() * SHRUNK_TO_ONE_IN <= group.grouping.hubRow()) {
                     noted.add(hub);
                 }
@@ -160,6 +178,10 @@ final class Hubs {
     private LongList read(long number) {
         long key = sharding.key(number);
         return rows.take(group.shardOf(key), key).read(0, new LongList());
+    }
+
+    private long degree(long key) {
+        return rows.take(group.shardOf(key), key).degree(0);
     }
 
     private int bit(long number) {

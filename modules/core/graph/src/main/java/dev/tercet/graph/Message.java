@@ -1,5 +1,8 @@
 package dev.tercet.graph;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
  * What one group of shards tells another in one round of a half-epoch. It follows from the graph, the records and the
  * grouping alone, so replicas send the same bytes, and a receiver may take them from either. Immutable.
@@ -54,23 +57,33 @@ public final class Message {
         itemsAt = in.position();
     }
 
+    /** @param items in shares, each of which counts its rows from the start of the same share of the rows */
     static Message of(
             HalfEpoch half,
             int round,
             int sender,
             int receiver,
             boolean needsRound,
-            Wire.Writer items,
-            Wire.Writer rows) {
-        return new Message(new Wire.Writer(32)
+            List<Wire.Writer> items,
+            List<Wire.Writer> rows) {
+        Message message = new Message(new Wire.Writer(32)
                 .field(Wire.VERSION, 1)
                 .field(half.position(), Long.BYTES)
                 .field(round, Integer.BYTES)
                 .field(sender, Short.BYTES)
                 .field(receiver, Short.BYTES)
                 .field(needsRound ? 1 : 0, 1)
-                .field(items.size() / ITEM_BYTES, Integer.BYTES)
-                .seal(items, rows));
+                .field(items.stream().mapToInt(Wire.Writer::size).sum() / ITEM_BYTES, Integer.BYTES)
+                .seal(Stream.concat(items.stream(), rows.stream()).toArray(Wire.Writer[]::new)));
+        for (int share = 0, item = 0, rowsBefore = 0; share < items.size(); share++) {
+            int end = item + items.get(share).size() / ITEM_BYTES;
+            for (item = share == 0 ? end : item; item < end; item++) {
+                int kind = message.kind(item);
+                Wire.setInt(message.bytes, message.kindAt(item), kind < 0 ? kind : kind + rowsBefore);
+            }
+            rowsBefore += rows.get(share).size();
+        }
+        return message;
     }
 
     /** The message's own array, which must not be changed. */
@@ -92,7 +105,11 @@ public final class Message {
     }
 
     int kind(int item) {
-        return (int) Wire.get(bytes, itemsAt + item * ITEM_BYTES + 2 * NUMBER_BYTES, Integer.BYTES);
+        return (int) Wire.get(bytes, kindAt(item), Integer.BYTES);
+    }
+
+    private int kindAt(int item) {
+        return itemsAt + item * ITEM_BYTES + 2 * NUMBER_BYTES;
     }
 
     /** Where an item's row starts in the bytes. */

@@ -3,11 +3,12 @@ package dev.tercet.graph;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Writes one round's messages, one for each group. */
+/** Writes a strand's share of one round's messages, one for each group. */
 final class Outbox {
     private static final int MAX_WEIGHT = 1 << 30;
 
     private final ShardGroup group;
+    private final int roundBytes;
     private final Wire.Writer[] items;
     private final Wire.Writer[] rows;
     /** The row that is being shipped, packed once however many groups get it. */
@@ -19,7 +20,8 @@ final class Outbox {
     private boolean full;
     private boolean needsRound;
 
-    Outbox(ShardGroup group) {
+    Outbox(ShardGroup group, int roundBytes) {
+        this.roundBytes = roundBytes;
         this.group = group;
         int groups = group.grouping.groups();
         items = new Wire.Writer[groups];
@@ -81,19 +83,34 @@ final class Outbox {
             rows[receiver].append(row);
         }
         add(receiver, nearKey, farEnd, rowOffsets[receiver]);
-        full |= (long) (rows[receiver].size() + items[receiver].size()) * rows.length >= group.grouping.roundBytes();
+        full |= (long) (rows[receiver].size() + items[receiver].size()) * rows.length >= roundBytes;
     }
 
-    /** Also empties the outbox for the next round. */
-    List<Message> send(HalfEpoch half, int round) {
-        List<Message> messages = new ArrayList<>(items.length);
+    /** Joins the strands' shares, and empties their outboxes for the next round. */
+    static List<Message> send(ShardGroup group, HalfEpoch half, int round, List<Outbox> shares) {
+        boolean needsRound = shares.stream().anyMatch(share -> share.needsRound);
+        List<Message> messages = new ArrayList<>();
+        for (int next = 0; next < group.grouping.groups(); next++) {
+            int receiver = next;
+            messages.add(Message.of(
+                    half,
+                    round,
+                    group.index,
+                    receiver,
+                    needsRound,
+                    shares.stream().map(share -> share.items[receiver]).toList(),
+                    shares.stream().map(share -> share.rows[receiver]).toList()));
+        }
+        shares.forEach(Outbox::clear);
+        return messages;
+    }
+
+    private void clear() {
         for (int receiver = 0; receiver < items.length; receiver++) {
-            messages.add(Message.of(half, round, group.index, receiver, needsRound, items[receiver], rows[receiver]));
             items[receiver].clear();
             rows[receiver].clear();
         }
         full = false;
         needsRound = false;
-        return messages;
     }
 }

@@ -19,6 +19,8 @@ import java.util.List;
  * Each message says whether another round is needed, so all groups stop together, often after the first. Rows that do
  * not fit in a round take further ones. While there are {@link Hubs}, a round before all these forwards their records.
  *
+ * <p>A large pass is split into {@link Strand}s, which may run on several threads.
+ *
  * <p>A pass never changes the shards: the caller applies its {@link Outcome}. If a step throws, as it does for a damaged
  * page, drop the pass. After the repair, begin the same half-epoch again, with the same records and messages.
  */
@@ -41,14 +43,9 @@ public final class Pass {
 
     private final ShardGroup group;
     private final HalfEpoch half;
-    private final Rows rows = new Rows();
-    private final Outbox outbox;
     private final Hubs hubs;
-    private final Shipper shipper;
-    private final Deduplicator deduplicator;
-    private final CreditSums sums;
-    /** Those that this group has found; after the offers, all of its entries that change. Sorted. */
-    private Entries changing = new Entries();
+
+    private final Strands strands;
 
     private Due due = Due.RECORDS;
     private int round;
@@ -56,11 +53,8 @@ public final class Pass {
     Pass(ShardGroup group, HalfEpoch half) {
         this.group = group;
         this.half = half;
-        outbox = new Outbox(group);
-        hubs = new Hubs(group, half, rows);
-        shipper = new Shipper(group, half, hubs, rows, outbox);
-        deduplicator = new Deduplicator(group, half, hubs, rows, outbox, shipper);
-        sums = new CreditSums(group.sharding.multiplier(), group.grouping.creditedSubscribers());
+        hubs = new Hubs(group, half, new Rows());
+        strands = new Strands(group);
     }
 
     /**
@@ -69,55 +63,69 @@ public final class Pass {
      */
     public List<Message> deduplicate(Edges records) {
         start(due == Due.RECORDS);
-        deduplicator.take(records);
+        strands.begin(half, hubs, group.grouping.strandsFor(records.size()));
+        deal(records);
+        strands.run(Strand::takeRecords);
         return hubs.isEmpty() ? offer() : send(Due.FORWARDED);
     }
 
     /** Returns the next round's messages, or an empty list if it is time to {@link #finish}, as it then is for all groups. */
     public List<Message> exchange(List<Message> messages) {
         Due step = start(due == Due.FORWARDED || due == Due.OFFERS || due == Due.ROWS);
-        Inbox inbox = new Inbox(group, half, round, messages);
+        Delivery delivery = new Delivery(group, half, round, messages, strands);
         if (step == Due.FORWARDED) {
-            deduplicator.takeForwarded(inbox.entries);
             return offer();
         }
-        if (step == Due.OFFERS) {
-            changing = Entries.merge(changing, Entries.merge(inbox.offers, Entries.merge(inbox.asks, inbox.entries)));
-            sums.reserve((int) Math.min(group.lastCredited, 64L * changing.size()));
+        hubs.gained.addAll(delivery.moves, 0, delivery.moves.size());
+        Entries pairs = hubs.shorterFirst(delivery.hubPairs);
+        for (int pair = 0; pair < pairs.size(); pair++) {
+            strands.of(pairs.key(pair)).shipper.oweSlice(pairs.key(pair), pairs.neighbour(pair));
         }
-        new Intersector(group, half, hubs, rows, changing, sums).run(inbox);
-        hubs.gained.addAll(inbox.moves, 0, inbox.moves.size());
-        if (!inbox.needsRound) {
+        strands.run(strand -> strand.intersect(step == Due.OFFERS, delivery.needsRound));
+        if (!delivery.needsRound) {
+            strands.dropInboxes();
             due = Due.FINISH;
             return List.of();
         }
-        shipper.answer(inbox, changing, step == Due.OFFERS);
-        shipper.takeHubPairs(inbox.hubPairs);
-        shipper.shipOwed(changing);
-        hubs.turn(inbox.turns, changing, outbox);
+        for (Strand strand : strands.all()) {
+            hubs.turn(strand.inbox.turns, strand.changing, strand.outbox);
+        }
         return send(Due.ROWS);
     }
 
     public Outcome finish() {
         start(due == Due.FINISH);
-        group.duty.creditEdges(changing, group.sharding, sums);
-        Credits credits = sums.toCredits(half.sign());
+        strands.run(Strand::finish);
         if (half.departures()) {
-            hubs.noteDepartures(changing);
-        } else {
-            group.lastCredited = credits.size();
+            hubs.noteDepartures(key -> strands.of(key).changing);
         }
         hubs.finish();
         ChangeList log = new ChangeList(group, half)
-                .add(Changes.Cause.EDGES, changing)
+                .join(strands.map(strand -> strand.log))
                 .add(Changes.Cause.MOVE_OUT, hubs.lost)
                 .add(Changes.Cause.MOVE_IN, hubs.gained);
-        return new Outcome(credits, log.toList());
+        return new Outcome(Credits.join(strands.map(strand -> strand.sums.toCredits(half.sign()))), log.toList());
+    }
+
+    /** Each record goes to the strand in whose rows the {@link Deduplicator} looks it up. */
+    private void deal(Edges records) {
+        int count = strands.all().size();
+        if (count == 1) {
+            strands.all().getFirst().records = records;
+            return;
+        }
+        strands.all().forEach(strand -> strand.records = new Edges(records.size() / count * 9 / 8));
+        for (int i = 0; i < records.size(); i++) {
+            long smaller = records.first(i);
+            long larger = records.second(i);
+            long key = group.sharding.key(hubs.contains(smaller) ? larger : smaller);
+            strands.of(key).records.add(smaller, larger);
+        }
     }
 
     private List<Message> offer() {
-        changing = deduplicator.run();
-        hubs.announceTurns(outbox);
+        strands.run(Strand::offer);
+        hubs.announceTurns(strands.all().getFirst().outbox);
         return send(Due.OFFERS);
     }
 
@@ -132,6 +140,7 @@ public final class Pass {
 
     private List<Message> send(Due next) {
         due = next;
-        return outbox.send(half, ++round);
+        strands.dropInboxes();
+        return Outbox.send(group, half, ++round, strands.map(strand -> strand.outbox));
     }
 }

@@ -129,6 +129,10 @@ public final class Shard implements AutoCloseable {
         }
     }
 
+    PageCache cache() {
+        return cache;
+    }
+
     FileRows stored() {
         return stored;
     }

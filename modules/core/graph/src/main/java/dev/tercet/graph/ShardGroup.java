@@ -1,25 +1,29 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Workers;
 import java.util.Comparator;
 import java.util.List;
 
 /**
- * The shards that one thread takes through an epoch together. They share a cache, so their reads form batches. A group
- * owns nothing, and is cheap to make anew.
+ * The shards that go through an epoch together. A group owns nothing, and is cheap to make anew.
  */
 public final class ShardGroup {
     final Grouping grouping;
     final Sharding sharding;
     final int index;
     final Duty duty;
-
-    /** Sizes the next table of credits, which saves growing it step by step. */
-    int lastCredited;
+    final Workers workers;
 
     /** For every shard of every group, the member that has this group's entries under that shard's keys. */
     private final Shard[] members;
 
     public ShardGroup(Grouping grouping, int index, Duty duty, List<Shard> shards) {
+        this(grouping, index, duty, shards, Workers.ONE);
+    }
+
+    /** @param shards with several workers, those that share a cache must be a range of {@link Grouping#strandOf} */
+    public ShardGroup(Grouping grouping, int index, Duty duty, List<Shard> shards, Workers workers) {
+        this.workers = workers;
         this.grouping = grouping;
         sharding = grouping.sharding();
         this.index = index;
@@ -57,6 +61,11 @@ public final class ShardGroup {
     /** The row of a subscriber or of a number that keeps books, as far as this group has it. */
     long[] row(long number) {
         return shardOf(sharding.key(number)).neighbours(number);
+    }
+
+    /** The first shard of one of so many strands. */
+    Shard firstOf(int strand, int strands) {
+        return members[Math.ceilDiv(strand * grouping.shardsPerGroup(), strands)];
     }
 
     boolean owns(long key) {

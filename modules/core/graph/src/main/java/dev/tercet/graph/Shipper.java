@@ -74,27 +74,18 @@ final class Shipper {
         }
     }
 
-    /** For an edge between hubs, each group ships the shorter of its two slices to itself. */
-    void takeHubPairs(Entries pairs) {
-        for (int pair = 0; pair < pairs.size(); pair++) {
-            long key = pairs.key(pair);
-            long otherKey = sharding.key(pairs.neighbour(pair));
-            if (rows.take(group.shardOf(key), key).degree(0)
-                    <= rows.take(group.shardOf(otherKey), otherKey).degree(0)) {
-                owedSlices.add(key, pairs.neighbour(pair));
-            } else {
-                owedSlices.add(otherKey, sharding.number(key));
-            }
-        }
-        if (pairs.size() > 0) {
-            owedSlices.sort();
-        }
+    /** For an edge between hubs. All of them come in the round of the offers. */
+    void oweSlice(long key, long otherHub) {
+        owedSlices.add(key, otherHub);
     }
 
     /** @param changing all of the group's changing entries, in both directions */
     void shipOwed(Entries changing) {
         if (owed.size() > leftOver) {
             owed.sort();
+        }
+        if (slicesShipped == 0 && sliceShippedThrough == 0 && owedSlices.size() > 0) {
+            owedSlices.sort();
         }
         int shipped = 0;
         for (int changesFrom = 0; shipped < owed.size() && !outbox.isFull(); ) {

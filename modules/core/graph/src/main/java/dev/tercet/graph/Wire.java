@@ -28,6 +28,10 @@ final class Wire {
         return (long) WORD.get(bytes, at) & -1L >>> Long.SIZE - Byte.SIZE * width;
     }
 
+    static void setInt(byte[] bytes, int at, int value) {
+        WORD.set(bytes, at, (long) WORD.get(bytes, at) & -1L << Integer.SIZE | Integer.toUnsignedLong(value));
+    }
+
     static final class Writer {
         private byte[] bytes;
         private int size;

@@ -3,7 +3,6 @@ package dev.tercet.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.Credits;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -22,10 +21,10 @@ record Counts(Map<String, Long> byName) {
     Counts add(Credits credits, int sign) {
         add("triangles", credits.triangles());
         add("edges", credits.edges());
-        assertThat(Arrays.copyOf(credits.subscribers(), credits.size())).doesNotHaveDuplicates();
-        credits.forEach(sign, (subscriber, triangles, contacts) -> {
-            add("triangles of " + subscriber, sign * triangles);
-            add("contacts of " + subscriber, sign * contacts);
+        credits.forEach((subscriber, triangles, contacts) -> {
+            assertThat(Math.min(sign * triangles, sign * contacts)).isNotNegative();
+            add("triangles of " + subscriber, triangles);
+            add("contacts of " + subscriber, contacts);
         });
         return this;
     }

@@ -29,15 +29,20 @@ class CreditSumsTest {
         CreditCodec codec = new CreditCodec(Samples.HOMES, 7, 3);
         Credits cramped = departures(500);
         Credits roomy = departures(1 << 20);
-        assertThat(cramped.size()).isLessThan(700);
-        assertThat(cramped.packed().length).isLessThan(4 * roomy.size());
-        assertThat(roomy.packed()).isEmpty();
+        assertThat(rowsOf(cramped)).isLessThan(60_000);
+        assertThat(rowsOf(roomy)).isGreaterThan(150_000);
         assertThat(codec.split(Credits.NONE, cramped)).containsExactlyElementsOf(codec.split(Credits.NONE, roomy));
     }
 
-    private static Credits departures(int mostSubscribers) {
+    private static int rowsOf(Credits credits) {
+        int[] rows = {0};
+        credits.forEach((_, _, _) -> rows[0]++);
+        return rows[0];
+    }
+
+    private static Credits departures(int mostLooseRows) {
         Random random = new Random(1);
-        CreditSums sums = new CreditSums(MULTIPLIER, mostSubscribers);
+        CreditSums sums = new CreditSums(MULTIPLIER, mostLooseRows);
         for (int i = 0; i < 100_000; i++) {
             sums.addClosed(47_000_000_000L + random.nextInt(50_000), 1);
             sums.addContacts(47_000_000_000L + random.nextInt(50_000), 1);

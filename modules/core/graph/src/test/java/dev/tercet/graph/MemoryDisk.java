@@ -19,7 +19,7 @@ final class MemoryDisk implements PageReader {
     boolean failing;
 
     @Override
-    public void read(List<Read> batch) {
+    public synchronized void read(List<Read> batch) {
         if (failing) {
             throw new UncheckedIOException(new IOException("the disk is away"));
         }

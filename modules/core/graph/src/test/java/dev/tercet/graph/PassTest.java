@@ -1,5 +1,6 @@
 package dev.tercet.graph;
 
+import dev.tercet.model.Workers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -78,6 +79,32 @@ class PassTest {
                 assertThat(replica.log.subList(kept - undone.size(), replica.log.size()))
                         .containsExactlyElementsOf(undone);
             }
+        }
+    }
+
+    @Property(tries = 25, seed = "1")
+    void strandsOnSeveralThreadsSendAndLogWhatOneThreadDoes(@ForAll long seed) {
+        Random random = new Random(seed);
+        long[] people = people(random, 50 + random.nextInt(100));
+        Sharding sharding = new Sharding(seed, 8 * (8 + random.nextInt(5)));
+        Grouping grouping = new Grouping(sharding, 8, random.nextInt(40), random.nextInt(70), 1 << random.nextInt(10, 15));
+        NaiveCounter truth = new NaiveCounter();
+        Counts counted = new Counts();
+        try (Replica alone = replica(sharding, Samples.SMALL_CACHE);
+                Replica shared = new Replica(sharding, EVERYTHING, Samples.ALL_CLASSES, Samples.SMALL_CACHE, new Workers(4))) {
+            for (int position = 2; position < 14; position++) {
+                HalfEpoch half = HalfEpoch.at(position);
+                Edges records = records(random, people, half.departures() ? 500 : 1_500);
+                alone.run(grouping, half, records);
+                shared.run(grouping, half, records).forEach(credits -> counted.add(credits, half.sign()));
+                truth.apply(records, half.departures());
+                assertThat(counted).isEqualTo(truth.count());
+                assertThat(shared.sent).containsExactlyElementsOf(alone.sent);
+                if (!half.departures()) {
+                    shared.disturb(random, half.epoch());
+                }
+            }
+            assertThat(shared.log).containsExactlyElementsOf(alone.log);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tercet.graph;
 
+import java.util.stream.Stream;
+import dev.tercet.model.Workers;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import java.util.ArrayList;
@@ -26,20 +28,27 @@ final class Replica implements AutoCloseable {
     long bytesBetweenGroups;
 
     private final Duty duty;
-    private final PageCache cache;
+    private final List<PageCache> caches;
+    private final Workers workers;
     private final Set<Integer> frozen = new HashSet<>();
 
     Replica(Sharding sharding, Duty duty, long classes, long cacheBytes) {
+        this(sharding, duty, classes, cacheBytes, Workers.ONE);
+    }
+
+    /** With several workers, each shard has a cache of its own. */
+    Replica(Sharding sharding, Duty duty, long classes, long cacheBytes, Workers workers) {
         this.duty = duty;
-        cache = new PageCache(disk, cacheBytes);
+        this.workers = workers;
+        caches = Stream.generate(() -> new PageCache(disk, cacheBytes)).limit(workers.threads() == 1 ? 1 : sharding.shards()).toList();
         for (int shard = 0; shard < sharding.shards(); shard++) {
-            shards.add(new Shard(disk.write(new FileIdentity(sharding, shard, classes, 0), Map.of()), cache));
+            shards.add(new Shard(disk.write(new FileIdentity(sharding, shard, classes, 0), Map.of()), cacheOf(shard)));
         }
     }
 
     ShardGroup group(Grouping grouping, int index) {
         int each = grouping.shardsPerGroup();
-        return new ShardGroup(grouping, index, duty, shards.subList(index * each, (index + 1) * each));
+        return new ShardGroup(grouping, index, duty, shards.subList(index * each, (index + 1) * each), workers);
     }
 
     /** Returns each group's credits. */
@@ -118,14 +127,18 @@ final class Replica implements AutoCloseable {
     @Override
     public void close() {
         shards.forEach(Shard::close);
-        cache.close();
+        caches.forEach(PageCache::close);
+    }
+
+    private PageCache cacheOf(int shard) {
+        return caches.get(shard % caches.size());
     }
 
     private void restart(int index) {
         ShardFile file = shards.get(index).file();
         shards.get(index).close();
         frozen.remove(index);
-        Shard restarted = new Shard(disk.open(file.handle(), file.identity().sharding(), index), cache);
+        Shard restarted = new Shard(disk.open(file.handle(), file.identity().sharding(), index), cacheOf(index));
         log.stream()
                 .map(Changes::decode)
                 .filter(changes -> changes.shard() == index

@@ -1,6 +1,7 @@
 package dev.tercet.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.tercet.model.Assignment;
 import dev.tercet.model.Edges;
@@ -45,9 +46,8 @@ class TransferStepTest {
                         : List.of();
                 boolean hasStep = TRANSFER.nextStep(epoch - 1, 1) == epoch;
                 from.close(epoch, records, erasures, hasStep);
-                assertThat(to.close(epoch, epoch < SINCE ? new Edges(0) : records, erasures, hasStep)
-                                .size())
-                        .isZero();
+                to.close(epoch, epoch < SINCE ? new Edges(0) : records, erasures, hasStep)
+                        .forEach((subscriber, _, _) -> fail("%d was credited too soon", subscriber));
                 if (hasStep) {
                     TransferStep sending = new TransferStep(TRANSFER, CALENDAR, from.agenda, epoch);
                     byte[] copy = sending.copy(from, List.of(ALL)).getFirst();

@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 public final class CreditCodec {
     private static final int VERSION = 2;
 
-    /** For each region, which is 6 MB. Few epochs credit more subscribers in one part. */
-    private static final int LOOSE_ROWS = 1 << 18;
+    /** For each region, which is 4 MB. Few epochs credit more subscribers in one part. */
+    private static final int LOOSE_ROWS = 1 << 19;
 
     /** A subscriber may have several rows, which add up. */
     public interface Sink {
@@ -53,14 +53,14 @@ public final class CreditCodec {
     public List<byte[]> split(Credits arrivals, Credits departures) {
         List<Share> shares =
                 Stream.generate(() -> newShare(LOOSE_ROWS / parts)).limit(parts).toList();
-        arrivals.forEach(
-                1,
-                (subscriber, closed, gained) ->
-                        bodyOf(subscriber, shares).arrivals.add(subscriber, closed, gained));
-        departures.forEach(
-                -1,
-                (subscriber, opened, lost) ->
-                        bodyOf(subscriber, shares).departures.add(subscriber, opened, lost));
+        for (CreditRows rows : arrivals.rows()) {
+            rows.forEach((subscriber, closed, gained) ->
+                    bodyOf(subscriber, shares).arrivals.add(subscriber, closed, gained));
+        }
+        for (CreditRows rows : departures.rows()) {
+            rows.forEach((subscriber, opened, lost) ->
+                    bodyOf(subscriber, shares).departures.add(subscriber, opened, lost));
+        }
         for (Share share : shares) {
             for (Body body : share.byRegion) {
                 body.addTotals(arrivals.triangles() + departures.triangles(), arrivals.edges() + departures.edges());

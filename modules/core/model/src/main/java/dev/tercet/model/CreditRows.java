@@ -11,15 +11,28 @@ import java.util.Arrays;
  * head = bytes in the gap (bits 0-2) | triangles (bits 3-5) | contacts (bits 6-7)
  * </pre>
  *
- * All but the head and the gap are varints. A packed row takes a tenth of the heap that a loose one does, so loose rows
- * are packed whenever there are many.
+ * All but the head and the gap are varints. Until it is packed a row is <i>loose</i>: one word, so that sorting moves as
+ * little as possible. Large amounts take a word for each digit. Loose rows are packed whenever there are many.
+ *
+ * <pre>
+ * word = subscriber (bits 14-63) | kind (10-13) | digit (0-9)
+ * </pre>
  */
 public final class CreditRows {
     private static final int MANY_TRIANGLES = 7;
     private static final int MANY_CONTACTS = 3;
 
+    private static final int AMOUNT_BITS = 14;
+    private static final int DIGIT_BITS = 10;
+    private static final int DIGITS = 7;
+    /** In a word of kind 0, the digit has both amounts, and the contacts take this many of its lowest bits. */
+    private static final int FEW_CONTACT_BITS = 4;
+    /** The kinds from here on are the digits of the triangles, lowest first. Those of the contacts follow. */
+    private static final int TRIANGLE_DIGITS = 1;
+
+    private static final int CONTACT_DIGITS = TRIANGLE_DIGITS + DIGITS;
     /** Packing goes through the packed rows again, so beyond the limit it waits for one loose row to this many bytes. */
-    private static final int PACKED_BYTES_A_LOOSE_ROW = 64;
+    private static final int PACKED_BYTES_A_LOOSE_ROW = 16;
 
     public interface Visitor {
         void row(long subscriber, long triangles, long contacts);
@@ -27,9 +40,7 @@ public final class CreditRows {
 
     private final int mostLoose;
     private PackedWriter packed = new PackedWriter(0);
-    private long[] subscribers = {};
-    private long[] triangles = {};
-    private long[] contacts = {};
+    private long[] loose = {};
     private int size;
 
     /** @param mostLoose decides the heap and the speed, and never the bytes */
@@ -37,53 +48,56 @@ public final class CreditRows {
         this.mostLoose = mostLoose;
     }
 
+    /** Saves growing step by step. */
+    public void expect(long rows) {
+        if (Math.min(size + rows, mostLoose) > loose.length) {
+            loose = Arrays.copyOf(loose, (int) Math.min(size + rows, mostLoose));
+        }
+    }
+
     /** A row that changes nothing is left out. */
-    public void add(long subscriber, long trianglesMore, long contactsMore) {
-        if ((trianglesMore | contactsMore) < 0) {
-            throw new IllegalArgumentException("a credit of subscriber " + subscriber + " has the wrong sign");
+    public void add(long subscriber, long triangles, long contacts) {
+        if ((triangles >>> DIGIT_BITS - FEW_CONTACT_BITS | contacts >>> FEW_CONTACT_BITS) == 0) {
+            addWord(subscriber, 0, triangles << FEW_CONTACT_BITS | contacts);
+        } else {
+            addDigits(subscriber, TRIANGLE_DIGITS, triangles);
+            addDigits(subscriber, CONTACT_DIGITS, contacts);
         }
-        if ((trianglesMore | contactsMore) == 0) {
-            return;
-        }
-        if (size == subscribers.length && size >= Math.max(mostLoose, packed.size() / PACKED_BYTES_A_LOOSE_ROW)) {
-            pack();
-        } else if (size == subscribers.length) {
-            int capacity = Math.max(16, 2 * size);
-            subscribers = Arrays.copyOf(subscribers, capacity);
-            triangles = Arrays.copyOf(triangles, capacity);
-            contacts = Arrays.copyOf(contacts, capacity);
-        }
-        subscribers[size] = subscriber;
-        triangles[size] = trianglesMore;
-        contacts[size] = contactsMore;
-        size++;
     }
 
     boolean isEmpty() {
         return size == 0 && packed.size() == 0;
     }
 
+    /** In no particular order. A subscriber may have several rows. */
+    public void forEach(Visitor visitor) {
+        unpack(packed.reader(), visitor);
+        for (int i = 0; i < size; i++) {
+            visitor.row(subscriberOf(loose[i]), trianglesOf(loose[i]), contactsOf(loose[i]));
+        }
+    }
+
     /** Returns all rows so far. */
     public PackedWriter pack() {
-        PackedWriter out = new PackedWriter(16 + packed.size() + 6 * size);
-        int[] order = size == 0 ? new int[0] : KeyOrder.sort(subscribers, size);
+        PackedWriter out = new PackedWriter(16 + packed.size() + 3 * size);
+        long[] words = KeyOrder.sortAbove(loose, size, AMOUNT_BITS);
         Cursor older = new Cursor(packed.reader());
         older.advance();
         long previous = 0;
         for (int i = 0; i < size || older.subscriber != Cursor.END; ) {
-            long subscriber = i < size ? Math.min(subscribers[i], older.subscriber) : older.subscriber;
-            long trianglesSum = 0;
-            long contactsSum = 0;
+            long subscriber = i < size ? Math.min(subscriberOf(words[i]), older.subscriber) : older.subscriber;
+            long triangles = 0;
+            long contacts = 0;
             if (older.subscriber == subscriber) {
-                trianglesSum = older.triangles;
-                contactsSum = older.contacts;
+                triangles = older.triangles;
+                contacts = older.contacts;
                 older.advance();
             }
-            for (; i < size && subscribers[i] == subscriber; i++) {
-                trianglesSum += triangles[order[i]];
-                contactsSum += contacts[order[i]];
+            for (; i < size && subscriberOf(words[i]) == subscriber; i++) {
+                triangles += trianglesOf(words[i]);
+                contacts += contactsOf(words[i]);
             }
-            packRow(out, subscriber - previous, trianglesSum, contactsSum);
+            packRow(out, subscriber - previous, triangles, contacts);
             previous = subscriber;
         }
         size = 0;
@@ -95,6 +109,51 @@ public final class CreditRows {
         for (Cursor rows = new Cursor(in); rows.advance(); ) {
             visitor.row(rows.subscriber, rows.triangles, rows.contacts);
         }
+    }
+
+    private void addDigits(long subscriber, int lowestKind, long amount) {
+        if (amount < 0) {
+            throw new IllegalArgumentException("a credit of subscriber " + subscriber + " has the wrong sign");
+        }
+        for (int place = 0; place < DIGITS && amount >>> DIGIT_BITS * place != 0; place++) {
+            addWord(subscriber, lowestKind + place, amount >>> DIGIT_BITS * place & (1 << DIGIT_BITS) - 1);
+        }
+    }
+
+    private void addWord(long subscriber, long kind, long digit) {
+        if (size == loose.length) {
+            makeRoom();
+        }
+        loose[size] = subscriber << AMOUNT_BITS | kind << DIGIT_BITS | digit;
+        size += (int) (-digit >>> 63);
+    }
+
+    private void makeRoom() {
+        int most = Math.max(16, Math.max(mostLoose, packed.size() / PACKED_BYTES_A_LOOSE_ROW));
+        if (size >= most) {
+            pack();
+        } else {
+            loose = Arrays.copyOf(loose, Math.clamp(2L * size, 16, most));
+        }
+    }
+
+    private static long subscriberOf(long word) {
+        return word >>> AMOUNT_BITS;
+    }
+
+    private static long trianglesOf(long word) {
+        long amount = word & (1 << AMOUNT_BITS) - 1;
+        return amount >>> DIGIT_BITS == 0 ? amount >>> FEW_CONTACT_BITS : valueOf(amount, TRIANGLE_DIGITS);
+    }
+
+    private static long contactsOf(long word) {
+        long amount = word & (1 << AMOUNT_BITS) - 1;
+        return amount >>> DIGIT_BITS == 0 ? amount & (1 << FEW_CONTACT_BITS) - 1 : valueOf(amount, CONTACT_DIGITS);
+    }
+
+    private static long valueOf(long amount, int lowestKind) {
+        long place = (amount >>> DIGIT_BITS) - lowestKind;
+        return place < 0 || place >= DIGITS ? 0 : (amount & (1 << DIGIT_BITS) - 1) << DIGIT_BITS * place;
     }
 
     private static void packRow(PackedWriter out, long gap, long triangles, long contacts) {

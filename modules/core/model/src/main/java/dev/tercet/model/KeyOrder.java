@@ -43,6 +43,39 @@ public final class KeyOrder {
         return order;
     }
 
+    /**
+     * Sorts the first {@code size} words, as unsigned numbers, by all but their lowest bits. Returns the array that has
+     * them, which may be another.
+     */
+    public static long[] sortAbove(long[] words, int size, int lowBits) {
+        long varying = 0;
+        for (int i = 0; i < size; i++) {
+            varying |= words[i] ^ words[0];
+        }
+        varying &= -1L << lowBits;
+        if (varying == 0) {
+            return words;
+        }
+        int span = Long.SIZE - Long.numberOfLeadingZeros(varying) - Long.numberOfTrailingZeros(varying);
+        int digitBits = Math.ceilDiv(span, Math.ceilDiv(span, size < 1024 ? 6 : 12));
+        int mask = (1 << digitBits) - 1;
+        long[] from = words;
+        long[] to = new long[size];
+        int[] starts = new int[mask + 1];
+        while (varying != 0) {
+            int shift = Long.numberOfTrailingZeros(varying);
+            varying &= ~((long) mask << shift);
+            findStarts(from, size, shift, starts);
+            for (int i = 0; i < size; i++) {
+                to[starts[(int) (from[i] >>> shift) & mask]++] = from[i];
+            }
+            long[] spare = from;
+            from = to;
+            to = spare;
+        }
+        return from;
+    }
+
     private static void findStarts(long[] keys, int size, int shift, int[] starts) {
         Arrays.fill(starts, 0);
         for (int i = 0; i < size; i++) {

@@ -26,10 +26,11 @@ class CreditCodecTest {
     @Property(tries = 50)
     void eachTallyGetsItsOwnRowsAndTheTotals(@ForAll long seed, @ForAll @IntRange(max = 3000) int size) {
         // The same seed gives the same subscribers, so that rows of different parts meet.
-        List<Credits> arrivals = List.of(random(seed, size, 1), random(seed, size / 2, 1));
-        List<Credits> departures = List.of(random(seed, size / 3, -1), random(seed + 1, size, -1));
+        List<Columns> arrivals = List.of(random(seed, size, 1), random(seed, size / 2, 1));
+        List<Columns> departures = List.of(random(seed, size / 3, -1), random(seed + 1, size, -1));
         List<List<byte[]>> shares = IntStream.range(0, 2)
-                .mapToObj(part -> codec.split(arrivals.get(part), departures.get(part)))
+                .mapToObj(part -> codec.split(
+                        arrivals.get(part).credits(), departures.get(part).credits()))
                 .toList();
         for (int index = 0; index < PARTS; index++) {
             byte[] sum =
@@ -49,9 +50,9 @@ class CreditCodecTest {
 
     @Test
     void neitherTheOrderOfRowsNorWhoFoundThemMatters() {
-        byte[] whole = share(new Credits(3, 2, 2, new long[] {5, 9}, new long[] {1, 8}, new int[] {4, 0}));
-        byte[] some = share(new Credits(1, 2, 3, new long[] {9, 7, 5}, new long[] {6, 0, 1}, new int[] {0, 0, 4}));
-        byte[] rest = share(new Credits(2, 0, 1, new long[] {9}, new long[] {2}, new int[] {0}));
+        byte[] whole = share(Credits.of(3, 2, new long[] {5, 9}, new long[] {1, 8}, new int[] {4, 0}));
+        byte[] some = share(Credits.of(1, 2, new long[] {9, 7, 5}, new long[] {6, 0, 1}, new int[] {0, 0, 4}));
+        byte[] rest = share(Credits.of(2, 0, new long[] {9}, new long[] {2}, new int[] {0}));
         assertThat(onePart.sum(List.of(some, new byte[0], rest)))
                 .isEqualTo(onePart.sum(List.of(rest, some)))
                 .isEqualTo(whole);
@@ -59,10 +60,9 @@ class CreditCodecTest {
 
     @Test
     void theFormatDoesNotDrift() {
-        Credits arrivals = new Credits(
-                9, 300, 3, new long[] {47_000_000_001L, 34_000_000_002L, 5}, new long[] {1, 200, 0}, new int[] {0, 2, 9
-                });
-        Credits departures = new Credits(-10, -1, 1, new long[] {47_000_000_001L}, new long[] {-10}, new int[] {-1});
+        Credits arrivals = Credits.of(
+                9, 300, new long[] {47_000_000_001L, 34_000_000_002L, 5}, new long[] {1, 200, 0}, new int[] {0, 2, 9});
+        Credits departures = Credits.of(-10, -1, new long[] {47_000_000_001L}, new long[] {-10}, new int[] {-1});
         assertThat(HexFormat.of().formatHex(onePart.split(arrivals, departures).getFirst()))
                 .isEqualTo("00000000120201d604060d01166bf10a7d01166bf10a03010000000d0201d60408bd02d48eea07c101"
                         + "02000000050201d6040003000000050201d6040004000000080201d60403c10506");
@@ -77,7 +77,9 @@ class CreditCodecTest {
 
     @Property
     void damageIsNeverWorseThanCorrupt(@ForAll long seed) {
-        byte[] payload = onePart.split(random(seed, 20, 1), random(seed, 5, -1)).getFirst();
+        byte[] payload = onePart.split(
+                        random(seed, 20, 1).credits(), random(seed, 5, -1).credits())
+                .getFirst();
         SplittableRandom random = new SplittableRandom(seed);
         for (int i = 0; i < 3; i++) {
             payload[random.nextInt(payload.length)] = (byte) random.nextInt();
@@ -94,9 +96,9 @@ class CreditCodecTest {
         return onePart.split(arrivals, Credits.NONE).getFirst();
     }
 
-    private void expect(Sums sums, Credits credits, int region, int index) {
+    private void expect(Sums sums, Columns credits, int region, int index) {
         sums.global(credits.triangles(), credits.edges());
-        for (int i = 0; i < credits.size(); i++) {
+        for (int i = 0; i < credits.subscribers().length; i++) {
             long subscriber = credits.subscribers()[i];
             long triangles = credits.closed()[i];
             if (homes.of(subscriber) == region && Numbers.part(subscriber, SEED, PARTS) == index) {
@@ -105,23 +107,28 @@ class CreditCodecTest {
         }
     }
 
-    private static Credits random(long seed, int size, int sign) {
+    private static Columns random(long seed, int size, int sign) {
         SplittableRandom random = new SplittableRandom(seed);
         long[] subscribers = LongStream.generate(() -> 1 + (random.nextLong(Numbers.MAX) >> random.nextInt(45)))
                 .distinct()
                 .limit(size)
                 .toArray();
-        return new Credits(
+        return new Columns(
                 sign * random.nextLong(1L << 40),
                 sign * (1 + random.nextInt(1000)),
-                size,
                 subscribers,
                 Arrays.stream(subscribers)
-                        .map(_ -> sign * random.nextLong(1L << random.nextInt(40)))
+                        .map(_ -> sign * random.nextLong(1L << random.nextInt(61)))
                         .toArray(),
                 Arrays.stream(subscribers)
                         .mapToInt(_ -> sign * random.nextInt(1 << random.nextInt(12)))
                         .toArray());
+    }
+
+    private record Columns(long triangles, long edges, long[] subscribers, long[] closed, int[] contacts) {
+        Credits credits() {
+            return Credits.of(triangles, edges, subscribers, closed, contacts);
+        }
     }
 
     /** The totals are kept as subscriber 0. */

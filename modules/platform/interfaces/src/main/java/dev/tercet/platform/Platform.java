@@ -1,5 +1,6 @@
 package dev.tercet.platform;
 
+import dev.tercet.model.Workers;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -71,5 +72,10 @@ public record Platform(
     public Platform withDisk(Disk disk) {
         return new Platform(
                 scheduler, scope, network, registry, ledgers, disk, threads, memoryBytes, bytesSent, tuning, counters);
+    }
+
+    /** For offloaded work that can be split. */
+    public Workers workers() {
+        return scheduler.workers(threads);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tercet.platform;
 
+import dev.tercet.model.Workers;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -36,6 +37,11 @@ public interface Scheduler {
 
     /** Runs computation or disk I/O while other tasks go on. Cancellation waits for the work to end. */
     <T> T offload(Supplier<T> work);
+
+    /** With which offloaded work may spread over up to so many threads. A simulation has only one. */
+    default Workers workers(int threads) {
+        return Workers.ONE;
+    }
 
     /** Pauses offloaded work, which cannot use {@link #sleep}. */
     void block(long millis);

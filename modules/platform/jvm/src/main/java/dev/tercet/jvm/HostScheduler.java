@@ -1,5 +1,6 @@
 package dev.tercet.jvm;
 
+import dev.tercet.model.Workers;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Cancelled;
@@ -137,6 +138,11 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
             offloads.release();
         });
         return valueOf(result);
+    }
+
+    @Override
+    public Workers workers(int threads) {
+        return new Workers(threads);
     }
 
     @Override

@@ -49,10 +49,9 @@ final class Traffic {
                 .mapToLong(NUMBERS::get)
                 .toArray();
         int size = subscribers.length;
-        return new Credits(
+        return Credits.of(
                 random.nextInt(9),
                 1 + random.nextInt(9),
-                size,
                 subscribers,
                 random.longs(size, 0, 4).toArray(),
                 random.ints(size, 0, 3).toArray());
@@ -66,10 +65,9 @@ final class Traffic {
         int[] leaving = IntStream.range(0, NUMBERS.size())
                 .filter(index -> isAway(index, epoch))
                 .toArray();
-        return new Credits(
+        return Credits.of(
                 -before[NUMBERS.size()][TRIANGLES] / 3,
                 -before[NUMBERS.size()][CONTACTS] / 3,
-                leaving.length,
                 Arrays.stream(leaving).mapToLong(NUMBERS::get).toArray(),
                 Arrays.stream(leaving).mapToLong(i -> -before[i][TRIANGLES]).toArray(),
                 Arrays.stream(leaving).map(i -> (int) -before[i][CONTACTS]).toArray());
@@ -114,11 +112,11 @@ final class Traffic {
     private static void add(Credits credits, long[][] sums) {
         sums[NUMBERS.size()][TRIANGLES] += credits.triangles();
         sums[NUMBERS.size()][CONTACTS] += credits.edges();
-        for (int row = 0; row < credits.size(); row++) {
-            long[] sum = sums[NUMBERS.indexOf(credits.subscribers()[row])];
-            sum[TRIANGLES] += credits.closed()[row];
-            sum[CONTACTS] += credits.contacts()[row];
-            sum[CLOSED] += Math.max(0, credits.closed()[row]);
-        }
+        credits.forEach((subscriber, triangles, contacts) -> {
+            long[] sum = sums[NUMBERS.indexOf(subscriber)];
+            sum[TRIANGLES] += triangles;
+            sum[CONTACTS] += contacts;
+            sum[CLOSED] += Math.max(0, triangles);
+        });
     }
 }

@@ -2,9 +2,12 @@ package dev.tercet.store;
 
 import dev.tercet.feed.Chunk;
 import dev.tercet.graph.Changes;
+import dev.tercet.graph.Grouping;
 import dev.tercet.graph.PageCache;
 import dev.tercet.graph.PageReader;
 import dev.tercet.graph.Shard;
+import dev.tercet.model.Workers;
+import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Signal;
 import java.util.ArrayList;
@@ -13,6 +16,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class LoadedShards implements AutoCloseable {
     static final long LEAST_CACHE_BYTES = 5L * PageReader.PAGE_BYTES;
 
+    /** Smaller caches would read ahead too little. */
+    private static final long LEAST_SPLIT_CACHE_BYTES = 4L << 20;
+
     private final Scheduler scheduler;
+    private final Workers workers;
+    private final Grouping grouping;
     private final PageReader pages;
     private final RewriteRule rule;
     private final Permits lock;
@@ -32,16 +42,20 @@ final class LoadedShards implements AutoCloseable {
     private final List<LoadedShard> abandoned = new ArrayList<>();
 
     private final List<Changes> staged = new ArrayList<>();
-    private PageCache cache;
+    /** One for each of some strands. */
+    private List<PageCache> caches;
+
     private long cacheBudgetBytes = LEAST_CACHE_BYTES;
 
-    LoadedShards(Scheduler scheduler, PageReader pages, RewriteRule rule) {
-        this.scheduler = scheduler;
+    LoadedShards(Platform platform, Grouping grouping, PageReader pages, RewriteRule rule) {
+        this.scheduler = platform.scheduler();
+        this.workers = platform.workers();
+        this.grouping = grouping;
         this.pages = pages;
         this.rule = rule;
         this.lock = new Permits(scheduler, 1);
         this.rewriteDue = new Signal(scheduler);
-        this.cache = new PageCache(pages, cacheBudgetBytes);
+        this.caches = List.of(new PageCache(pages, cacheBudgetBytes));
     }
 
     <T> T locked(Supplier<T> work) {
@@ -106,7 +120,7 @@ final class LoadedShards implements AutoCloseable {
     /** Needs the lock. */
     void load(StoredFile file) {
         file.users++;
-        shards.put(file.shard, new LoadedShard(new Shard(file.content(), cache), file));
+        shards.put(file.shard, new LoadedShard(new Shard(file.content(), cacheOf(file.shard)), file));
     }
 
     /** Needs the lock. */
@@ -135,7 +149,7 @@ final class LoadedShards implements AutoCloseable {
      * Applies changes that come next in one epoch. Needs the lock.
      *
      * @param moving the shards that are on their way to that epoch
-     * @throws Mismatch if a shard does not stand just before its changes; those before them stay staged
+     * @throws Mismatch if a shard does not stand just before its changes; those that were applied stay staged
      */
     void stage(Collection<LoadedShard> moving, List<Changes> changes) {
         if (changes.isEmpty()) {
@@ -145,16 +159,11 @@ final class LoadedShards implements AutoCloseable {
             long before = changes.getFirst().half().epoch() - 1;
             moving.forEach(loaded -> freezeIfScheduled(loaded, before));
         }
-        List<Changes> applied = new ArrayList<>();
+        boolean[] applied = new boolean[changes.size()];
         try {
-            scheduler.offload(() -> {
-                for (Changes ofShard : changes) {
-                    apply(ofShard);
-                    applied.add(ofShard);
-                }
-            });
+            scheduler.offload(() -> apply(changes, applied));
         } finally {
-            staged.addAll(applied);
+            IntStream.range(0, applied.length).filter(i -> applied[i]).forEach(i -> staged.add(changes.get(i)));
             moving.forEach(LoadedShard::measure);
         }
     }
@@ -220,11 +229,15 @@ final class LoadedShards implements AutoCloseable {
             closeAbandoned();
             // A shard that is still being rewritten gives its frames back to the old cache when it closes.
             if (abandoned.isEmpty()) {
-                PageCache old = cache;
-                cache = new PageCache(pages, budgetBytes);
+                List<PageCache> old = caches;
+                int count = Integer.highestOneBit(
+                        Math.clamp(budgetBytes / LEAST_SPLIT_CACHE_BYTES, 1, grouping.mostStrands()));
+                caches = Stream.generate(() -> new PageCache(pages, budgetBytes / count))
+                        .limit(count)
+                        .toList();
                 cacheBudgetBytes = budgetBytes;
-                shards.values().forEach(loaded -> loaded.shard.useCache(cache));
-                old.close();
+                shards.values().forEach(loaded -> loaded.shard.useCache(cacheOf(loaded.number)));
+                old.forEach(PageCache::close);
             }
         });
     }
@@ -234,7 +247,11 @@ final class LoadedShards implements AutoCloseable {
     public void close() {
         shards.values().forEach(loaded -> loaded.shard.close());
         abandoned.forEach(loaded -> loaded.shard.close());
-        cache.close();
+        caches.forEach(PageCache::close);
+    }
+
+    private PageCache cacheOf(int shard) {
+        return caches.get(grouping.strandOf(shard, caches.size()));
     }
 
     private void replay(List<LoadedShard> moving, Chunk.Item item) {
@@ -244,7 +261,7 @@ final class LoadedShards implements AutoCloseable {
                 item.payload(), behind.stream().map(loaded -> loaded.number).toList());
         behind.forEach(loaded -> freezeIfScheduled(loaded, item.epoch() - 1));
         try {
-            changes.forEach(this::apply);
+            apply(changes, new boolean[changes.size()]);
         } catch (Mismatch mismatch) {
             // Some of them are now halfway through the epoch.
             behind.forEach(loaded -> loaded.isSuspect = true);
@@ -253,8 +270,20 @@ final class LoadedShards implements AutoCloseable {
         reach(behind, changes, item.epoch());
     }
 
-    private void apply(Changes changes) {
-        Mismatch.guard(changes, () -> shard(changes.shard()).apply(changes));
+    /** Shards take their changes side by side, each in the order given. */
+    private void apply(List<Changes> changes, boolean[] applied) {
+        Workers some =
+                workers.forInput(changes.stream().mapToLong(Changes::size).sum() * Long.BYTES);
+        int jobs = some.threads() == 1 ? 1 : grouping.shardsPerGroup();
+        some.forEach(jobs, job -> {
+            for (int i = 0; i < changes.size(); i++) {
+                Changes ofShard = changes.get(i);
+                if (ofShard.shard() % jobs == job) {
+                    Mismatch.guard(ofShard, () -> shard(ofShard.shard()).apply(ofShard));
+                    applied[i] = true;
+                }
+            }
+        });
     }
 
     private void reach(Collection<LoadedShard> moving, List<Changes> applied, long epoch) {

@@ -403,6 +403,6 @@ public final class PartStore implements AutoCloseable {
                 state.homes(), state.record().layout().plan(), shape.part().duty(), counted);
         List<Shard> shards =
                 replica.shards.all().stream().map(loaded -> loaded.shard).toList();
-        return new ShardGroup(shape.grouping(), shape.part().index(), duty, shards);
+        return new ShardGroup(shape.grouping(), shape.part().index(), duty, shards, node.platform.workers());
     }
 }

@@ -57,7 +57,7 @@ final class Replica {
         log = new ChangeLog(platform, shape, folder + CHANGES);
         files = new ShardFolder(platform, pages, shape, folder + SHARDS, log.through());
         RewriteRule rule = new RewriteRule(node.tuning, rewriteEpochs(), shape.hash());
-        shards = new LoadedShards(platform.scheduler(), pages, rule);
+        shards = new LoadedShards(platform, shape.grouping(), pages, rule);
         others = new OtherReplicas(platform, node.membership, shape.part());
         comparer = new Comparer(platform, others, shape.part());
         rewriter = new Rewriter(this, node);

@@ -2,7 +2,7 @@ package dev.tercet.tally;
 
 import dev.tercet.model.CreditCodec;
 import dev.tercet.model.Numbers;
-import dev.tercet.model.TercetException;
+import dev.tercet.model.Workers;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,7 +23,6 @@ final class Table implements AutoCloseable {
     static final int GROUP_SHARDS = 2;
 
     private static final int GROUPS = SHARDS / GROUP_SHARDS;
-    private static final int PARALLEL_FROM_BYTES = 64 << 10;
     private static final int LEAST_USUAL_ROW_BYTES = 3;
 
     /** Credits take over ten times as much heap once they are unpacked. Twice as many are read once for each few shards. */
@@ -189,24 +188,7 @@ final class Table implements AutoCloseable {
 
     /** Runs the work for each group, given its first shard. Several threads are used only if the input is large. */
     static void forEachGroup(long inputBytes, int threads, IntConsumer work) {
-        int stripes = inputBytes < PARALLEL_FROM_BYTES ? 1 : Math.clamp(threads, 1, GROUPS);
-        IntStream all = IntStream.range(0, stripes);
-        // A failure waits for the other threads, since whoever catches it may free the memory that they are using.
-        TercetException[] failures = new TercetException[stripes];
-        (stripes == 1 ? all : all.parallel()).forEach(stripe -> {
-            try {
-                for (int group = stripe; group < GROUPS; group += stripes) {
-                    work.accept(group * GROUP_SHARDS);
-                }
-            } catch (TercetException e) {
-                failures[stripe] = e;
-            }
-        });
-        for (TercetException failure : failures) {
-            if (failure != null) {
-                throw failure;
-            }
-        }
+        new Workers(threads).forInput(inputBytes).forEach(GROUPS, group -> work.accept(group * GROUP_SHARDS));
     }
 
     @Override

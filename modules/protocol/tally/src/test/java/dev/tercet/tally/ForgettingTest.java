@@ -159,7 +159,7 @@ class ForgettingTest {
     }
 
     private static byte[] oneContact(int sign) {
-        return OneTally.encode(new Credits(0, sign, 1, new long[] {ERASED}, new long[1], new int[] {sign}));
+        return OneTally.encode(Credits.of(0, sign, new long[] {ERASED}, new long[1], new int[] {sign}));
     }
 
     private static byte[] credits(int sign, long... numbers) {
@@ -167,6 +167,6 @@ class ForgettingTest {
         int[] contacts = new int[numbers.length];
         Arrays.fill(triangles, sign);
         Arrays.fill(contacts, sign);
-        return OneTally.encode(new Credits(sign, sign, numbers.length, numbers, triangles, contacts));
+        return OneTally.encode(Credits.of(sign, sign, numbers, triangles, contacts));
     }
 }

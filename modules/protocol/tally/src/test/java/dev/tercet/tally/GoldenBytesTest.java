@@ -82,7 +82,7 @@ class GoldenBytesTest {
     }
 
     private static List<byte[]> credits(long triangles, int edges, long[] numbers, long[] closed, int[] contacts) {
-        return List.of(OneTally.encode(new Credits(triangles, edges, numbers.length, numbers, closed, contacts)));
+        return List.of(OneTally.encode(Credits.of(triangles, edges, numbers, closed, contacts)));
     }
 
     private static String golden(String name) throws IOException {

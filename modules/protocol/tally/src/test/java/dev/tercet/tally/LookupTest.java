@@ -25,7 +25,7 @@ class LookupTest {
             Machine machine = world.machine("a-1");
             Platform platform = machine.boot();
             try (Store store = OneTally.store(platform, OneTally.identity("tally", 960))) {
-                byte[] oneContact = OneTally.encode(new Credits(0, 1, 1, new long[] {HUB}, new long[1], new int[] {1}));
+                byte[] oneContact = OneTally.encode(Credits.of(0, 1, new long[] {HUB}, new long[1], new int[] {1}));
                 machine.run(store::recover);
                 for (int epoch = 0; epoch < EPOCHS; epoch++) {
                     machine.run(() -> store.apply(store.applied() + 1, List.of(oneContact)));

@@ -38,10 +38,8 @@ final class NaiveTally {
     Map<Long, Counts> all(long epoch) {
         Map<Long, Counts> sums = new TreeMap<>();
         for (Credits credits : between(Long.MIN_VALUE, epoch)) {
-            for (int i = 0; i < credits.size(); i++) {
-                sums.merge(
-                        credits.subscribers()[i], new Counts(credits.closed()[i], credits.contacts()[i]), Counts::plus);
-            }
+            credits.forEach((subscriber, triangles, contacts) ->
+                    sums.merge(subscriber, new Counts(triangles, contacts), Counts::plus));
         }
         return sums;
     }
@@ -49,9 +47,7 @@ final class NaiveTally {
     List<Rank> top(long since, long through, int limit) {
         Map<Long, Long> closed = new HashMap<>();
         for (Credits credits : between(since, through)) {
-            for (int i = 0; i < credits.size(); i++) {
-                closed.merge(credits.subscribers()[i], Math.max(0, credits.closed()[i]), Long::sum);
-            }
+            credits.forEach((subscriber, triangles, _) -> closed.merge(subscriber, Math.max(0, triangles), Long::sum));
         }
         return closed.entrySet().stream()
                 .map(sum -> new Rank(sum.getKey(), sum.getValue()))

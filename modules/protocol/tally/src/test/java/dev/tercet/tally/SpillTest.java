@@ -103,8 +103,7 @@ class SpillTest {
                 .toArray();
         int[] contacts = new int[EACH_EPOCH];
         Arrays.fill(contacts, 1);
-        return new Credits(
-                0, 1, EACH_EPOCH, Arrays.stream(indexes).map(SpillTest::number).toArray(), indexes, contacts);
+        return Credits.of(0, 1, Arrays.stream(indexes).map(SpillTest::number).toArray(), indexes, contacts);
     }
 
     private static long number(long index) {

@@ -233,10 +233,9 @@ class StoreTest {
                     .filter(_ -> random.nextInt(numbers.length) < Math.min(rowsPerSlice, numbers.length / 4 + 1))
                     .map(row -> Map.entry(row.getKey(), random.nextBoolean() ? row.getValue() : half(row.getValue())))
                     .toList();
-            return new Credits(
+            return Credits.of(
                     0,
                     -1,
-                    leaving.size(),
                     leaving.stream().mapToLong(Map.Entry::getKey).toArray(),
                     leaving.stream()
                             .mapToLong(row -> -row.getValue().triangles())
@@ -303,13 +302,7 @@ class StoreTest {
                     })
                     .toArray();
             int[] contacts = random.ints(subscribers.length, 0, 5).toArray();
-            return new Credits(
-                    random.nextLong(1L << 40),
-                    1 + random.nextInt(100),
-                    subscribers.length,
-                    subscribers,
-                    closed,
-                    contacts);
+            return Credits.of(random.nextLong(1L << 40), 1 + random.nextInt(100), subscribers, closed, contacts);
         }
 
         @Override

@@ -128,8 +128,7 @@ final class TallyBenchmark {
         int stride = subscribers / size;
         long[] numbers = new long[size];
         Arrays.setAll(numbers, i -> number(i == 0 ? 0 : i * stride + random.nextInt(stride)));
-        Credits credits = new Credits(
-                size,
+        Credits credits = Credits.of(
                 size,
                 size,
                 numbers,

@@ -59,7 +59,8 @@ final class Shapes {
     /** More parts than a site fills at once, and links on which a copy of a duty takes minutes. */
     static Topology forSlowMoves(RandomGenerator random) {
         Topology drawn = draw(random, List.of(3, 4, 4));
-        Settings settings = Settings.DEFAULT.withEpochs(500, 1).withParts(pick(random, List.of(8, 8, 12)), 1);
+        int parts = pick(random, List.of(8, 8, 12));
+        Settings settings = Settings.DEFAULT.withEpochs(500, 1).withParts(parts, parts == 8 ? 2 : 1);
         List<Integer> nodes =
                 drawn.sites().stream().map(site -> site.nodes().size()).toList();
         return withLinksOf(Topologies.of(nodes, settings), SLOW_MBIT_S);

@@ -1,0 +1,49 @@
+package dev.tercet.graph;
+
+import java.util.List;
+
+/** Opens one round's messages to a group, and deals their items to the {@link Inbox}es of its strands. */
+final class Delivery {
+    final Entries hubPairs = new Entries();
+    final Entries moves = new Entries();
+    final boolean needsRound;
+
+    /** A missing, repeated or stale message would miscount, so each one must be exactly the one that is due. */
+    Delivery(ShardGroup group, HalfEpoch half, int round, List<Message> received, Strands strands) {
+        if (received.size() != group.grouping.groups()) {
+            throw new IllegalArgumentException("a round needs one message from each group");
+        }
+        int items = 0;
+        boolean more = false;
+        for (int sender = 0; sender < received.size(); sender++) {
+            Message message = received.get(sender);
+            if (!message.half.equals(half)
+                    || message.round != round
+                    || message.sender != sender
+                    || message.receiver != group.index) {
+                throw new IllegalArgumentException(
+                        "expected group " + sender + "'s message for round " + round + " of " + half);
+            }
+            items += message.items;
+            more |= message.needsRound;
+        }
+        needsRound = more;
+        int count = strands.all().size();
+        for (Strand strand : strands.all()) {
+            strand.inbox = new Inbox(received, count == 1 ? items : items / count * 9 / 8);
+        }
+        received.forEach(message -> deal(message, strands));
+    }
+
+    private void deal(Message message, Strands strands) {
+        for (int item = 0; item < message.items; item++) {
+            long key = message.nearKey(item);
+            int kind = message.kind(item);
+            if (kind == Message.HUB_PAIR || kind == Message.MOVE) {
+                (kind == Message.MOVE ? moves : hubPairs).add(key, message.farEnd(item));
+            } else {
+                strands.of(key).inbox.add(message, key, message.farEnd(item), kind);
+            }
+        }
+    }
+}

@@ -1,0 +1,68 @@
+package dev.tercet.graph;
+
+import dev.tercet.model.Edges;
+
+/**
+ * One thread's share of a {@link Pass}: the rows in a range of the group's shards. Every step of a pass reads only the
+ * row under an entry's key, so strands need nothing from each other. What they send goes into the same messages.
+ */
+final class Strand {
+    final Outbox outbox;
+    final Shipper shipper;
+    final CreditSums sums;
+    final ChangeList log;
+
+    /** Those that it looks up, until it has. */
+    Edges records = new Edges(0);
+
+    Inbox inbox = new Inbox();
+    /** Those that it has found; after the offers, all of its entries that change. Sorted. */
+    Entries changing = new Entries();
+
+    private final ShardGroup group;
+    private final HalfEpoch half;
+    private final Hubs hubs;
+    private final Rows rows = new Rows();
+    private final Deduplicator deduplicator;
+
+    /** @param strands how many share the pass's limits */
+    Strand(ShardGroup group, HalfEpoch half, Hubs hubs, int strands) {
+        this.group = group;
+        this.half = half;
+        this.hubs = hubs;
+        outbox = new Outbox(group, Math.ceilDiv(group.grouping.roundBytes(), strands));
+        shipper = new Shipper(group, half, hubs, rows, outbox);
+        deduplicator = new Deduplicator(group, half, hubs, rows, outbox, shipper);
+        sums = new CreditSums(group.sharding.multiplier(), group.grouping.looseCredits() / strands);
+        log = new ChangeList(group, half);
+    }
+
+    void takeRecords() {
+        deduplicator.take(records);
+        records = new Edges(0);
+    }
+
+    void offer() {
+        deduplicator.takeForwarded(inbox.entries);
+        changing = deduplicator.run();
+    }
+
+    /** @param hasOffers whether this is the round that first tells of the edges */
+    void intersect(boolean hasOffers, boolean needsRound) {
+        inbox.sort();
+        if (hasOffers) {
+            changing = Entries.merge(changing, Entries.merge(inbox.offers, Entries.merge(inbox.asks, inbox.entries)));
+            sums.expect(changing.size());
+        }
+        new Intersector(group, half, hubs, rows, changing, sums).run(inbox);
+        if (needsRound) {
+            shipper.answer(inbox, changing, hasOffers);
+            shipper.shipOwed(changing);
+        }
+    }
+
+    void finish() {
+        group.duty.creditEdges(changing, group.sharding, sums);
+        log.add(Changes.Cause.EDGES, changing);
+    }
+}
