@@ -318,7 +318,7 @@ class PassTest {
     }
 
     private static List<Counts> counts(List<Credits> credits) {
-        return credits.stream().map(one -> new Counts().add(one, 1)).toList();
+        return credits.stream().map(one -> new Counts().add(one, one.sign())).toList();
     }
 
     /** Its limits are low enough for a few dozen people to have long rows and hubs, and to fill a round. */
