@@ -104,13 +104,15 @@ class FormatsTest {
         try (PageCache cache = new PageCache(disk, Samples.SMALL_CACHE);
                 Shard shard = new Shard(disk.write(Samples.IDENTITY, Map.of()), cache)) {
             ShardGroup group = new ShardGroup(Grouping.ofParts(Samples.ONE_SHARD, 1), 0, duty, List.of(shard));
-Outbox outbox = new Outbox(group, Grouping.USUAL_ROUND_BYTES);
+            Outbox outbox = new Outbox(group, Grouping.USUAL_ROUND_BYTES);
             LongList steady = new LongList();
             steady.addAll(new long[] {100, 103, 1_000}, 0, 3);
             outbox.pack(steady, new long[] {50, 60}, 0, 2);
             outbox.ship(0, 77, 12);
             outbox.ask(78, Numbers.MAX, 5_000);
-            return Outbox.send(group, HalfEpoch.arrivalsOf(300), 1, List.of(outbox)).getFirst().encode();
+            return Outbox.send(group, HalfEpoch.arrivalsOf(300), 1, List.of(outbox))
+                    .getFirst()
+                    .encode();
         }
     }
 

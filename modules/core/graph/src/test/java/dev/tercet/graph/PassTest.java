@@ -1,6 +1,5 @@
 package dev.tercet.graph;
 
-import dev.tercet.model.Workers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.Plan;
+import dev.tercet.model.Workers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -87,11 +87,13 @@ class PassTest {
         Random random = new Random(seed);
         long[] people = people(random, 50 + random.nextInt(100));
         Sharding sharding = new Sharding(seed, 8 * (8 + random.nextInt(5)));
-        Grouping grouping = new Grouping(sharding, 8, random.nextInt(40), random.nextInt(70), 1 << random.nextInt(10, 15));
+        Grouping grouping =
+                new Grouping(sharding, 8, random.nextInt(40), random.nextInt(70), 1 << random.nextInt(10, 15));
         NaiveCounter truth = new NaiveCounter();
         Counts counted = new Counts();
         try (Replica alone = replica(sharding, Samples.SMALL_CACHE);
-                Replica shared = new Replica(sharding, EVERYTHING, Samples.ALL_CLASSES, Samples.SMALL_CACHE, new Workers(4))) {
+                Replica shared =
+                        new Replica(sharding, EVERYTHING, Samples.ALL_CLASSES, Samples.SMALL_CACHE, new Workers(4))) {
             for (int position = 2; position < 14; position++) {
                 HalfEpoch half = HalfEpoch.at(position);
                 Edges records = records(random, people, half.departures() ? 500 : 1_500);

@@ -1,9 +1,8 @@
 package dev.tercet.graph;
 
-import java.util.stream.Stream;
-import dev.tercet.model.Workers;
 import dev.tercet.model.Credits;
 import dev.tercet.model.Edges;
+import dev.tercet.model.Workers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -13,6 +12,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One replica of a site: all of its shards, a disk and a change log. Every message and change goes through bytes. */
 final class Replica implements AutoCloseable {
@@ -40,7 +40,9 @@ final class Replica implements AutoCloseable {
     Replica(Sharding sharding, Duty duty, long classes, long cacheBytes, Workers workers) {
         this.duty = duty;
         this.workers = workers;
-        caches = Stream.generate(() -> new PageCache(disk, cacheBytes)).limit(workers.threads() == 1 ? 1 : sharding.shards()).toList();
+        caches = Stream.generate(() -> new PageCache(disk, cacheBytes))
+                .limit(workers.threads() == 1 ? 1 : sharding.shards())
+                .toList();
         for (int shard = 0; shard < sharding.shards(); shard++) {
             shards.add(new Shard(disk.write(new FileIdentity(sharding, shard, classes, 0), Map.of()), cacheOf(shard)));
         }

@@ -1,8 +1,8 @@
 package dev.tercet.jvm;
 
-import dev.tercet.model.Workers;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.model.Workers;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
