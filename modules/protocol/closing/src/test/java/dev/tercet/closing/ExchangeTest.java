@@ -1,14 +1,17 @@
 package dev.tercet.closing;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Platform;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -53,6 +56,29 @@ class ExchangeTest {
             }
             assertThat(heard.get(part)).isEqualTo(expected);
         }
+    }
+
+    @Test
+    void closingEndsAWaitForTheTeam() {
+        Exchange first = exchanges.getFirst();
+        CompletableFuture<List<byte[]>> swap = world.machine("a-1")
+                .start(() -> first.swap(new Round(EPOCH, 0), List.of(body(0, 0, 0), body(0, 0, 1), body(0, 0, 2))));
+        world.runFor(5_000);
+        assertThat(swap).isNotDone();
+
+        world.machine("a-1").run(first::close);
+        assertThatThrownBy(() -> world.await(swap)).isInstanceOf(Exchange.Abandoned.class);
+    }
+
+    @Test
+    void aMessageOfAnotherRoundIsNeverTaken() {
+        List<byte[]> bodies = List.of(body(0, 0, 0), body(0, 0, 1), body(0, 0, 2));
+        world.machine("a-2").start(() -> exchanges.get(1).swap(new Round(EPOCH, 0), bodies));
+        world.machine("a-3").start(() -> exchanges.get(2).swap(new Round(EPOCH + 1, 0), bodies));
+
+        assertThatThrownBy(() ->
+                        world.machine("a-1").call(() -> exchanges.getFirst().swap(new Round(EPOCH, 0), bodies)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
     }
 
     private Exchange join(int part) {

@@ -1,0 +1,96 @@
+package dev.tercet.closing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.feed.Chunk;
+import dev.tercet.feed.FeedId;
+import dev.tercet.feed.Share;
+import dev.tercet.graph.Grouping;
+import dev.tercet.graph.Sharding;
+import dev.tercet.model.EdgeCodec;
+import dev.tercet.model.Edges;
+import dev.tercet.model.Erasure;
+import dev.tercet.model.Homes;
+import dev.tercet.model.Regions;
+import dev.tercet.model.Topology;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class DealerTest {
+    private static final int PARTS = 8;
+    private static final long WITHIN_A = 1L << Regions.edgeClass(0, 0);
+    private static final long WITHIN_B = 1L << Regions.edgeClass(1, 1);
+
+    private final Topology topology = Topologies.of(2, 1);
+    private final World world = new World(1, topology);
+    private final Machine machine = world.machine("a-1");
+    private final Grouping grouping = Grouping.ofParts(new Sharding(7, 2 * PARTS), PARTS);
+    private final Dealer dealer = new Dealer(machine.boot(), grouping);
+    private final EdgeCodec codec = new EdgeCodec(new Homes(topology, 7));
+
+    @AfterEach
+    void stop() {
+        world.close();
+    }
+
+    @Test
+    void eachRecordGoesToThePartOfItsSmallerNumberAndToNoOther() {
+        Random random = new Random(1);
+        Edges records = new Edges(0);
+        IntStream.range(0, 500).forEach(i -> records.add(1_500_000 + i, random.nextLong(1_000_000, 1_500_000)));
+        byte[] payload = codec.encode(records);
+
+        for (int part = 0; part < PARTS; part++) {
+            int own = part;
+            assertThat(pairs(Dealer.unpack(deal(0, 5, payload, WITHIN_A, part))))
+                    .isNotEmpty()
+                    .containsExactlyInAnyOrderElementsOf(pairs(records).stream()
+                            .filter(pair -> grouping.groupOf(pair.getFirst()) == own)
+                            .toList());
+        }
+    }
+
+    /** Otherwise some parts would wait for messages that the others never send. */
+    @Test
+    void everyPartGetsAShareOrNoneDoes() {
+        byte[] one = codec.encode(Edges.wrap(1_000_001, 1_000_002));
+        List<Erasure> erasures = List.of(new Erasure(1_000_001, 3));
+
+        for (int part = 0; part < PARTS; part++) {
+            assertThat(deal(0, 5, one, WITHIN_A, part)).hasSize(1);
+            assertThat(deal(0, 5, one, WITHIN_B, part)).isEmpty();
+            assertThat(Dealer.erasures(deal(0, 6, Erasure.encode(erasures), WITHIN_B, part)))
+                    .isEqualTo(erasures);
+        }
+    }
+
+    @Test
+    void whatItRemembersOfOneLaneOrEpochIsNotGivenForAnother() {
+        int part = grouping.groupOf(1_000_001);
+        for (int i = 0; i < 4; i++) {
+            byte[] payload = codec.encode(Edges.wrap(1_000_001, 1_000_002 + i));
+            assertThat(pairs(Dealer.unpack(deal(i % 2, 5 + i / 2, payload, WITHIN_A, part))))
+                    .containsExactly(List.of(1_000_001L, 1_000_002L + i));
+        }
+    }
+
+    private List<byte[]> deal(int site, long epoch, byte[] payload, long classes, int part) {
+        Chunk chunk = new Chunk(epoch, List.of(new Chunk.Item(epoch, payload)));
+        return machine.call(() -> dealer.deal(FeedId.lane(site, 0), chunk, new Share(classes, part))).items().stream()
+                .map(Chunk.Item::payload)
+                .toList();
+    }
+
+    private static List<List<Long>> pairs(Edges edges) {
+        return IntStream.range(0, edges.size())
+                .mapToObj(i ->
+                        List.of(Math.min(edges.first(i), edges.second(i)), Math.max(edges.first(i), edges.second(i))))
+                .toList();
+    }
+}
