@@ -11,7 +11,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +68,9 @@ public final class Report {
         long records = saved.stream().mapToLong(Batch::records).sum();
         Spec spec = histories.getFirst().run().spec();
         Mix mix = Mix.of(spec, History.savedIn(histories));
-        Double wanBytes =
-                wanBytes().isPresent() && records > 0 ? Mix.share(wanBytes().getAsLong(), records) : null;
+        Double wanBytes = hasEverySite(spec) && wanBytes().isPresent() && records > 0
+                ? Mix.share(wanBytes().getAsLong(), records)
+                : null;
         long triangles = rows(true).mapToLong(Row::triangles).max().orElse(0);
         long edges = rows(true).mapToLong(Row::edges).max().orElse(0);
         return new Figures(
@@ -91,7 +94,7 @@ public final class Report {
                 triangles,
                 edges,
                 samples.isEmpty() ? 0 : samples.getLast().memoryBytes(),
-                repeats(edges),
+                hasEverySite(spec) ? repeats(edges) : null,
                 rows(false).mapToLong(Row::edges).max().orElse(0),
                 Mix.share(triangles, edges),
                 mix,
@@ -144,6 +147,14 @@ public final class Report {
         return high.reached(batch.stamp(), endMs) - batch.dueMs();
     }
 
+    /** The cluster's traffic and edges come from all sites' records, and say nothing about those of one driver. */
+    private boolean hasEverySite(Spec spec) {
+        Set<Integer> sending = batches.stream().map(Batch::site).collect(Collectors.toSet());
+        return IntStream.range(0, spec.sites().size())
+                .allMatch(
+                        site -> sending.contains(site) || spec.sites().get(site).weight() == 0);
+    }
+
     /** Empty if a counter has visibly started again, as a node's do when it restarts. */
     private OptionalLong wanBytes() {
         long highest = 0;
@@ -166,9 +177,10 @@ public final class Report {
                 .flatMap(answer -> saved.stream().filter(batch -> batch.stamp() > answer.watermark()))
                 .mapToLong(Batch::records)
                 .sum();
-        return records == 0
-                ? null
-                : Mix.share(records - (lastEdges - first.get().rows().getFirst().edges()), records);
+        long added = first.map(answer -> lastEdges - answer.rows().getFirst().edges())
+                .orElse(0L);
+        // More new edges than records show that somebody else was sending too.
+        return records == 0 || added > records ? null : Mix.share(records - added, records);
     }
 
     private Stream<Row> rows(boolean ofGraph) {

@@ -106,9 +106,20 @@ class HistoryTest {
         assertThat(figures.ackMs()).isEqualTo(new Figures.Spread(300, 4_000, 4_000));
         assertThat(figures.staleMs()).isEqualTo(new Figures.Spread(600, 800, 4_800));
         assertThat(figures.recordsPerS()).isEqualTo(800);
-        assertThat(figures.wanBytesPerRecord()).isEqualTo(10);
         assertThat(report.figures(1).ackMs().p50()).isEqualTo(4_000);
         assertThat(report.timeline().get(1)).isEqualTo(new Figures.Second(1, 0, 0, 4_000, 4_500, 1_800));
+    }
+
+    @Test
+    void trafficAndRepeatsAreGivenOnlyForAllTheRecordsThatCausedThem() {
+        Figures whole = figures(wholeStream(), 1_000);
+        assertThat(whole.wanBytesPerRecord()).isEqualTo(4);
+        assertThat(whole.repeats()).isEqualTo(0.9);
+
+        Figures oneSite = figures(wholeStream().subList(0, 1), 1_000);
+        assertThat(oneSite.wanCopiesAtMost()).isNull();
+        assertThat(oneSite.repeats()).isNull();
+        assertThat(figures(wholeStream(), 10_001).repeats()).isNull();
     }
 
     @Test
@@ -140,6 +151,12 @@ class HistoryTest {
                 assertThat(e.code()).isEqualTo(ErrorCode.CORRUPT);
             }
         }
+    }
+
+    private static Figures figures(List<Batch> batches, long newEdges) {
+        Answer last = new Answer(
+                Kind.COUNTS, 102_000, 102_100, 101_000, 0, List.of(new Row(Recount.GRAPH, 0, newEdges)), null);
+        return new Report(List.of(history(batches, count(100_000, 100_100, 99_000), last))).figures(0);
     }
 
     private static List<Batch> wholeStream() {
