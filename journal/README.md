@@ -71,6 +71,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 
 - [A node with a full disk told analysts that they were asking too much](bugs/audit-log-on-a-full-disk.md)
 - [An analyst could erase the audit log in seconds](bugs/audit-log-pushed-out.md)
+- [A loader that restarted hid other producers' rings](bugs/backfill-hid-rings.md)
 - [Batches hung at a stuck lane and at a paused node](bugs/batches-that-hung.md)
 - [A bookie took passing I/O errors for damage](bugs/bookie-took-io-errors-for-damage.md)
 - [A node halted when it called one that had just been removed](bugs/call-to-a-removed-node.md)
@@ -142,6 +143,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A replan froze T on idle machines](bugs/replan-waits-for-a-dead-generation.md)
 - [A node's restart made a healthy node at another site give up its lane](bugs/restart-taken-for-a-broken-path.md)
 - [A restore could undo erasures in two ways](bugs/restore-undid-erasures.md)
+- [A restart with clocks that were minutes ahead deleted edges](bugs/restart-with-wrong-clocks.md)
 - [Restoring a site stopped T until its nodes had started](bugs/restored-before-it-ran.md)
 - [A site could be retired while it had the last copy of a part](bugs/retiring-the-last-copy.md)
 - [A rewind took a node past its memory budget](bugs/rewind-past-the-budget.md)

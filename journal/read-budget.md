@@ -32,9 +32,15 @@ During the last run, forty analysts who shared one token asked every kind of que
 
 **Planted bugs.** With no deadline, `ReadBudgetTest` and `LookupTest` fail. With no limit on threads, `ReadBudgetTest` fails. With no turns at the door and no look at whether the client has left, three cases of `AnswersTest` in `http` fail.
 
+**When the caller goes.** At first a read ran on until its deadline. Now each task has a `Caller`. The HTTP thread looks at its connection four times a second while it waits. `Hedge` then abandons its calls, as it does those that have
+lost the race, and gRPC's cancellation tells the nodes that serve them, through relays too. A read looks before each slice. Cancelling the handler's task would have been less code, but a change must run to its end, and a surge window that is
+cut short at any wait is left half slid.
+
+A surge window or an index can take longer to build than any caller waits. With a plain deadline it would never be ready. So `SharedWork` goes on while questions keep coming, and ends 15 s after the last.
+
 **What is left.**
 
-- No message tells a node that its caller has gone. So a read whose client disconnects, or which another replica has already answered, goes on within the budget until it ends or its deadline comes.
-- Building a surge window or an index of changes has no deadline, since later questions use it. A window is now built on a third of the threads. We have not measured how much later a long one is ready.
+- A search for rings is shared by all who ask about its window, and runs to its end or its deadline.
+- A window is built on a third of the threads. We have not measured how much later a long one is ready.
 - A slice that reads a graph holds that part's lock. It waits for its turn, but then runs outside the budget, one reader at a time for each part.
 - None of this was measured at a high rate of ingest.

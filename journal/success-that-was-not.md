@@ -29,8 +29,11 @@ An edge carries only its stamp, and every batch of an epoch has the same one.
 | Trusting the role alone | An honest load of a year's calls would still switch alerts off for hours |
 | The node that took the backfill remembers its edges | It forgets them when it stops, or after 8 million |
 
-The last was chosen, since it leaves the data's path alone. A scan asks only about the edges that it has read, and only while a backfill covers their stamps. When the node cannot say, the scan does what it always did,
-and takes the edges for old. The other way round, one restart would fill the inbox with a year's households.
+The last was chosen, since it leaves the data's path alone. A scan asks only about the edges that it has read, and only while a backfill covers their stamps. At first, when the node could not say, the scan took all edges with those stamps for old.
+That let a loader hide any ring, by restarting or by sending more than it could remember. Now an edge is old only if its loader says so, and an alert with a doubtful edge warns of it.
+
+We had feared that one restart would then fill the inbox with a year's households. But a group needs an edge in the scan's window of 10 s, so only the loader's last seconds can raise alerts.
+Forgetting was the real danger: 8 million edges are 4 s of a fast load, and a scan needs 20 s. So the fingerprints now go to scratch files, which hold 128 million. We have not measured the false alerts of a real load.
 
 ## A leap of the time
 
@@ -38,8 +41,11 @@ Nothing is computed beyond the horizon, and new rules start there. So it is enou
 Making the agreed clock itself wait was the other way, but that would also have stopped clusters that have nothing to lose.
 
 The hard part is that an outage leaves the horizon behind too. Waiting at every gap beyond the slack would need an operator after any outage of half a minute, if the window is short.
-So a gap is a leap if a node saw the agreed time step over it, or if it is longer than an hour as well. That leaves one case open: all nodes restart with clocks that are ahead by less than an hour, and the window is under 30 hours.
-It also has a price: a cluster that really was stopped for that long needs one command.
+At first a gap was a leap if a node saw the agreed time step over it, or if it was longer than an hour. So a restart of all nodes with clocks that were ten minutes ahead still deleted edges,
+and a true stop of two hours needed an operator.
+
+Both came from guessing what can be known. A machine's monotonic clock runs on while its node is down, and nobody sets it. So each node notes in the registry how that clock relates to the agreed time, with the
+kernel's id of the boot. T crosses a gap as far as one machine has seen the time pass, and the limit of an hour is gone. If every machine has restarted, nothing in the cluster can tell a stop from wrong clocks, and an operator must.
 
 ## What an erasure leaves
 

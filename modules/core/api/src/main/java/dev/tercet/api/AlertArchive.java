@@ -3,6 +3,7 @@ package dev.tercet.api;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One piece of a copy of all alerts and lists, as a backup holds it.
@@ -13,7 +14,10 @@ public record AlertArchive(List<Alerts.Details> alerts, List<Alerts.Listed> allo
     /** Every number that it may name, some more than once. */
     public LongStream mentions() {
         return LongStream.concat(
-                alerts.stream().flatMapToLong(alert -> mentions(alert.alert().members(), textsOf(alert))),
+                alerts.stream()
+                        .flatMapToLong(alert -> mentions(
+                                alert.alert().members(),
+                                textsOf(alert.alert().owner(), alert.notes(), alert.history()))),
                 Stream.concat(allow.stream(), watch.stream())
                         .flatMapToLong(entry -> mentions(List.of(entry.subscriber()), Stream.of(entry.note()))));
     }
@@ -25,9 +29,10 @@ public record AlertArchive(List<Alerts.Details> alerts, List<Alerts.Listed> allo
                 texts.flatMapToLong(text -> Spellings.numbersIn(text, numbers)));
     }
 
-    private static Stream<String> textsOf(Alerts.Details alert) {
+    /** All that analysts have typed into an alert. */
+    public static Stream<String> textsOf(@Nullable String owner, List<Alerts.Note> notes, List<Alerts.Note> history) {
         return Stream.concat(
-                Stream.ofNullable(alert.alert().owner()),
-                Stream.concat(alert.notes().stream(), alert.history().stream()).map(Alerts.Note::text));
+                Stream.ofNullable(owner),
+                Stream.concat(notes.stream(), history.stream()).map(Alerts.Note::text));
     }
 }

@@ -2,6 +2,7 @@ package dev.tercet.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The questions that analysts ask. Calls block, and fail with a TercetException. */
@@ -89,4 +90,9 @@ public interface Answers {
      * @param cursor null for the first page
      */
     ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment);
+
+    /** The same questions for a client that may go, which ends their work. The asking thread looks now and then. */
+    default Answers until(BooleanSupplier hasClientGone) {
+        return this;
+    }
 }

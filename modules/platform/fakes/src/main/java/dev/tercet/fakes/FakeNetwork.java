@@ -4,6 +4,7 @@ import dev.tercet.fakes.Links.Traffic;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Wire;
@@ -45,6 +46,7 @@ final class FakeNetwork implements Network {
             byte[] bytes = Wire.encode(request);
             Call<R> call = new Call<>(target, rpc, reply);
             world.links.send(machine, target, Traffic.CALL, bytes.length, () -> call.arrive(bytes));
+            reply.whenComplete((_, _) -> call.end());
         }
         return reply;
     }
@@ -53,6 +55,8 @@ final class FakeNetwork implements Network {
         private final Machine target;
         private final Rpc<?, R> rpc;
         private final CompletableFuture<R> reply;
+        private final Caller caller = new Caller();
+        private boolean isAnswered;
 
         Call(Machine target, Rpc<?, R> rpc, CompletableFuture<R> reply) {
             this.target = target;
@@ -73,6 +77,7 @@ final class FakeNetwork implements Network {
             server.resets.add(reset);
             server.process.root.spawn(rpc.name(), () -> {
                 try {
+                    server.process.workFor(caller);
                     byte[] bytes = handler.apply(request);
                     if (server.process.isAlive()) {
                         answer(bytes.length, () -> reply.complete(Wire.decode(bytes, rpc.reply())));
@@ -87,11 +92,18 @@ final class FakeNetwork implements Network {
             });
         }
 
+        void end() {
+            if (!isAnswered) {
+                world.links.send(machine, target, Traffic.CALL, 0, caller::leave);
+            }
+        }
+
         private void fail(ErrorCode code, String message) {
             answer(0, () -> Futures.fail(reply, code, message));
         }
 
         private void answer(int bytes, Runnable outcome) {
+            isAnswered = true;
             world.links.send(target, machine, Traffic.CALL, bytes, () -> process.accept(outcome));
         }
     }

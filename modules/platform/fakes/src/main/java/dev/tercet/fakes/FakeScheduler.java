@@ -2,6 +2,7 @@ package dev.tercet.fakes;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ final class FakeScheduler implements Scheduler {
     private final LongSupplier wallClock;
     private final Consumer<String> onHalt;
     private final RandomGenerator random;
-    private final long monotonicOriginMillis;
+    private long monotonicOriginMillis;
     private final List<Runnable> missedWhilePaused = new ArrayList<>();
     int slowness = 1;
     private boolean alive = true;
@@ -42,6 +43,16 @@ final class FakeScheduler implements Scheduler {
     @Override
     public long monotonicMillis() {
         return monotonicOriginMillis + loop.nowMicros() / 1000;
+    }
+
+    @Override
+    public String bootId() {
+        return Long.toString(monotonicOriginMillis);
+    }
+
+    /** For a machine that has kept its power since the earlier process. */
+    void keepClockOf(FakeScheduler earlier) {
+        monotonicOriginMillis = earlier.monotonicOriginMillis;
     }
 
     @Override
@@ -114,6 +125,16 @@ final class FakeScheduler implements Scheduler {
         if (!alive) {
             throw new Cancelled();
         }
+    }
+
+    @Override
+    public Caller caller() {
+        return waitingTask().caller;
+    }
+
+    @Override
+    public void workFor(Caller caller) {
+        waitingTask().caller = caller;
     }
 
     @Override

@@ -37,6 +37,7 @@ public final class Machine {
     private long memoryBytes = 256 << 20;
     private int threads = 1;
     private long clockOffsetMillis;
+    private long poweredSinceMillis;
     private int writesUntilPowerLoss;
 
     @SuppressWarnings("NullAway.Init")
@@ -91,6 +92,8 @@ public final class Machine {
 
     public Platform boot(Tuning tuning) {
         kill();
+        Optional<FakeScheduler> earlier = Optional.ofNullable(powered ? process : null);
+        poweredSinceMillis = powered ? poweredSinceMillis : world.nowMillis();
         powered = true;
         boots++;
         haltReason = null;
@@ -99,6 +102,7 @@ public final class Machine {
         runsBookie = bookie.opensFor(world.seed + " " + name);
         Arrays.fill(bytesSent, 0);
         process = new FakeScheduler(world.loop, name, () -> world.nowMillis() + clockOffsetMillis, this::halt);
+        earlier.ifPresent(process::keepClockOf);
         network = new FakeNetwork(world, this, process);
         platform = new Platform(
                 process,
@@ -147,6 +151,11 @@ public final class Machine {
 
     public boolean isUp() {
         return process != null && process.isAlive();
+    }
+
+    /** The true time at which it last came back from a loss of power, or 0. */
+    public long poweredSinceMillis() {
+        return poweredSinceMillis;
     }
 
     /** Up, and not paused. */

@@ -1,5 +1,6 @@
 package dev.tercet.fakes;
 
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Cancelled;
 import jdk.internal.vm.Continuation;
 import jdk.internal.vm.ContinuationScope;
@@ -19,6 +20,8 @@ final class Task {
 
     /** Offloaded work cannot be cut short, and cannot wait. */
     boolean offloaded;
+
+    Caller caller = new Caller();
 
     Task(String name, FakeScope scope, FakeScheduler scheduler, Runnable body) {
         this.name = name;

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
 import dev.tercet.platform.ReadBudget;
 import dev.tercet.platform.Scope;
+import dev.tercet.platform.SharedWork;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,13 +59,39 @@ class ReadBudgetTest {
     }
 
     @Test
-    void sharedWorkHasNoDeadlineAndIsNotStarved() {
-        CompletableFuture<Boolean> shared = machine.start(() -> {
-            budget.beginShared().runInParallel(Collections.nCopies(100, this::slice));
-            return true;
+    void aReadEndsWithTheSliceInWhichItsCallerGoes() {
+        Caller caller = new Caller();
+        CompletableFuture<Boolean> read = machine.start(() -> {
+            platform.scheduler().workFor(caller);
+            return read(10_000);
         });
+        world.runFor(100);
+        int before = slicesDone;
+        caller.leave();
+
+        assertFails(read, ErrorCode.NO_REPLY);
+        assertThat(slicesDone).isBetween(1, before + 1);
+    }
+
+    @Test
+    void sharedWorkEndsSoonAfterItsLastQuestion() {
+        SharedWork work = new SharedWork(platform, budget);
+        CompletableFuture<Boolean> shared = machine.start(() -> build(work, 100_000));
+        world.runFor(platform.tuning().query().unwantedMillis);
+        assertThat(shared).isNotDone();
+
+        world.runFor(TIMEOUT_MILLIS);
+        assertThat(shared).isDone();
+        assertFails(shared, ErrorCode.TOO_COSTLY);
+    }
+
+    @Test
+    void sharedWorkGoesOnWhileItIsAskedForAndIsNotStarved() {
+        SharedWork work = new SharedWork(platform, budget);
+        CompletableFuture<Boolean> shared = machine.start(() -> build(work, 100));
         for (int round = 0; round < 60 && !shared.isDone(); round++) {
             flood(platform.scope());
+            machine.start(() -> work.answer(budget.begin(TIMEOUT_MILLIS), () -> true));
             world.runFor(1_500);
         }
         assertThat(shared).isCompletedWithValue(true);
@@ -73,7 +101,7 @@ class ReadBudgetTest {
     @Test
     void aCheapReadIsNeverCalledCostly() {
         for (int thread = 0; thread < THREADS / 2; thread++) {
-            machine.start(() -> budget.beginShared().offload(() -> work(1, 2 * TIMEOUT_MILLIS)));
+            machine.start(() -> budget.begin(10 * TIMEOUT_MILLIS).offload(() -> work(1, 2 * TIMEOUT_MILLIS)));
         }
         world.runFor(100);
         assertFails(machine.start(() -> read(1)), ErrorCode.OVERLOADED);
@@ -104,6 +132,13 @@ class ReadBudgetTest {
     private boolean read(int slices) {
         budget.begin(TIMEOUT_MILLIS).run(Collections.<Read.Job>nCopies(slices, this::slice));
         return true;
+    }
+
+    private boolean build(SharedWork work, int slices) {
+        return work.answer(budget.begin(TIMEOUT_MILLIS), () -> {
+            work.begin().runInParallel(Collections.nCopies(slices, this::slice));
+            return true;
+        });
     }
 
     private long slice(int threads) {

@@ -22,12 +22,12 @@ public interface Network {
         void close();
     }
 
-    /** The future is always done within the timeout. */
+    /** The future is always done within the timeout. A caller that needs it no longer should {@link Caller#abandon} it. */
     <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, long timeoutMillis);
 
     <Q, R> Inbound<R> open(String node, Rpc<Q, R> rpc, Q request);
 
-    /** Each request is handled by a task of its own, which runs to its end even if the caller has gone. */
+    /** Each request is handled by a task of its own, which runs to its end even if its {@link Caller} has gone. */
     <Q, R> void serve(Rpc<Q, R> rpc, Function<Q, R> handler);
 
     /** Sending waits while the receiver is behind. The handler's task is cancelled when the receiver has gone. */

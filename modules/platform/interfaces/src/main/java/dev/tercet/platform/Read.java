@@ -7,11 +7,13 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * One question's work on one node, within the {@link ReadBudget}. Once its caller can no longer be waiting, each method
- * fails: with TOO_COSTLY if the read is costly, and otherwise with OVERLOADED, since it is then the node that is slow.
+ * One question's work on one node, within the {@link ReadBudget}. Once its {@link Caller} has gone, each method fails
+ * with NO_REPLY. Just before the caller would give up, each fails with TOO_COSTLY if the read is costly, and otherwise
+ * with OVERLOADED, since it is then the node that is slow.
  */
 public final class Read {
     /** Work that is done offloaded, in one step or in many. */
@@ -28,15 +30,17 @@ public final class Read {
     private final Counters counters;
     private final QueryTuning tuning;
     private final ReadBudget budget;
-    private final long deadlineMillis;
+    private final Caller caller;
+    private final LongSupplier millisLeft;
     private int slices;
 
-    Read(Platform platform, ReadBudget budget, long deadlineMillis) {
+    Read(Platform platform, ReadBudget budget, Caller caller, LongSupplier millisLeft) {
         this.scheduler = platform.scheduler();
         this.counters = platform.counters();
         this.tuning = platform.tuning().query();
         this.budget = budget;
-        this.deadlineMillis = deadlineMillis;
+        this.caller = caller;
+        this.millisLeft = millisLeft;
     }
 
     /** One slice, which should be short. */
@@ -71,8 +75,17 @@ public final class Read {
 
     /** Waits for work that another read is doing. That is a long wait only if the work is costly. */
     public void await(Signal signal, BooleanSupplier condition) {
-        if (!signal.await(condition, millisLeft())) {
+        if (!signal.await(() -> caller.hasGone() || condition.getAsBoolean(), millisLeft.getAsLong())) {
             throw expired(true);
+        }
+        caller.require();
+    }
+
+    /** Fails as the next slice would. A read that has waited for costly work is costly too. */
+    public void requireAwaited(boolean isCostly) {
+        caller.require();
+        if (millisLeft.getAsLong() <= 0) {
+            throw expired(isCostly);
         }
     }
 
@@ -96,13 +109,12 @@ public final class Read {
     }
 
     private <T> T slice(int threads, Supplier<T> work) {
-        if (millisLeft() <= 0) {
-            throw expired(isCostly());
-        }
+        requireAwaited(isCostly());
         long yieldMillis = Math.min(slices * tuning.yieldMillisPerSlice, tuning.maxYieldMillis);
         ReadBudget.Waiter waiter = budget.join(threads, isCostly(), yieldMillis);
         try {
             awaitTurn(waiter);
+            caller.require();
             slices++;
             return work.get();
         } finally {
@@ -112,7 +124,7 @@ public final class Read {
 
     private void awaitTurn(ReadBudget.Waiter waiter) {
         try {
-            scheduler.await(waiter.turn(), Math.max(1, millisLeft()));
+            scheduler.await(waiter.turn(), Math.max(1, millisLeft.getAsLong()));
         } catch (TercetException late) {
             throw expired(isCostly());
         }
@@ -122,8 +134,8 @@ public final class Read {
         return slices >= tuning.ordinarySlices;
     }
 
-    private long millisLeft() {
-        return deadlineMillis == Scheduler.FOREVER ? Scheduler.FOREVER : deadlineMillis - scheduler.monotonicMillis();
+    boolean isAwaited() {
+        return !caller.hasGone() && millisLeft.getAsLong() > 0;
     }
 
     private TercetException expired(boolean isCostly) {

@@ -36,12 +36,9 @@ public final class ReadBudget {
 
     /** @param timeoutMillis the caller's. The read ends a little sooner, so that the caller still hears why. */
     public Read begin(long timeoutMillis) {
-        return new Read(platform, this, platform.scheduler().monotonicMillis() + timeoutMillis - tuning.replyMillis);
-    }
-
-    /** For work that outlives the question which began it, because later ones use its result. It has no deadline. */
-    public Read beginShared() {
-        return new Read(platform, this, Scheduler.FOREVER);
+        Scheduler scheduler = platform.scheduler();
+        long deadlineMillis = scheduler.monotonicMillis() + timeoutMillis - tuning.replyMillis;
+        return new Read(platform, this, scheduler.caller(), () -> deadlineMillis - scheduler.monotonicMillis());
     }
 
     int costlyThreads() {

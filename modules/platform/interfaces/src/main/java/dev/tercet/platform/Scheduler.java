@@ -18,8 +18,11 @@ import java.util.random.RandomGenerator;
 public interface Scheduler {
     long FOREVER = Long.MAX_VALUE;
 
-    /** Never jumps, and has no meaning outside this process. */
+    /** Never jumps, and has a meaning only together with {@link #bootId}. */
     long monotonicMillis();
+
+    /** Names this start of the machine. Processes that have the same one share their monotonic clock. */
+    String bootId();
 
     /** The time of day on this machine's clock. It may be wrong by hours. */
     long wallMillis();
@@ -51,6 +54,20 @@ public interface Scheduler {
      * {@code throw scheduler.halt(reason)}: a simulated process unwinds through the error that is returned.
      */
     Cancelled halt(String reason);
+
+    /** Who waits for the present task. Unless it has been given one, that is somebody who never goes. */
+    Caller caller();
+
+    void workFor(Caller caller);
+
+    /** For a share of the present task's work that is done by another task. */
+    default <T> Supplier<T> forSameCaller(Supplier<T> share) {
+        Caller caller = caller();
+        return () -> {
+            workFor(caller);
+            return share.get();
+        };
+    }
 
     default void offload(Runnable work) {
         offload(() -> {

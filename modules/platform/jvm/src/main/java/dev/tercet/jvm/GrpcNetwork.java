@@ -8,6 +8,7 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Wire;
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.HandlerRegistry;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -27,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -89,6 +91,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
         CompletableFuture<R> reply = new CompletableFuture<>();
         CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(timeoutMillis, TimeUnit.MILLISECONDS);
+        AtomicBoolean hasEnded = new AtomicBoolean();
         Connection.Receiver receiver = new Connection.Receiver() {
             @Override
             public void message(byte[] bytes) {
@@ -101,14 +104,18 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
             @Override
             public void end(TercetException why) {
+                hasEnded.set(true);
                 reply.completeExceptionally(why);
             }
         };
-        send(
-                node,
-                request,
-                receiver,
-                (peer, bytes) -> peer.connectionFor(bytes).start(rpc.name(), bytes, options, 2, receiver));
+        send(node, request, receiver, (peer, bytes) -> {
+            ClientCall<?, ?> call = peer.connectionFor(bytes).start(rpc.name(), bytes, options, 2, receiver);
+            reply.whenComplete((_, failure) -> {
+                if (failure != null && !hasEnded.get()) {
+                    call.cancel("the caller has gone", null);
+                }
+            });
+        });
         return reply;
     }
 

@@ -3,10 +3,15 @@ package dev.tercet.jvm;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Workers;
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,6 +43,8 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     private static final long CLOSE_SECONDS = 5;
     private static final int MAX_OFFLOADS = 256;
     private static final int HALT_STATUS = 70;
+
+    private static final String BOOT_ID = readBootId();
 
     private final ReentrantLock turn = new ReentrantLock(true);
     private final HostScope root = new HostScope(this, null);
@@ -84,6 +91,20 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
     @Override
     public long monotonicMillis() {
         return System.nanoTime() / 1_000_000;
+    }
+
+    /** On Linux, {@link System#nanoTime} counts from the machine's start. */
+    @Override
+    public String bootId() {
+        return BOOT_ID;
+    }
+
+    private static String readBootId() {
+        try {
+            return Files.readString(Path.of("/proc/sys/kernel/random/boot_id")).strip();
+        } catch (IOException unknown) {
+            return UUID.randomUUID().toString();
+        }
     }
 
     @Override
@@ -151,6 +172,16 @@ public final class HostScheduler implements Scheduler, AutoCloseable {
         if (root.isClosed()) {
             throw new Cancelled();
         }
+    }
+
+    @Override
+    public Caller caller() {
+        return waitingTask().caller;
+    }
+
+    @Override
+    public void workFor(Caller caller) {
+        waitingTask().caller = caller;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tercet.jvm;
 
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Scope;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ final class HostTask {
     private final Scope scope;
     private @Nullable Thread blocked;
     private long waits;
+
+    Caller caller = new Caller();
 
     HostTask(String name, Scope scope) {
         this.name = name;

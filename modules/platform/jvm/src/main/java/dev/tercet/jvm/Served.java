@@ -2,6 +2,7 @@ package dev.tercet.jvm;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scope;
@@ -29,6 +30,7 @@ final class Served<Q, R> extends ServerCall.Listener<byte[]> {
     private final BiConsumer<Q, Consumer<R>> handler;
     private final boolean isStream;
     private final LongConsumer countSent;
+    private final Caller caller = new Caller();
     private volatile CompletableFuture<Void> room = new CompletableFuture<>();
     private @Nullable Scope scope;
 
@@ -62,6 +64,7 @@ final class Served<Q, R> extends ServerCall.Listener<byte[]> {
 
     private void handle(Q request) {
         try {
+            scheduler.workFor(caller);
             handler.accept(request, new Replies());
             toCaller(() -> call.close(Status.OK, new Metadata()));
         } catch (TercetException failure) {
@@ -126,6 +129,7 @@ final class Served<Q, R> extends ServerCall.Listener<byte[]> {
 
     @Override
     public void onCancel() {
+        caller.leave();
         onComplete();
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
@@ -198,6 +199,25 @@ abstract class RuntimeContract {
             assertFails(ErrorCode.NO_REPLY, () -> call(new Blob(0, null), 1_000));
             callerGone.complete(null);
             scheduler().await(handled, LONG_MILLIS);
+        });
+    }
+
+    @Test
+    void aHandlerLearnsThatItsCallWasAbandoned() {
+        CompletableFuture<Void> handling = new CompletableFuture<>();
+        CompletableFuture<Void> noticed = new CompletableFuture<>();
+        far().network().serve(RPC, _ -> {
+            Caller caller = far().scheduler().caller();
+            caller.require();
+            handling.complete(null);
+            caller.passOn(noticed);
+            return far().scheduler().await(new CompletableFuture<>());
+        });
+        inTask(() -> {
+            CompletableFuture<Blob> reply = near().network().call("b-1", RPC, SMALL, 10 * LONG_MILLIS);
+            scheduler().await(handling, LONG_MILLIS);
+            Caller.abandon(reply);
+            assertThatThrownBy(() -> scheduler().await(noticed, LONG_MILLIS)).hasMessage("the caller has gone");
         });
     }
 

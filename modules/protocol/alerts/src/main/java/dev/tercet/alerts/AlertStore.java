@@ -1,5 +1,6 @@
 package dev.tercet.alerts;
 
+import dev.tercet.cluster.Document;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;

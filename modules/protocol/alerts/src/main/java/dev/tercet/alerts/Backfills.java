@@ -1,10 +1,11 @@
 package dev.tercet.alerts;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
 import dev.tercet.model.Edges;
-import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Mutex;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
@@ -19,8 +20,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +28,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells old records from live ones. An edge carries only its stamp, which it may share with any producer's. So the
- * registry says which process took backfills at which stamps, and that process is asked about the edges. If it cannot
- * say, all edges with those stamps are taken for old ones.
+ * registry says which process took backfills at which stamps, and that process is asked about the edges. An edge is old only
+ * if that process says so. If it no longer can, a false alert is better than a hidden ring, and the alert says so.
  */
 final class Backfills {
     private static final Logger LOG = LoggerFactory.getLogger(Backfills.class);
@@ -81,8 +80,9 @@ final class Backfills {
     record Question(Loader loader, List<Link> links) {}
 
     /** @param old a bit for each edge that was asked about */
-    record Reply(byte[] old) {}
+    record Reply(byte[] old, long forgottenThrough) {}
 
+    private static final Reply FORGOTTEN = new Reply(new byte[0], Long.MAX_VALUE);
     private static final Rpc<Question, Reply> ASK = new Rpc<>("alerts.backfilled", Question.class, Reply.class);
 
     private final Platform platform;
@@ -91,6 +91,7 @@ final class Backfills {
     private final Document<Spans> document;
     private final Turns turns;
     private final BackfilledEdges taken;
+    private final Mutex takenLock;
     private final NavigableSet<Long> waiting = new TreeSet<>();
     private Spans saved = Spans.NONE;
     private @Nullable Loader self;
@@ -101,7 +102,8 @@ final class Backfills {
         this.membership = membership;
         this.document = new Document<>(platform, "alerts-backfills", Spans.class, Spans.NONE);
         this.turns = new Turns(platform);
-        this.taken = new BackfilledEdges(platform.tuning().alerts().backfilledEdges);
+        this.taken = new BackfilledEdges(platform.disk(), platform.tuning().alerts());
+        this.takenLock = new Mutex(scheduler);
         membership.network().serve(ASK, this::answer);
     }
 
@@ -110,7 +112,8 @@ final class Backfills {
         if (records.size() == 0) {
             return;
         }
-        taken.add(stamp, scheduler.offload(() -> BackfilledEdges.fingerprints(records)));
+        int[] fingerprints = scheduler.offload(() -> BackfilledEdges.fingerprints(records));
+        takenLock.run(() -> scheduler.offload(() -> taken.add(stamp, fingerprints)));
         Loader loader = self();
         waiting.add(stamp);
         try {
@@ -130,21 +133,50 @@ final class Backfills {
     void tidy() {
         ClusterState state = membership.state();
         int reachS = state.record().settings().historyS() + platform.tuning().alerts().lookBackS;
-        taken.forgetThrough(state.watermarkMillis() - 1_000L * reachS);
+        long stamp = state.watermarkMillis() - 1_000L * reachS;
+        if (self != null) {
+            takenLock.run(() -> scheduler.offload(() -> taken.forgetThrough(stamp)));
+        }
     }
 
-    /** For one scan. The function picks the edges that came in a backfill. */
-    Function<List<Link>, Set<Link>> read() {
-        Spans spans = document.read().value();
-        Set<Loader> silent = new HashSet<>();
-        return links -> {
+    ForScan forScan() {
+        return new ForScan(document.read().value());
+    }
+
+    /** What one scan learns. */
+    final class ForScan {
+        private final Spans spans;
+        private final Set<Link> doubtful = new HashSet<>();
+
+        private ForScan(Spans spans) {
+            this.spans = spans;
+        }
+
+        /** Picks the edges that came in a backfill. It fails if a loader is up but slow, and the scan is then repeated. */
+        Set<Link> old(List<Link> links) {
             Set<Link> old = new HashSet<>();
-            scheduler
-                    .offload(() -> byLoader(spans, links))
-                    .forEach((loader, some) -> old.addAll(
-                            loader.map(known -> ask(known, some, silent)).orElse(some)));
+            scheduler.offload(() -> byLoader(spans, links)).forEach((loader, some) -> {
+                Reply reply = loader.map(known -> ask(known, some)).orElse(FORGOTTEN);
+                BitSet.valueOf(reply.old).stream().mapToObj(some::get).forEach(old::add);
+                some.stream()
+                        .filter(link -> link.stamp() <= reply.forgottenThrough)
+                        .forEach(doubtful::add);
+            });
             return old;
-        };
+        }
+
+        /** Warns of edges whose loader could not say. */
+        Ring qualified(Ring ring) {
+            return ring.links().stream().noneMatch(doubtful::contains)
+                    ? ring
+                    : new Ring(
+                            ring.members(),
+                            ring.links(),
+                            ring.formed(),
+                            ring.score(),
+                            ring.closed(),
+                            ring.reason() + " Some links may be old records, from a backfill at that time.");
+        }
     }
 
     private static Map<Optional<Loader>, List<Link>> byLoader(Spans spans, List<Link> links) {
@@ -155,36 +187,33 @@ final class Backfills {
         return found;
     }
 
-    /** @param silent those that have not answered in this scan, and are not waited for again */
-    private List<Link> ask(Loader loader, List<Link> links, Set<Loader> silent) {
-        try {
-            if (!silent.contains(loader) && membership.peers().isAlive(loader.node)) {
-                Reply reply = scheduler.await(membership
-                        .crossSite()
-                        .call(
-                                loader.node,
-                                ASK,
-                                new Question(loader, links),
-                                platform.tuning().alerts().copyTimeoutMillis));
-                return BitSet.valueOf(reply.old).stream().mapToObj(links::get).toList();
-            }
-        } catch (TercetException e) {
-            LOG.debug("{} did not say which edges it has backfilled: {}", loader.node, e.getMessage());
+    private Reply ask(Loader loader, List<Link> links) {
+        if (!membership.peers().isAlive(loader.node)) {
+            return FORGOTTEN;
         }
-        silent.add(loader);
-        return links;
+        return scheduler.await(membership
+                .crossSite()
+                .call(
+                        loader.node,
+                        ASK,
+                        new Question(loader, links),
+                        platform.tuning().alerts().copyTimeoutMillis));
     }
 
     private Reply answer(Question question) {
         if (!question.loader.equals(self)) {
-            throw new TercetException(ErrorCode.NOT_FOUND, "an earlier process took that backfill");
+            return FORGOTTEN;
         }
-        Predicate<Link> isOld = taken.snapshot();
-        return scheduler.offload(() -> {
+        return takenLock.get(() -> scheduler.offload(() -> {
             BitSet old = new BitSet();
-            IntStream.range(0, question.links.size()).forEach(i -> old.set(i, isOld.test(question.links.get(i))));
-            return new Reply(old.toByteArray());
-        });
+            try {
+                IntStream.range(0, question.links.size()).forEach(i -> old.set(i, taken.has(question.links.get(i))));
+            } catch (TercetException damaged) {
+                LOG.warn("The edges of a backfill are lost, and may raise alerts: {}", damaged.getMessage());
+                return FORGOTTEN;
+            }
+            return new Reply(old.toByteArray(), taken.forgottenThrough());
+        }));
     }
 
     private Loader self() {

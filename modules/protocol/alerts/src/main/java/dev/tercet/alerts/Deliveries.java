@@ -1,6 +1,7 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.Alerts;
+import dev.tercet.cluster.Document;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Backoff;

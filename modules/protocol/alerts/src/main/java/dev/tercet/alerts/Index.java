@@ -1,6 +1,7 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.AlertArchive;
+import dev.tercet.cluster.Document;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.stream.LongStream;

@@ -1,6 +1,7 @@
 package dev.tercet.alerts;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.ErrorCode;

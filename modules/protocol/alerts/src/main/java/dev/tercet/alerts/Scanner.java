@@ -1,6 +1,7 @@
 package dev.tercet.alerts;
 
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
@@ -100,7 +101,10 @@ final class Scanner {
         }
         long stamp = nextStamp();
         long oldest = state.watermarkMillis() - Math.min(tuning.lookBackS * 1000L, historyMillis());
-        List<Ring> rings = detector.scan(stamp, oldest, store.index().lists(), backfills.read());
+        Backfills.ForScan loads = backfills.forScan();
+        List<Ring> rings = detector.scan(stamp, oldest, store.index().lists(), loads::old).stream()
+                .map(loads::qualified)
+                .toList();
         if (!rings.isEmpty()) {
             lifecycle.raise(rings, stamp);
         }

@@ -1,5 +1,6 @@
 package dev.tercet.alerts;
 
+import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -77,11 +78,8 @@ record StoredAlert(Summary summary, List<Link> links, List<Alerts.Note> notes, L
                 history);
     }
 
-    /** All that analysts have typed into it. */
     Stream<String> texts() {
-        return Stream.concat(
-                Stream.ofNullable(summary.owner()),
-                Stream.concat(notes.stream(), history.stream()).map(Alerts.Note::text));
+        return AlertArchive.textsOf(summary.owner(), notes, history);
     }
 
     /** A number stays a member only if it has edges from after its erasure. */

@@ -36,8 +36,6 @@ public final class AgreedClock {
     private long offsetMillis;
     private long steppingSinceMillis;
     private long steppingUntilMillis = Long.MIN_VALUE;
-    private long steppedFromMillis;
-    private long steppedToMillis;
 
     AgreedClock(Platform platform) {
         this.scheduler = platform.scheduler();
@@ -75,7 +73,7 @@ public final class AgreedClock {
     }
 
     /** Whether another node may take its time from this one. */
-    boolean isTrusted() {
+    public boolean isTrusted() {
         return known && !isStepping();
     }
 
@@ -100,18 +98,9 @@ public final class AgreedClock {
             }
             LOG.warn("Most clocks have jumped, so the agreed time steps by {} ms", corrected - now);
             counters.increment(Counter.CLOCK_STEPS);
-            if (corrected > now) {
-                steppedFromMillis = now;
-                steppedToMillis = corrected;
-            }
         }
         offsetMillis += corrected - now;
         steppingUntilMillis = Long.MIN_VALUE;
-    }
-
-    /** How much of the time after this stamp was skipped by the latest step forward that this process has seen. */
-    public long skippedMillisAfter(long stamp) {
-        return Math.max(0, steppedToMillis - Math.max(stamp, steppedFromMillis));
     }
 
     public boolean isStepping() {

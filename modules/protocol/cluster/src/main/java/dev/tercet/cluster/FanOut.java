@@ -19,7 +19,7 @@ public record FanOut(Platform platform) {
             return List.of(share.apply(keys.iterator().next()));
         }
         List<CompletableFuture<R>> futures = keys.stream()
-                .map(key -> platform.scope().async(() -> share.apply(key)))
+                .map(key -> platform.scope().async(platform.scheduler().forSameCaller(() -> share.apply(key))))
                 .toList();
         List<R> results = new ArrayList<>();
         Set<String> missing = new LinkedHashSet<>();

@@ -4,6 +4,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Counters;
 import dev.tercet.platform.Platform;
@@ -22,7 +23,8 @@ import java.util.stream.Collectors;
 
 /**
  * Sends hedged requests to replicas that would all give the same answer. The first is asked at once, and the next
- * whenever those before it have failed, died or been slow. The first reply wins.
+ * whenever those before it have failed, died or been slow. The first reply wins, and the other calls are abandoned, as
+ * all are when the {@link Caller} goes.
  */
 public final class Hedge {
     public record Target(String node, int site, Part part) {}
@@ -54,18 +56,35 @@ public final class Hedge {
      */
     public <Q, R> R call(List<Target> targets, Rpc<Q, R> rpc, Function<Part, Q> request, Patience patience) {
         Map<Target, CompletableFuture<R>> pending = new LinkedHashMap<>();
+        try {
+            return firstReply(
+                    targets,
+                    target -> crossSite.call(target.node, rpc, request.apply(target.part), patience.timeoutMillis),
+                    patience,
+                    pending);
+        } finally {
+            pending.values().forEach(Caller::abandon);
+        }
+    }
+
+    private <R> R firstReply(
+            List<Target> targets,
+            Function<Target, CompletableFuture<R>> call,
+            Patience patience,
+            Map<Target, CompletableFuture<R>> pending) {
         Map<Target, TercetException> failures = new LinkedHashMap<>();
         long startMillis = scheduler.monotonicMillis();
         long nextMillis = startMillis;
         Iterator<Target> untried = targets.iterator();
         while (untried.hasNext() || isAnyAlive(pending.keySet())) {
+            scheduler.caller().require();
             long waitMillis = checkMillis;
             if (untried.hasNext() && (scheduler.monotonicMillis() >= nextMillis || !isAnyAlive(pending.keySet()))) {
                 Target next = untried.next();
                 if (!next.equals(targets.getFirst())) {
                     counters.increment(Counter.QUERY_FAILOVERS);
                 }
-                pending.put(next, crossSite.call(next.node, rpc, request.apply(next.part), patience.timeoutMillis));
+                pending.put(next, call.apply(next));
                 waitMillis += roundTripMillis(next);
                 nextMillis = scheduler.monotonicMillis() + waitMillis - checkMillis + patience.slowMillis;
             }

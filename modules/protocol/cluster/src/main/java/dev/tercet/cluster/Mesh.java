@@ -3,6 +3,7 @@ package dev.tercet.cluster;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Rpc;
@@ -70,8 +71,13 @@ final class Mesh implements Network {
 
     /** Calls by way of a node of the caller's choice. Either leg may itself be relayed. */
     <Q, R> CompletableFuture<R> callThrough(String stop, String node, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
-        return call(stop, FORWARD, new Envelope(node, rpc.name(), Wire.encode(request), timeoutMillis), timeoutMillis)
-                .thenApply(reply -> Wire.decode(reply, rpc.reply()));
+        return decoded(
+                rpc,
+                call(
+                        stop,
+                        FORWARD,
+                        new Envelope(node, rpc.name(), Wire.encode(request), timeoutMillis),
+                        timeoutMillis));
     }
 
     @Override
@@ -109,19 +115,27 @@ final class Mesh implements Network {
             String node, @Nullable String relay, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
         return relay == null
                 ? direct.call(node, rpc, request, timeoutMillis)
-                : direct.call(
+                : decoded(
+                        rpc,
+                        direct.call(
                                 relay,
                                 CALL,
                                 new Envelope(node, rpc.name(), Wire.encode(request), timeoutMillis),
-                                timeoutMillis)
-                        .thenApply(reply -> Wire.decode(reply, rpc.reply()));
+                                timeoutMillis));
+    }
+
+    private static <R> CompletableFuture<R> decoded(Rpc<?, R> rpc, CompletableFuture<byte[]> call) {
+        CompletableFuture<R> reply = call.thenApply(bytes -> Wire.decode(bytes, rpc.reply()));
+        reply.whenComplete((_, _) -> Caller.abandon(call));
+        return reply;
     }
 
     /** A relay forwards only over a direct path, so that paths cannot loop. */
     private byte[] carry(Envelope envelope) {
         return envelope.node.equals(self)
                 ? served(handlers, envelope).apply(envelope.request)
-                : scheduler.await(direct.call(envelope.node, CALL, envelope, envelope.timeoutMillis));
+                : scheduler.await(
+                        scheduler.caller().passOn(direct.call(envelope.node, CALL, envelope, envelope.timeoutMillis)));
     }
 
     private void carryStream(Envelope envelope, Consumer<byte[]> out) {
@@ -139,7 +153,8 @@ final class Mesh implements Network {
     private byte[] forward(Envelope envelope) {
         return envelope.node.equals(self)
                 ? carry(envelope)
-                : scheduler.await(call(envelope.node, FORWARD, envelope, envelope.timeoutMillis));
+                : scheduler.await(
+                        scheduler.caller().passOn(call(envelope.node, FORWARD, envelope, envelope.timeoutMillis)));
     }
 
     private <H> H served(Map<String, H> byName, Envelope envelope) {

@@ -4,19 +4,19 @@ import dev.tercet.api.Status;
 import dev.tercet.cluster.AgreedClock;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
+import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.Schedule;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Json;
 import dev.tercet.model.Sweep;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
-import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.ForgettingTuning;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,16 +24,18 @@ import org.slf4j.LoggerFactory;
  * Stops the {@link Horizon} before a leap of the time while retention is on, because T would take every edge that falls
  * due on the way. New rules start at the horizon, so an operator can still turn retention off in time.
  *
- * <p>An outage leaves the horizon behind too, and must need nobody. So a gap that is longer than retention's slack
- * counts as a leap only if a node has seen the agreed time step over it, or if it is very long: after a cold start,
- * wrong clocks look just like a long stop. The registry remembers a leap, so that no restart lets T pass it.
+ * <p>An outage leaves the horizon behind too, and should need nobody. A machine's monotonic clock tells the two apart,
+ * for as long as the machine keeps running. So T crosses a gap beyond retention's slack only as far as some machine has
+ * seen the time pass, or an operator has said that it did.
  */
 final class Leaps {
     private static final Logger LOG = LoggerFactory.getLogger(Leaps.class);
-    private static final String KEY = "leap";
 
-    /** @param to an epoch. The leap is over once the horizon has reached it. */
-    record Leap(long to, boolean accepted) {}
+    /** The epoch that has truly come, by the word of a machine or an operator. */
+    record Elapsed(long through) {}
+
+    /** How far the agreed time was ahead of a machine's monotonic clock, when it was last beyond doubt. */
+    record Anchor(String bootId, long offsetMillis) {}
 
     private final Platform platform;
     private final Scheduler scheduler;
@@ -42,9 +44,13 @@ final class Leaps {
     private final AgreedClock clock;
     private final LaneTime time;
 
-    /** The horizons at which this node has last found that T may go on, and that it must wait. */
-    private long cleared = -1;
+    private final Document<Elapsed> elapsed;
+    private final Document<Anchor> savedAnchor;
+    private @Nullable Anchor anchor;
+    private @Nullable Anchor saved;
+    private long elapsedThrough;
 
+    /** The horizon at which this node has last found that T must wait. */
     private long held = -1;
 
     Leaps(Platform platform, Membership membership) {
@@ -54,11 +60,13 @@ final class Leaps {
         this.state = membership.state();
         this.clock = membership.clock();
         this.time = new LaneTime(state, membership.peers(), clock);
+        this.elapsed = new Document<>(platform, "time-elapsed", Elapsed.class, new Elapsed(0));
+        this.savedAnchor = new Document<>(platform, "time-at-" + state.self(), Anchor.class, new Anchor("", 0));
     }
 
     /** Whether the schedule's horizon may follow lanes that have reached this epoch. It never waits. */
     boolean mayMove(Schedule schedule, long now) {
-        return schedule.horizon() == cleared || now - schedule.horizon() <= slackOf(schedule);
+        return now - Math.max(schedule.horizon(), Math.max(elapsedThrough, witnessed())) <= slackOf(schedule);
     }
 
     Optional<Status.Cause> cause() {
@@ -77,22 +85,19 @@ final class Leaps {
     }
 
     void accept() {
-        Registry.Document document;
-        do {
-            document = scheduler.await(platform.registry().read(KEY));
-            if (!isStopped()) {
-                throw new TercetException(ErrorCode.CONFLICT, "T is not waiting at a leap of the time");
-            }
-        } while (!write(new Leap(time.now(state.progress()), true), document));
+        elapsedThrough = elapsed.read().value().through;
+        if (!isStopped()) {
+            throw new TercetException(ErrorCode.CONFLICT, "T is not waiting at a leap of the time");
+        }
+        vouchFor(time.now(state.progress()));
         LOG.warn("An operator has accepted the leap of the time");
     }
 
-    /** Judges each gap, for the life of the node. */
+    /** Keeps this machine's anchor, and judges each gap, for the life of the node. */
     void run() {
         while (true) {
-            // Other nodes' clocks may have stepped a moment before this one does.
-            state.changed().await(() -> isStopped() && !clock.isStepping());
             try {
+                keepAnchor();
                 judge();
             } catch (TercetException e) {
                 LOG.debug("Could not look for a leap of the time: {}", e.getMessage());
@@ -101,34 +106,58 @@ final class Leaps {
         }
     }
 
-    private void judge() {
+    /** It is saved in the registry while retention is on, for the next process on this machine. */
+    private void keepAnchor() {
         Schedule schedule = state.progress().schedule();
-        Registry.Document document = scheduler.await(platform.registry().read(KEY));
-        Leap known =
-                document.version() == Registry.ABSENT ? new Leap(0, false) : Json.read(document.bytes(), Leap.class);
-        // The time is read after the wait, so that a step during it is not missed.
-        long now = time.now(state.progress());
-        if (known.to > schedule.horizon() && !known.accepted) {
-            held = schedule.horizon();
-        } else if (known.to > schedule.horizon() || (!isLeap(schedule, now) && !clock.isStepping())) {
-            cleared = schedule.horizon();
-        } else if (isLeap(schedule, now)
-                && schedule.horizon() == state.progress().schedule().horizon()
-                && write(new Leap(now, false), document)) {
+        if (clock.isTrusted() && mayMove(schedule, state.record().settings().epochAt(clock.nowMillis()))) {
+            anchor = new Anchor(scheduler.bootId(), clock.nowMillis() - scheduler.monotonicMillis());
+        }
+        if (slackOf(schedule) == Long.MAX_VALUE) {
+            return;
+        }
+        Anchor known = saved == null ? savedAnchor.read().value() : saved;
+        saved = known;
+        boolean isOfThisBoot = known.bootId.equals(scheduler.bootId());
+        Anchor present = anchor;
+        if (present == null) {
+            anchor = isOfThisBoot ? known : null;
+        } else if (!isOfThisBoot
+                || Math.abs(present.offsetMillis - known.offsetMillis)
+                        > platform.tuning().cluster().clockErrorMillis) {
+            saved = savedAnchor.change(_ -> present);
+        }
+    }
+
+    private void judge() {
+        Progress progress = state.progress();
+        long horizon = progress.schedule().horizon();
+        if (time.now(progress) - horizon <= slackOf(progress.schedule())) {
+            return;
+        }
+        elapsedThrough = elapsed.read().value().through;
+        if (witnessed() - Math.max(horizon, elapsedThrough) > slackOf(progress.schedule()) / 2 && !isStopped()) {
+            // The node that publishes the horizon may be on a machine that has restarted.
+            vouchFor(Math.min(witnessed(), time.now(state.progress())));
+        } else if (isStopped() && held != horizon) {
+            held = horizon;
             platform.counters().increment(Counter.LEAPS_HELD);
         }
     }
 
-    private boolean isStopped() {
-        Progress progress = state.progress();
-        return slackOf(progress.schedule()) < Long.MAX_VALUE && !mayMove(progress.schedule(), time.now(progress));
+    private void vouchFor(long epoch) {
+        elapsedThrough = elapsed.change(old -> new Elapsed(Math.max(old.through, epoch))).through;
     }
 
-    private boolean isLeap(Schedule schedule, long now) {
-        ClusterRecord record = state.record();
-        long skipped = record.epochs(clock.skippedMillisAfter(record.settings().stampOf(schedule.horizon())));
-        return skipped > slackOf(schedule)
-                || now - schedule.horizon() > Math.max(slackOf(schedule), record.epochs(tuning.longestStopMillis));
+    /** The epoch that has come by this machine's monotonic clock, or 0 if it cannot say. */
+    private long witnessed() {
+        return anchor == null
+                ? 0
+                : state.record().settings().epochAt(scheduler.monotonicMillis() + anchor.offsetMillis);
+    }
+
+    private boolean isStopped() {
+        Progress progress = state.progress();
+        return !mayMove(progress.schedule(), time.now(progress));
     }
 
     /** In epochs. It has no end while retention is off, and on a new cluster's way from its first epoch to the present. */
@@ -143,9 +172,5 @@ final class Leaps {
         return seconds == 0 || schedule.horizon() < record.firstEpoch() + record.epochs(tuning.foundingMillis)
                 ? Long.MAX_VALUE
                 : Sweep.of(seconds, record.settings()).period();
-    }
-
-    private boolean write(Leap leap, Registry.Document read) {
-        return scheduler.await(platform.registry().write(KEY, Json.write(leap), read.version()));
     }
 }

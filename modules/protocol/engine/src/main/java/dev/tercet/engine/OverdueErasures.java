@@ -1,12 +1,11 @@
 package dev.tercet.engine;
 
 import dev.tercet.api.Privacy;
+import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
-import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
-import dev.tercet.platform.Registry;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,19 +33,14 @@ record OverdueErasures(Platform platform, Membership membership, ErasureList lis
     }
 
     private void check(long dueThrough) {
-        Registry.Document document =
-                platform.scheduler().await(platform.registry().read(KEY));
-        long known = document.version() == Registry.ABSENT ? 0 : Json.read(document.bytes(), Purged.class).through;
+        Document<Purged> document = new Document<>(platform, KEY, Purged.class, new Purged(0));
+        long known = document.read().value().through;
         List<Privacy.Order> orders = list.doneAfter(known);
         if (orders.isEmpty()) {
             return;
         }
         Privacy.Purge purge = purges.purge();
-        if (purge.purgedThrough() > known) {
-            platform.scheduler()
-                    .await(platform.registry()
-                            .write(KEY, Json.write(new Purged(purge.purgedThrough())), document.version()));
-        }
+        document.change(old -> new Purged(Math.max(old.through, purge.purgedThrough())));
         if (orders.stream().anyMatch(order -> order.done() > purge.purgedThrough() && order.done() <= dueThrough)) {
             Privacy.Holder last = purge.holders().getFirst();
             LOG.warn("An erasure is overdue. Furthest behind is {}: {}", last.node(), last.what());

@@ -44,6 +44,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AlertsTest {
     private static final long SCANNED_MILLIS = 15_000;
     private static final Alerts.Filter ALL = new Alerts.Filter(0, Set.of(), null);
+    private static final Tuning CRAMPED = Tuning.from(new Draw() {
+        @Override
+        public long within(long shipped, long least, long most) {
+            return shipped;
+        }
+
+        @Override
+        public boolean cramped() {
+            return true;
+        }
+    });
 
     private final Topology topology = Topologies.of(3, 2);
     private final Map<String, Engine> engines = new TreeMap<>();
@@ -325,16 +336,50 @@ class AlertsTest {
         assertThat(list("a-1")).map(Alerts.Alert::members).containsExactly(ring(1, 12));
     }
 
-    @Test
-    void aBackfillRaisesNothingAlsoIfItsNodeHasForgottenIt() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBackfillWhoseNodeHasDiedHidesNoRingAndTheAlertsSayThatTheyMayBeFalse(boolean restarts) {
         start(14);
-        long stamp = save(clique(ring(0, 12)));
+        Edges both = clique(ring(0, 12));
+        both.addAll(clique(ring(2, 12)));
+        long stamp = save(both);
         world.machine("c-2").run(() -> engines.get("c-2").alerts().markBackfill(stamp, clique(ring(0, 12))));
-        boot(world.machine("c-2"));
-        world.runFor(SCANNED_MILLIS);
+        world.machine("c-2").kill();
+        if (restarts) {
+            boot(world.machine("c-2"));
+        }
+        world.runFor(2 * SCANNED_MILLIS);
         raise(1);
 
-        assertThat(list("a-1")).map(Alerts.Alert::members).containsExactly(ring(1, 8));
+        assertThat(list("a-1"))
+                .filteredOn(alert -> alert.reason().endsWith("from a backfill at that time."))
+                .map(Alerts.Alert::members)
+                .containsExactlyInAnyOrder(ring(0, 12), ring(2, 12));
+        assertThat(list("a-1")).hasSize(3);
+    }
+
+    /** With tiny sizes, two batches fill a scratch file, and a hundred are more than a node keeps. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100})
+    void aBackfillOfAnySizeHidesNoRing(int batches) {
+        tuning = CRAMPED;
+        start(15);
+        Edges both = clique(ring(0, 12));
+        both.addAll(clique(ring(1, 12)));
+        long stamp = save(both);
+        world.machine("c-2").run(() -> {
+            Alerts alerts = engines.get("c-2").alerts();
+            alerts.markBackfill(stamp, clique(ring(0, 12)));
+            for (int batch = 0; batch < batches; batch++) {
+                alerts.markBackfill(stamp, clique(ring(2, 12)));
+            }
+        });
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("a-1"))
+                .map(Alerts.Alert::members)
+                .containsExactlyInAnyOrderElementsOf(
+                        batches == 3 ? List.of(ring(1, 12)) : List.of(ring(0, 12), ring(1, 12)));
     }
 
     @Test
@@ -354,17 +399,7 @@ class AlertsTest {
     /** With tiny sizes, the store holds eight alerts for three minutes. */
     @Test
     void aFullStoreDropsOnlyUntouchedAlertsAndAllExpireInTheEnd() {
-        tuning = Tuning.from(new Draw() {
-            @Override
-            public long within(long shipped, long least, long most) {
-                return shipped;
-            }
-
-            @Override
-            public boolean cramped() {
-                return true;
-            }
-        });
+        tuning = CRAMPED;
         start(11);
         raise(0);
         ask("a-1", alerts -> alerts.edit(1, note("Keep this."), "nils"));

@@ -53,9 +53,33 @@ class LeapTest {
     }
 
     @Test
-    void aShorterStopNeedsNobody() {
+    void aRestartOfAllNodesWithClocksThatAreMinutesAheadDeletesNothing() {
         cluster.grow(3);
-        stopFor(20 * MINUTE_MILLIS);
+        stopFor(10 * MINUTE_MILLIS);
+        cluster.world.runFor(20_000);
+        assertWaitsWithEveryEdge();
+    }
+
+    @Test
+    void aTrueStopNeedsNobodyIfOneMachineHasKeptRunning() {
+        cluster.grow(3);
+        cluster.world.machine("c-2").kill();
+        cluster.world.machines().stream().filter(Machine::isUp).forEach(Machine::losePower);
+        cluster.world.runFor(360 * MINUTE_MILLIS);
+        cluster.startAll();
+        assertGoesOnWithoutEdges();
+    }
+
+    @Test
+    void aStopThatNoMachineHasSeenNeedsAnOperator() {
+        cluster.grow(3);
+        cluster.world.machines().forEach(Machine::losePower);
+        cluster.world.runFor(10 * MINUTE_MILLIS);
+        cluster.startAll();
+        cluster.world.runFor(20_000);
+        assertWaitsWithEveryEdge();
+
+        accept();
         assertGoesOnWithoutEdges();
     }
 

@@ -6,6 +6,7 @@ import dev.tercet.api.Status;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.World;
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
@@ -152,6 +153,16 @@ class RestartTest {
             }
 
             @Override
+            public Caller caller() {
+                return scheduler.caller();
+            }
+
+            @Override
+            public void workFor(Caller caller) {
+                scheduler.workFor(caller);
+            }
+
+            @Override
             public Cancelled halt(String reason) {
                 return scheduler.halt(reason);
             }
@@ -159,6 +170,11 @@ class RestartTest {
             @Override
             public long monotonicMillis() {
                 return scheduler.monotonicMillis();
+            }
+
+            @Override
+            public String bootId() {
+                return scheduler.bootId();
             }
 
             @Override

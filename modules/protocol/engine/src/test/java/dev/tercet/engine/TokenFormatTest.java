@@ -25,7 +25,8 @@ class TokenFormatTest {
 
     @Test
     void leapsAndPurges() {
-        assertFormat(new Leaps.Leap(7, true), "{\"to\":7,\"accepted\":true}");
+        assertFormat(new Leaps.Elapsed(7), "{\"through\":7}");
+        assertFormat(new Leaps.Anchor("b", 7), "{\"boot_id\":\"b\",\"offset_millis\":7}");
         assertFormat(new OverdueErasures.Purged(7), "{\"through\":7}");
     }
 

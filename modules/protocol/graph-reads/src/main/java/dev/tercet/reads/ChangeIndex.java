@@ -9,6 +9,7 @@ import dev.tercet.platform.Read;
 import dev.tercet.platform.ReadBudget;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
+import dev.tercet.platform.SharedWork;
 import dev.tercet.store.PartStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,7 @@ import java.util.stream.Collectors;
  */
 final class ChangeIndex {
     private final Scheduler scheduler;
-    private final ReadBudget budget;
+    private final SharedWork indexing;
     private final Scope scope;
     private final Disk disk;
     private final long blockEpochs;
@@ -47,7 +48,7 @@ final class ChangeIndex {
     private boolean isTidying;
 
     ChangeIndex(Platform platform, ReadBudget budget) {
-        this.budget = budget;
+        this.indexing = new SharedWork(platform, budget);
         this.scheduler = platform.scheduler();
         this.scope = platform.scope();
         this.disk = platform.disk();
@@ -65,10 +66,15 @@ final class ChangeIndex {
         }
         long indexed = through - after <= 2 * blockEpochs ? after : through - Math.floorMod(through, blockEpochs);
         if (indexed > after) {
-            mutex.run(() -> {
-                cover(store, after, indexed);
-                showRuns(read, after, indexed, visits);
-            });
+            indexing.answer(
+                    read,
+                    () -> mutex.get(() -> {
+                        // A reader whose caller went while it waited for the lock must not begin to build.
+                        read.requireAwaited(true);
+                        cover(store, after, indexed);
+                        showRuns(read, after, indexed, visits);
+                        return true;
+                    }));
         }
         Map<Integer, List<Visit>> byShard = visits.stream().collect(Collectors.groupingBy(Visit::shard));
         store.scan(
@@ -127,7 +133,7 @@ final class ChangeIndex {
         Map<Long, List<SortedRun>> built = new TreeMap<>();
         SortedRun.Builder builder = new SortedRun.Builder(
                 disk, blockEpochs, (end, run) -> listOf(built, end).add(run));
-        Read read = budget.beginShared();
+        Read read = indexing.begin();
         try {
             store.scan(after, through, _ -> true, read, builder::add);
             read.offload(builder::flush);

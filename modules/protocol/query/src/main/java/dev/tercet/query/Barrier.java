@@ -57,6 +57,7 @@ final class Barrier {
         }
         // While T stands still, polling is pointless until gossip says that it has got there.
         while (confirmed.watermark() < epoch && scheduler.monotonicMillis() - start < timeoutMillis) {
+            scheduler.caller().require();
             if (scheduler.monotonicMillis() < movingUntilMillis
                     || state.progress().watermark() >= epoch) {
                 requestRead();

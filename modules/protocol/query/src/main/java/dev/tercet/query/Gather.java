@@ -52,7 +52,7 @@ final class Gather {
                 LongStream.range(known, known + GUESSED_EPOCHS).boxed().toList(), 1);
         List<CompletableFuture<List<T>>> early = guess
                 ? shares.stream()
-                        .map(share -> scope.async(() -> share.at(guessed)))
+                        .map(share -> scope.async(scheduler.forSameCaller(() -> share.at(guessed))))
                         .toList()
                 : List.of();
         Mark mark = watermarks.resolve(moment);

@@ -41,7 +41,11 @@ final class LocalProgress {
     /** Waits up to the timeout for the epoch, and returns the progress whether or not it has got there. */
     Progress await(long epoch, long timeoutMillis) {
         update(() -> loaded, this::load);
-        state.changed().await(() -> state.progress().watermark() >= epoch, timeoutMillis);
+        state.changed()
+                .await(
+                        () -> state.progress().watermark() >= epoch
+                                || scheduler.caller().hasGone(),
+                        timeoutMillis);
         long known = state.progress().watermark();
         update(() -> saved.watermark() >= known, this::save);
         return saved;

@@ -27,9 +27,11 @@ import dev.tercet.model.Plan;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Caller;
 import dev.tercet.platform.LabelledDisk;
 import dev.tercet.platform.Owner;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
@@ -132,6 +134,24 @@ final class Rig implements AutoCloseable {
     void serveGraph(int site, Function<GraphCalls.ListEdges, GraphCalls.EdgeList> handler) {
         world.machines(site)
                 .forEach(machine -> memberships.get(machine.name()).network().serve(GraphCalls.EDGES, handler));
+    }
+
+    /** Makes every node take such calls and never answer. Returns their callers, as they come. */
+    <Q, R> List<Caller> stall(Rpc<Q, R> rpc) {
+        List<Caller> callers = new ArrayList<>();
+        memberships.forEach((node, membership) -> membership.network().serve(rpc, _ -> {
+            Scheduler scheduler = world.machine(node).platform().scheduler();
+            callers.add(scheduler.caller());
+            return scheduler.await(new CompletableFuture<>());
+        }));
+        return callers;
+    }
+
+    <T> CompletableFuture<T> start(String node, Caller client, Function<Answers, T> question) {
+        return start(node, answers -> {
+            world.machine(node).platform().scheduler().workFor(client);
+            return question.apply(answers);
+        });
     }
 
     <T> T ask(String node, Function<Answers, T> question) {

@@ -6,10 +6,13 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
 import dev.tercet.platform.ReadBudget;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.SharedWork;
 import dev.tercet.platform.Signal;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.TreeMap;
@@ -69,6 +72,7 @@ final class Ranker {
         }
     }
 
+    private final Platform platform;
     private final Scheduler scheduler;
     private final ReadBudget budget;
     private final long timeoutMillis;
@@ -77,7 +81,11 @@ final class Ranker {
     private final Signal released;
     private final List<View> views = new ArrayList<>();
 
+    /** By the length of the window, of which there are a few hundred at most. */
+    private final Map<Long, SharedWork> sliding = new HashMap<>();
+
     Ranker(Platform platform, ReadBudget budget, Store store) {
+        this.platform = platform;
         this.scheduler = platform.scheduler();
         this.budget = budget;
         this.timeoutMillis = platform.tuning().query().surgesTimeoutMillis;
@@ -93,7 +101,12 @@ final class Ranker {
      */
     List<List<Rank>> top(long length, int limit, List<Long> epochs) {
         requireWindow(length, epochs);
-        budget.begin(timeoutMillis).await(released, () -> canServe(nearest(length, epochs.getFirst()), limit, epochs));
+        Read read = budget.begin(timeoutMillis);
+        return sliding(length).answer(read, () -> top(read, length, limit, epochs));
+    }
+
+    private List<List<Rank>> top(Read read, long length, int limit, List<Long> epochs) {
+        read.await(released, () -> canServe(nearest(length, epochs.getFirst()), limit, epochs));
         View view = use(length, epochs);
         List<Long> missing =
                 epochs.stream().filter(epoch -> !view.has(epoch, limit)).toList();
@@ -110,11 +123,14 @@ final class Ranker {
     List<Rank> densest(long length, int limit, long epoch) {
         List<Long> epochs = List.of(epoch);
         requireWindow(length, epochs);
-        budget.begin(timeoutMillis).await(released, () -> isFree(nearest(length, epoch)));
-        return slideAndRank(use(length, epochs), epochs, Score.DENSITY, limit)
-                .firstEntry()
-                .getValue()
-                .ranks();
+        Read read = budget.begin(timeoutMillis);
+        return sliding(length).answer(read, () -> {
+            read.await(released, () -> isFree(nearest(length, epoch)));
+            return slideAndRank(use(length, epochs), epochs, Score.DENSITY, limit)
+                    .firstEntry()
+                    .getValue()
+                    .ranks();
+        });
     }
 
     /**
@@ -222,8 +238,12 @@ final class Ranker {
                 return (long) depth * RANK_COST_BYTES;
             });
         }
-        budget.beginShared().runInParallel(jobs);
+        sliding(view.length).begin().runInParallel(jobs);
         return found;
+    }
+
+    private SharedWork sliding(long length) {
+        return sliding.computeIfAbsent(length, _ -> new SharedWork(platform, budget));
     }
 
     private int capacity() {

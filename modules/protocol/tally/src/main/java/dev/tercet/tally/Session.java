@@ -232,7 +232,7 @@ final class Session {
     private <T> T serve(Scope within, Supplier<T> work) {
         T reply;
         try {
-            reply = scheduler.await(within.async(work));
+            reply = scheduler.await(within.async(scheduler.forSameCaller(work)));
         } catch (TercetException e) {
             reportIfDamage(e);
             throw e;

@@ -5,6 +5,8 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Role;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -48,7 +50,7 @@ final class AnswerEndpoints {
 
     List<Route> routes() {
         return List.of(
-                route("/v1/count", (_, _, moment) -> answers.count(moment)),
+                route("/v1/count", (exchange, _, moment) -> answers(exchange).count(moment)),
                 route("/v1/subscribers", this::subscribers).taking("numbers"),
                 route("/v1/subscribers/{number}", this::subscriber),
                 route("/v1/subscribers/{number}/triangles", search(this::triangles))
@@ -73,7 +75,7 @@ final class AnswerEndpoints {
         Question page = (exchange, given, moment) -> {
             int limit = given.count("limit", Answers.MAX_EXPORT_ROWS, Answers.MAX_EXPORT_ROWS);
             audit.record(exchange.token(), exchange.client(), "export", table.id());
-            return answers.export(table, limit, given.text("cursor"), moment);
+            return answers(exchange).export(table, limit, given.text("cursor"), moment);
         };
         return Route.get("/v1/export/" + table.id(), exchange -> exchange.reply(ask(exchange, search(page))))
                 .taking("consistency", "min_watermark", "timeout_ms", "at", "limit", "cursor");
@@ -112,10 +114,21 @@ final class AnswerEndpoints {
 
     /** One number's present counts cost no more than the global count does, and take no turn. */
     private Answers.Subscribers lookUp(Exchange exchange, List<Long> numbers, Moment moment) {
-        Supplier<Answers.Subscribers> question = () -> answers.subscribers(numbers, moment);
+        Supplier<Answers.Subscribers> question = () -> answers(exchange).subscribers(numbers, moment);
         return numbers.size() == 1 && moment.at() == null
-                ? question.get()
+                ? cheapest(question)
                 : inTurn(exchange, numbers.size(), moment, question);
+    }
+
+    /** Nobody can ask for less. So if even this is too much work, it is the cluster that is behind. */
+    private static <T> T cheapest(Supplier<T> question) {
+        try {
+            return question.get();
+        } catch (TercetException e) {
+            throw e.code() == ErrorCode.TOO_COSTLY
+                    ? new TercetException(ErrorCode.OVERLOADED, "the way back to T is long just now; ask again")
+                    : e;
+        }
     }
 
     private <T> T inTurn(Exchange exchange, int numbers, Moment moment, Supplier<T> lookUp) {
@@ -129,7 +142,7 @@ final class AnswerEndpoints {
         String cursor = given.text("cursor");
         record(exchange, "triangles", List.of(number));
         Answers.TrianglePage page =
-                answers.triangles(number, limit, cursor == null || cursor.isEmpty() ? null : cursor, moment);
+                answers(exchange).triangles(number, limit, cursor == null || cursor.isEmpty() ? null : cursor, moment);
         record(
                 exchange,
                 "shown triangles",
@@ -145,7 +158,7 @@ final class AnswerEndpoints {
         String cursor = given.text("cursor");
         record(exchange, "contacts", List.of(number));
         Answers.ContactPage page =
-                answers.contacts(number, limit, cursor == null || cursor.isEmpty() ? null : cursor, moment);
+                answers(exchange).contacts(number, limit, cursor == null || cursor.isEmpty() ? null : cursor, moment);
         record(
                 exchange,
                 "shown contacts",
@@ -156,8 +169,9 @@ final class AnswerEndpoints {
     private Object surges(Exchange exchange, Parameters given, Moment moment) {
         int limit = given.count("limit", RANKED, Answers.MAX_LIMIT);
         Answers.Surges surges = given.has("max_contacts")
-                ? surgesWithoutHubs(windowS(given), limit, given.integer("max_contacts", 1, Long.MAX_VALUE), moment)
-                : answers.surges(windowS(given), limit, moment);
+                ? surgesWithoutHubs(
+                        exchange, windowS(given), limit, given.integer("max_contacts", 1, Long.MAX_VALUE), moment)
+                : answers(exchange).surges(windowS(given), limit, moment);
         record(
                 exchange,
                 "surges",
@@ -166,9 +180,11 @@ final class AnswerEndpoints {
     }
 
     /** The hubs are taken out of the longest ranking that there is, so the rest is exact but may be short. */
-    private Answers.Surges surgesWithoutHubs(int windowS, int limit, long maxContacts, Moment moment) {
-        Answers.Surges top = answers.surges(windowS, Answers.MAX_LIMIT, moment);
-        List<Answers.Subscriber> counts = answers.subscribers(
+    private Answers.Surges surgesWithoutHubs(
+            Exchange exchange, int windowS, int limit, long maxContacts, Moment moment) {
+        Answers.Surges top = answers(exchange).surges(windowS, Answers.MAX_LIMIT, moment);
+        List<Answers.Subscriber> counts = answers(exchange)
+                .subscribers(
                         top.subscribers().stream()
                                 .map(Answers.Surge::subscriber)
                                 .toList(),
@@ -185,7 +201,8 @@ final class AnswerEndpoints {
     }
 
     private Object rings(Exchange exchange, Parameters given, Moment moment) {
-        Answers.Rings rings = answers.rings(windowS(given), given.count("limit", RANKED, Answers.MAX_LIMIT), moment);
+        Answers.Rings rings =
+                answers(exchange).rings(windowS(given), given.count("limit", RANKED, Answers.MAX_LIMIT), moment);
         record(
                 exchange,
                 "rings",
@@ -199,10 +216,14 @@ final class AnswerEndpoints {
         int windowS = given.count("window_s", WINDOW_S, Integer.MAX_VALUE);
         int points = given.count("points", POINTS, Answers.MAX_LIMIT);
         if (number == 0) {
-            return answers.history(0, windowS, points, moment);
+            return answers(exchange).history(0, windowS, points, moment);
         }
         record(exchange, "history", List.of(number));
-        return inTurn(exchange, 1, moment, () -> answers.history(number, windowS, points, moment));
+        return inTurn(exchange, 1, moment, () -> answers(exchange).history(number, windowS, points, moment));
+    }
+
+    private Answers answers(Exchange exchange) {
+        return answers.until(exchange::hasClientGone);
     }
 
     private void record(Exchange exchange, String action, List<Long> numbers) {

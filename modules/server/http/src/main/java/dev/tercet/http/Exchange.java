@@ -95,10 +95,14 @@ final class Exchange {
     }
 
     /**
-     * For a request without a body. Only a read can tell, and that may take a byte of a request that was sent ahead. The
+     * Only a read can tell, and that may take a byte of a request that was sent ahead. The
      * connection then ends after this reply, which tells the client to send that one again.
      */
     boolean hasClientGone() {
+        if (body.announcedBytes() > 0 || request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING)) {
+            // The byte would be missing from the body.
+            return false;
+        }
         try {
             int bytes = request.getConnectionMetaData()
                     .getConnection()

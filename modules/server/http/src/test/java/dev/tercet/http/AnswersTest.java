@@ -9,6 +9,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 class AnswersTest extends Served {
@@ -132,6 +135,23 @@ class AnswersTest extends Served {
             wire.close();
         }
         assertThat(cluster.moments).hasSameSizeAs(running);
+    }
+
+    @Test
+    void aRunningQuestionCanTellWhenItsClientHasLeft() throws Exception {
+        CompletableFuture<Boolean> atFirst = new CompletableFuture<>();
+        CompletableFuture<Boolean> inTheEnd = new CompletableFuture<>();
+        cluster.onQuestion = hasClientGone -> {
+            atFirst.complete(hasClientGone.getAsBoolean());
+            for (int look = 0; look < 3_000 && !hasClientGone.getAsBoolean(); look++) {
+                LockSupport.parkNanos(10_000_000);
+            }
+            inTheEnd.complete(hasClientGone.getAsBoolean());
+        };
+        try (Wiretap _ = connect().send(Wiretap.head("GET /v1/rings", token(Role.ANALYST)))) {
+            assertThat(atFirst.get(60, TimeUnit.SECONDS)).isFalse();
+        }
+        assertThat(inTheEnd.get(60, TimeUnit.SECONDS)).isTrue();
     }
 
     @Test

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** A backend whose answers are plain functions of the watermark, so that a test can tell at which one each was made. */
 final class FakeCluster implements Ingest, Answers, Operations {
@@ -27,12 +29,19 @@ final class FakeCluster implements Ingest, Answers, Operations {
     final Set<String> revoked = ConcurrentHashMap.newKeySet();
     final Set<Token> listed = ConcurrentHashMap.newKeySet();
     volatile Runnable onSave = () -> {};
+    volatile Consumer<BooleanSupplier> onQuestion = _ -> {};
     volatile boolean hasRoom = true;
     volatile boolean quorum = true;
     volatile boolean talliesReachable = true;
     volatile boolean ready = true;
     private long watermark = START;
     private long reservedRecords;
+
+    @Override
+    public Answers until(BooleanSupplier hasClientGone) {
+        onQuestion.accept(hasClientGone);
+        return this;
+    }
 
     synchronized void advance(long millis) {
         watermark += millis;

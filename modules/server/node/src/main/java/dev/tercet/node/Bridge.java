@@ -4,8 +4,14 @@ import dev.tercet.api.Status;
 import dev.tercet.http.Backend;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Caller;
+import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -16,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * starts before the engine. Until the bridge is opened, every call fails with NOT_READY.
  */
 final class Bridge {
-    private record Engine(Scope scope, Backend backend) {}
+    /** Most questions are answered sooner, and never pay for a look at the connection. */
+    private static final long LOOK_MILLIS = 250;
+
+    private record Engine(Scheduler scheduler, Scope scope, Backend backend) {}
 
     private final UnaryOperator<Status> amendStatus;
     private volatile @Nullable Engine engine;
@@ -25,15 +34,15 @@ final class Bridge {
         this.amendStatus = amendStatus;
     }
 
-    void open(Scope scope, Backend backend) {
-        engine = new Engine(scope, backend);
+    void open(Scheduler scheduler, Scope scope, Backend backend) {
+        engine = new Engine(scheduler, scope, backend);
     }
 
     /** What the HTTP server calls. */
     Backend outside() {
         return new Backend(
                 new BridgedIngest(this),
-                new BridgedAnswers(this),
+                new BridgedAnswers(this, () -> false),
                 new BridgedOperations(this, amendStatus),
                 new BridgedAlerts(this),
                 new BridgedPrivacy(this));
@@ -41,9 +50,27 @@ final class Bridge {
 
     /** Makes the call in a new task, and waits for it. */
     <T> T call(Function<Backend, T> call) {
+        return call(() -> false, call);
+    }
+
+    /** The task is told if the client goes. It is still waited for, so that it counts in the client's quotas until it ends. */
+    <T> T call(BooleanSupplier hasClientGone, Function<Backend, T> call) {
         Engine open = requireOpen();
+        Caller caller = new Caller();
+        Future<T> task = open.scope().async(() -> {
+            open.scheduler().workFor(caller);
+            return call.apply(open.backend());
+        });
         try {
-            return open.scope().async(() -> call.apply(open.backend())).get();
+            while (true) {
+                try {
+                    return task.get(LOOK_MILLIS, TimeUnit.MILLISECONDS);
+                } catch (TimeoutException slow) {
+                    if (!caller.hasGone() && hasClientGone.getAsBoolean()) {
+                        caller.leave();
+                    }
+                }
+            }
         } catch (ExecutionException e) {
             // A closing scope says NOT_READY even for a task that had begun, and for a batch that would mean "refused".
             if (open.scope().isClosed()) {

@@ -4,47 +4,53 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** {@link Answers} for HTTP threads. */
-record BridgedAnswers(Bridge bridge) implements Answers {
+record BridgedAnswers(Bridge bridge, BooleanSupplier hasClientGone) implements Answers {
+    @Override
+    public Answers until(BooleanSupplier hasGone) {
+        return new BridgedAnswers(bridge, hasGone);
+    }
+
     @Override
     public Count count(Moment moment) {
-        return bridge.call(backend -> backend.answers().count(moment));
+        return bridge.call(hasClientGone, backend -> backend.answers().count(moment));
     }
 
     @Override
     public Subscribers subscribers(List<Long> numbers, Moment moment) {
-        return bridge.call(backend -> backend.answers().subscribers(numbers, moment));
+        return bridge.call(hasClientGone, backend -> backend.answers().subscribers(numbers, moment));
     }
 
     @Override
     public TrianglePage triangles(long number, int limit, @Nullable String cursor, Moment moment) {
-        return bridge.call(backend -> backend.answers().triangles(number, limit, cursor, moment));
+        return bridge.call(hasClientGone, backend -> backend.answers().triangles(number, limit, cursor, moment));
     }
 
     @Override
     public ContactPage contacts(long number, int limit, @Nullable String cursor, Moment moment) {
-        return bridge.call(backend -> backend.answers().contacts(number, limit, cursor, moment));
+        return bridge.call(hasClientGone, backend -> backend.answers().contacts(number, limit, cursor, moment));
     }
 
     @Override
     public Surges surges(int windowS, int limit, Moment moment) {
-        return bridge.call(backend -> backend.answers().surges(windowS, limit, moment));
+        return bridge.call(hasClientGone, backend -> backend.answers().surges(windowS, limit, moment));
     }
 
     @Override
     public Rings rings(int windowS, int limit, Moment moment) {
-        return bridge.call(backend -> backend.answers().rings(windowS, limit, moment));
+        return bridge.call(hasClientGone, backend -> backend.answers().rings(windowS, limit, moment));
     }
 
     @Override
     public History history(long number, int windowS, int points, Moment moment) {
-        return bridge.call(backend -> backend.answers().history(number, windowS, points, moment));
+        return bridge.call(hasClientGone, backend -> backend.answers().history(number, windowS, points, moment));
     }
 
     @Override
     public ExportPage export(ExportTable table, int limit, @Nullable String cursor, Moment moment) {
-        return bridge.call(backend -> backend.answers().export(table, limit, cursor, moment));
+        return bridge.call(hasClientGone, backend -> backend.answers().export(table, limit, cursor, moment));
     }
 }

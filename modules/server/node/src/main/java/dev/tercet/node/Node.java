@@ -142,6 +142,7 @@ public final class Node {
                                         throttle -> throttle.accept(
                                                 scheduler.offload(() -> storage.scrub(PageCache::dropIfPossible))));
                         bridge.open(
+                                platform.scheduler(),
                                 platform.scope(),
                                 new Backend(
                                         engine.ingest(),

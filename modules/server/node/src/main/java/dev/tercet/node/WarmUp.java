@@ -144,6 +144,7 @@ final class WarmUp implements AutoCloseable {
         platform.scope().spawn("start", () -> {
             engine.start();
             bridge.open(
+                    platform.scheduler(),
                     platform.scope(),
                     new Backend(
                             engine.ingest(), engine.answers(), engine.operations(), engine.alerts(), engine.privacy()));

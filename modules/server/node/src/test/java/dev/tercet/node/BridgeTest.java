@@ -37,6 +37,7 @@ class BridgeTest {
         assertThatThrownBy(() -> outside.save(BATCH)).hasFieldOrPropertyWithValue("code", ErrorCode.NOT_READY);
         try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
             bridge.open(
+                    scheduler,
                     scheduler.scope(),
                     new Backend(
                             new Saving(() -> scheduler.offload(() -> new Ingest.Receipt(7, 1))),
@@ -51,13 +52,24 @@ class BridgeTest {
     }
 
     @Test
+    void aTaskLearnsThatItsClientHasGone() {
+        try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
+            bridge.open(scheduler, scheduler.scope(), new Backend(null, null, null, null, null));
+            assertThatThrownBy(() -> bridge.call(
+                            () -> true,
+                            _ -> scheduler.await(scheduler.caller().passOn(new CompletableFuture<>()), 30_000)))
+                    .hasMessage("the caller has gone");
+        }
+    }
+
+    @Test
     void aSaveCutShortByShutdownIsNotARefusal() {
         try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
             Ingest halfway = new Saving(() -> {
                 scheduler.scope().close();
                 return scheduler.await(new CompletableFuture<>());
             });
-            bridge.open(scheduler.scope(), new Backend(halfway, null, null, null, null));
+            bridge.open(scheduler, scheduler.scope(), new Backend(halfway, null, null, null, null));
             assertThatThrownBy(() -> outside.save(BATCH)).hasFieldOrPropertyWithValue("code", ErrorCode.NO_REPLY);
         }
     }

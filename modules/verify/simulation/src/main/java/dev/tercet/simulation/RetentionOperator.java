@@ -4,6 +4,7 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Progress;
 import dev.tercet.cluster.Rules;
 import dev.tercet.cluster.Schedule;
+import dev.tercet.fakes.Machine;
 import dev.tercet.model.Json;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scope;
@@ -18,10 +19,14 @@ final class RetentionOperator {
     private static final int MAX_GAP_MILLIS = 70_000;
     private static final int WATCH_MILLIS = 1_000;
 
+    /** The horizon is ahead of the time, and a node needs a while to join and to note its machine's clock. */
+    private static final int ANCHOR_MILLIS = 60_000;
+
     private final Cluster cluster;
     private final History history;
     private final Scope scope;
     private final NavigableMap<Long, Long> retentionS = new TreeMap<>();
+    private long horizonMillis;
 
     RetentionOperator(Cluster cluster, History history) {
         this.cluster = cluster;
@@ -39,12 +44,31 @@ final class RetentionOperator {
                         engine -> engine.privacy().setRetention(seconds, true));
             }
         });
+        scope.spawn("leap operator", () -> {
+            while (true) {
+                cluster.sleep(WATCH_MILLIS);
+                acceptUnseenStop();
+            }
+        });
         scope.spawn("retention watch", () -> {
             while (true) {
                 cluster.sleep(WATCH_MILLIS);
                 note();
             }
         });
+    }
+
+    /** An operator is needed only if no machine that is up has had power for longer than T has stood still. */
+    private void acceptUnseenStop() {
+        List<Machine> running =
+                cluster.world.machines().stream().filter(Machine::isRunning).toList();
+        long witnessMillis = horizonMillis - ANCHOR_MILLIS;
+        if (!running.isEmpty() && running.stream().allMatch(machine -> machine.poweredSinceMillis() > witnessMillis)) {
+            cluster.ask(cluster.pick(running), engine -> {
+                engine.privacy().acceptLeap();
+                return true;
+            });
+        }
     }
 
     /** A setting is published seconds before it starts, so none that an answer depends on is missed. */
@@ -56,6 +80,7 @@ final class RetentionOperator {
         ClusterRecord record = Json.read(document.bytes(), ClusterRecord.class);
         Schedule schedule =
                 Progress.of(cluster.world.document(Progress.KEY), record).schedule();
+        horizonMillis = record.settings().stampOf(schedule.horizon());
         for (Rules rules : record.rules()) {
             if (rules.number() >= schedule.oldest() && rules.number() <= schedule.newest()) {
                 long from = schedule.startOf(rules.number());

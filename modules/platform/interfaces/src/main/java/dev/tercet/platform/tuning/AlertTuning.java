@@ -19,8 +19,11 @@ public final class AlertTuning extends DerivedSection {
     /** Dating an edge reads the log of all newer ones, so a scan looks back over no more than this many. */
     public final long lookBackEdges = 4_000_000;
 
-    /** A node remembers this many edges of its latest backfills, in 32 MB. That is twice what a scan looks back over. */
-    public final long backfilledEdges = 2 * lookBackEdges;
+    /** A node keeps this many edges of its latest backfills on the heap, in 16 MB, and then moves them to a scratch file. */
+    public final long backfilledEdgesPerFile = shrink(4_000_000L, 2_000L);
+
+    /** It keeps this many such files. A scan needs the last 20 s, so that is enough for 6 million records a second. */
+    public final int backfillFiles = 32;
 
     /** A scan ranks this many of the top surgers against their own past. With 2,000, busy people crowded rings out. */
     public final int surgers = 10_000;

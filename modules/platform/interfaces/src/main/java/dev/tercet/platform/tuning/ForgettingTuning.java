@@ -20,9 +20,6 @@ public final class ForgettingTuning extends DerivedSection {
     /** The node that takes an erasure has this long to list it, before the lane's leader does. */
     public final long listingGraceMillis = deadlines.refusalMillis;
 
-    /** With retention on, a cluster goes on by itself after a stop of an hour, or of the slack. Clocks in a wrong time zone err by more. */
-    public final long longestStopMillis = 3_600_000;
-
     /** A new cluster's horizon takes a step or two from its first epoch before the lanes have heard the time. */
     public final long foundingMillis = 60_000;
 

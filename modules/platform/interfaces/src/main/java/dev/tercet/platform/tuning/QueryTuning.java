@@ -62,6 +62,9 @@ public final class QueryTuning extends DerivedSection {
     /** A read ends this long before its caller gives up. That covers a backed-up call and the way back. */
     public final long replyMillis = deadlines.lateMillis * 2 / 5;
 
+    /** Shared work goes on this long without a question. That is time for a client that was told to ask again. */
+    public final long unwantedMillis = deadlines.freshMillis;
+
     /** A slice of a read goes through about this much data on each thread, which takes a few milliseconds. */
     public final long sliceBytes = shrink(1L << 20, 64L << 10);
 

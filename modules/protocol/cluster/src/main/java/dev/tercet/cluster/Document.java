@@ -1,4 +1,4 @@
-package dev.tercet.alerts;
+package dev.tercet.cluster;
 
 import dev.tercet.model.Json;
 import dev.tercet.platform.Platform;
@@ -6,8 +6,8 @@ import dev.tercet.platform.Registry;
 import java.util.function.UnaryOperator;
 
 /** A record that is kept in the registry as JSON. Every call fails with NO_QUORUM if the registry does not answer. */
-final class Document<T> {
-    record Versioned<T>(int version, T value) {}
+public final class Document<T> {
+    public record Versioned<T>(int version, T value) {}
 
     private final Platform platform;
     private final String key;
@@ -15,7 +15,7 @@ final class Document<T> {
     private final T initial;
     private Versioned<T> last;
 
-    Document(Platform platform, String key, Class<T> type, T initial) {
+    public Document(Platform platform, String key, Class<T> type, T initial) {
         this.platform = platform;
         this.key = key;
         this.type = type;
@@ -23,7 +23,7 @@ final class Document<T> {
         this.last = new Versioned<>(Registry.ABSENT, initial);
     }
 
-    Versioned<T> read() {
+    public Versioned<T> read() {
         Registry.Document found = platform.scheduler().await(platform.registry().read(key));
         if (found.version() != last.version) {
             last = new Versioned<>(
@@ -33,11 +33,11 @@ final class Document<T> {
     }
 
     /** Returns false if somebody else has written since that version was read. */
-    boolean write(T value, int readVersion) {
+    public boolean write(T value, int readVersion) {
         return platform.scheduler().await(platform.registry().write(key, Json.write(value), readVersion));
     }
 
-    T change(UnaryOperator<T> change) {
+    public T change(UnaryOperator<T> change) {
         while (true) {
             Versioned<T> found = read();
             T next = change.apply(found.value);
