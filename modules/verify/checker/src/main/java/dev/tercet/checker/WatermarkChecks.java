@@ -79,7 +79,7 @@ record WatermarkChecks(History history, List<Fault> faults, long clockErrorMs, V
 
     /**
      * Every question is valid, and about a moment that must still be kept, so only a 503 may stand in for an answer,
-     * or the 429 of a question that costs too much just now.
+     * or the 429 of a question that costs too much just now. The cheapest questions never do.
      */
     private void checkError(Answer answer) {
         Reply reply = answer.reply();
@@ -92,7 +92,10 @@ record WatermarkChecks(History history, List<Fault> faults, long clockErrorMs, V
         verdict.check(
                 reply.status() == 410 ? Promise.ASKED_MOMENT_IS_HONOURED : Promise.ERRORS_ARE_EXPLICIT,
                 (reply.status() == 503 && !code.isEmpty())
-                        || (reply.status() == 429 && code.equals("too_costly") && reply.retryAfter() != null),
+                        || (reply.status() == 429
+                                && code.equals("too_costly")
+                                && reply.retryAfter() != null
+                                && !isCheap(answer.question())),
                 answer::toString);
         for (Fault fault : faults) {
             if (code.equals("site_unreachable")
@@ -105,5 +108,13 @@ record WatermarkChecks(History history, List<Fault> faults, long clockErrorMs, V
                         () -> "the missing site is not named during " + fault + ": " + reply);
             }
         }
+    }
+
+    private static boolean isCheap(Question question) {
+        return switch (question.kind()) {
+            case COUNT, WATCH -> question.numbers().isEmpty();
+            case SUBSCRIBERS -> question.numbers().size() == 1 && question.at() == 0;
+            case SURGES, TRIANGLES -> false;
+        };
     }
 }

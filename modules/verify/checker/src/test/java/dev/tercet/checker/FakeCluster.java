@@ -176,6 +176,9 @@ final class FakeCluster implements AutoCloseable {
     }
 
     private Response answer(String site, Map<String, String> query) {
+        if (bug == Bug.COUNT_CALLED_TOO_COSTLY && random.nextInt(4) == 0) {
+            return new Response(429, Map.of("code", "too_costly"));
+        }
         long watermark = watermark();
         if (query.containsKey("consistency")
                 ? bug == Bug.LOCAL_WATERMARK_WAVERS && random.nextBoolean()

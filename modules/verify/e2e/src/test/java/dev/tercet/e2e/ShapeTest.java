@@ -28,6 +28,11 @@ class ShapeTest {
             });
             scenario.during(Kind.CHANGE, "take-region-twice-and-kill:oslo-2", () -> {
                 tercet(scenario, "site", "take-region", spare, "oslo");
+                scenario.awaitStatus(
+                        "a copy has begun",
+                        status -> status.moves().stream()
+                                .anyMatch(move ->
+                                        move.part().startsWith("oslo/") && move.started() && move.to() != null));
                 assertThat(tercet(scenario, "status")).contains("oslo/0");
                 tercet(scenario, "site", "take-region", "madrid", "madrid");
                 scenario.cluster.kill("oslo-2");
