@@ -146,6 +146,13 @@ final class Cluster implements AutoCloseable {
         lastStamp = world.await(saveBatch());
     }
 
+    /** Saves batches, and waits until the lanes have dropped them, so that only the replicas have their edges. */
+    void fill(int batches) {
+        grow(batches);
+        world.runFor(20_000);
+        awaitWhole();
+    }
+
     /** Does not wait for one batch before it sends the next, so that no epoch is empty. */
     void growInEveryEpoch(int batches) {
         List<CompletableFuture<Long>> stamps = new ArrayList<>();

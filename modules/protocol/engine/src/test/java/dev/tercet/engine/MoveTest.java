@@ -31,9 +31,7 @@ class MoveTest {
 
     @BeforeEach
     void fill() {
-        cluster.startAll().grow(10);
-        world.runFor(20_000);
-        cluster.awaitWhole();
+        cluster.startAll().fill(10);
     }
 
     @AfterEach

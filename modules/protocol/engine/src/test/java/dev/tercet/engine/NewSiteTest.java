@@ -30,9 +30,7 @@ class NewSiteTest {
                 .filter(machine -> machine.site() != ADDED)
                 .forEach(machine -> cluster.start(machine, founding));
         world.runFor(8_000);
-        cluster.grow(8);
-        world.runFor(20_000);
-        cluster.awaitWhole();
+        cluster.fill(8);
     }
 
     @AfterEach

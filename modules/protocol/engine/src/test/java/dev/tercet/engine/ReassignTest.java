@@ -40,9 +40,7 @@ class ReassignTest {
 
     @BeforeEach
     void fill() {
-        cluster.startAll().grow(15);
-        world.runFor(20_000);
-        cluster.awaitWhole();
+        cluster.startAll().fill(15);
     }
 
     @AfterEach

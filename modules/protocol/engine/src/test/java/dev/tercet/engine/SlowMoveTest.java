@@ -148,9 +148,7 @@ class SlowMoveTest {
             }
         }
         cluster.startAll().awaitWhole();
-        cluster.grow(60);
-        world.runFor(20_000);
-        cluster.awaitWhole();
+        cluster.fill(60);
     }
 
     /** It is the node that keeps the part there, once that site has become the shadow. */
