@@ -54,7 +54,7 @@ final class Hubs {
         this.rows = rows;
         hubs = read(LIST).toArray();
         due = read(DUE).toArray();
-        hubRow = half.departures() || group.grouping.groups() == 1 ? Long.MAX_VALUE : group.grouping.hubRow();
+        hubRow = half.departures() ? Long.MAX_VALUE : group.grouping.hubRow();
         multiplier = sharding.multiplier();
         filter = new long[2 * Integer.highestOneBit(hubs.length + 1)];
         for (long hub : hubs) {
@@ -144,7 +144,8 @@ final class Hubs {
             boolean wasHub = contains(subscriber);
             (wasHub ? lost : gained).add(sharding.key(LIST), subscriber);
             noteForSweep(key);
-            LongList row = read(subscriber);
+            // The only group's slice is the whole row, so nothing moves.
+            LongList row = group.grouping.groups() == 1 ? new LongList() : read(subscriber);
             long[] changes = changing.row(key);
             row.flip(changes, 0, changes.length);
             for (int i = 0; i < row.size; i++) {

@@ -203,9 +203,10 @@ class PassTest {
         }
     }
 
-    @Test
-    void theSlicesOfTwoHubsAreComparedAPieceAtATime() {
-        Grouping grouping = new Grouping(FOUR, 4, 100, 500, 8_000);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void theSlicesOfTwoHubsAreComparedAPieceAtATime(int groups) {
+        Grouping grouping = new Grouping(FOUR, groups, 100, 500, 8_000);
         Edges stored = new Edges(0);
         Edges recent = new Edges(0);
         for (int i = 0; i < 60_000; i++) {
@@ -223,7 +224,7 @@ class PassTest {
                             .mapToInt(bytes -> bytes.length)
                             .max()
                             .orElseThrow())
-                    .isLessThan(4_000);
+                    .isLessThan(16_000 / groups);
         }
     }
 

@@ -11,7 +11,7 @@ public final class Build {
      * Builds of one format can run side by side, and on each other's data folders. A node refuses a folder, a cluster
      * and a peer of any other. Raise it with each change that an older build would misread, and say so in CHANGELOG.md.
      */
-    public static final int FORMAT = 4;
+    public static final int FORMAT = 5;
 
     /** The release and what it was built from, as in {@code 0.1.0+4f1a91a}. */
     public static final String VERSION = readVersion();

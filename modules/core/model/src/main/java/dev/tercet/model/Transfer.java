@@ -44,9 +44,12 @@ public record Transfer(int source, List<Long> gains, long since, int first, int 
         return (int) Math.min(PLACES, first + Math.min(PLACES, steps) * stride);
     }
 
-    /** The first epoch after the given one that has a step, or the largest long. */
+    /**
+     * The first epoch after the given one that has a step, or the largest long. A sweep that pauses midway still takes
+     * steps, of no places. They take the rows that have just become hubs, before those can grow any further.
+     */
     public long nextStep(long after, long stepEpochs) {
-        if (stride == 0 || placeAfter(after, stepEpochs) == PLACES) {
+        if (stride == 0 && first == 0 || placeAfter(after, stepEpochs) == PLACES) {
             return Long.MAX_VALUE;
         }
         return after < since ? since : after + 1 + Math.floorMod(since - after - 1, stepEpochs);

@@ -174,7 +174,11 @@ class RewriteTest {
             List<Changes> seen = new ArrayList<>();
             Read read = new ReadBudget(rig.machine("a-2").platform()).begin(3_600_000);
             rig.machine("a-2").run(() -> store.scan(through - 20, through, shard -> shard < 4, read, seen::add));
-            assertThat(seen.stream().mapToInt(Changes::size).sum()).isEqualTo(entries(through) - entries(through - 20));
+            assertThat(seen.stream()
+                            .filter(changes -> !changes.isMove())
+                            .mapToInt(Changes::size)
+                            .sum())
+                    .isEqualTo(entries(through) - entries(through - 20));
             seen.clear();
             rig.machine("a-2").run(() -> store.scan(through - 20, through, shard -> shard == 2, read, seen::add));
             assertThat(seen).isNotEmpty().allMatch(changes -> changes.shard() == 2);
