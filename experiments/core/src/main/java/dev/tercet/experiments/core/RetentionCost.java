@@ -77,7 +77,7 @@ public final class RetentionCost implements Forgetting.Team {
             long began = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
             Forgetting forgetting = new Forgetting(this, calendar, agenda, epoch, List.of());
             edges += forgetting.depart().edges();
-            Pass.Outcome arrivals = pass(HalfEpoch.arrivalsOf(epoch), forgetting.admit(_ -> records));
+            Pass.Outcome arrivals = forgetting.arrive(1, _ -> records);
             forgetting.finish(arrivals.changes());
             agenda = forgetting.agenda();
             edges += arrivals.credits().edges();

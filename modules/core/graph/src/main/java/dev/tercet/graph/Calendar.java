@@ -56,6 +56,10 @@ public final class Calendar {
         return !policy.eras().isEmpty();
     }
 
+    Grouping grouping() {
+        return grouping;
+    }
+
     Sharding sharding() {
         return grouping.sharding();
     }

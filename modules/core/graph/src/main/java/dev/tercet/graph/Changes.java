@@ -1,5 +1,8 @@
 package dev.tercet.graph;
 
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Entries that one shard gained or lost in a half-epoch. This is a record of the change log: a file and the changes
  * since its epoch restore a shard, with no help from other shards. Immutable.
@@ -30,6 +33,9 @@ public final class Changes {
     private final byte[] ages;
 
     private final long sum;
+    private final int size;
+    /** If it is there, it stands in for the entries and the ages, which are then empty. */
+    private final @Nullable Supplier<byte[]> packed;
 
     Changes(int shard, HalfEpoch half, Cause cause, long duty, long checksumBefore, Entries entries) {
         this(shard, half, cause, duty, checksumBefore, entries, new byte[0]);
@@ -53,6 +59,35 @@ public final class Changes {
                             - Digest.hashOfAge(key, neighbour, ages[2 * i] & Ages.MASK);
         }
         sum = hashes;
+        size = entries.size();
+        packed = null;
+    }
+
+    private Changes(Changes whole, Supplier<byte[]> packed) {
+        this.packed = packed;
+        shard = whole.shard;
+        half = whole.half;
+        cause = whole.cause;
+        duty = whole.duty;
+        checksumBefore = whole.checksumBefore;
+        sum = whole.sum;
+        size = whole.size;
+        entries = new Entries();
+        ages = new byte[0];
+    }
+
+    /** The same changes in less heap. They are decoded again at each use. */
+    public Changes packed() {
+        if (packed != null) {
+            return this;
+        }
+        byte[] bytes = encode();
+        return packedIn(() -> bytes);
+    }
+
+    /** Like {@link #packed}, for a caller that keeps the encoded bytes anyway. */
+    public Changes packedIn(Supplier<byte[]> bytes) {
+        return new Changes(this, bytes);
     }
 
     public int shard() {
@@ -65,7 +100,7 @@ public final class Changes {
 
     /** How many entries change. */
     public int size() {
-        return entries.size();
+        return size;
     }
 
     /** The neighbours that the subscriber gained or lost in this shard, ascending. */
@@ -87,6 +122,9 @@ public final class Changes {
     }
 
     public byte[] encode() {
+        if (packed != null) {
+            return packed.get();
+        }
         Wire.Writer out = new Wire.Writer(64 + 14 * size() + ages.length)
                 .field(Wire.VERSION, 1)
                 .field(shard, Short.BYTES)
@@ -151,7 +189,7 @@ public final class Changes {
 
     /** Those that come or go. */
     Entries entries() {
-        return isOfAges() ? new Entries() : entries;
+        return isOfAges() ? new Entries() : packed == null ? entries : decode(packed.get()).entries;
     }
 
     boolean isOfAges() {
@@ -160,6 +198,9 @@ public final class Changes {
 
     /** As a delta of {@link Ages} keeps them. */
     Entries ageCells() {
+        if (packed != null) {
+            return decode(packed.get()).ageCells();
+        }
         Entries cells = new Entries(size());
         for (int i = 0; i < size(); i++) {
             cells.add(entries.key(i), entries.neighbour(i) << Ages.BITS | (ages[2 * i] ^ ages[2 * i + 1]) & Ages.MASK);

@@ -5,17 +5,20 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 
 /**
  * What erasures and retention add to one group's epoch. Its caller takes these steps in order, and all groups of the
  * duty take the same rounds. With retention off and no erasure under way, none of the steps does any work.
  *
  * <pre>
- * {@link #depart}   finds the edges that are due, and takes them through a pass of departures
- * {@link #admit}    sifts the epoch's records, and renews their edges' ages
- *           then the caller runs the pass of arrivals
- * {@link #finish}   applies its changes, moves ages after their entries, and brings the agenda up to date
+ * {@link #depart}   finds the edges that are due, and takes them through passes of departures
+ * {@link #arrive}   sifts the epoch's records, renews their edges' ages, and takes them through passes of arrivals
+ * {@link #finish}   applies their changes, moves ages after their entries, and brings the agenda up to date
  * </pre>
+ *
+ * A pass holds all its records on the heap, so a large half-epoch takes several. Each sees the changes of those before
+ * it, just as an epoch does, and so the sum of their credits does not depend on how the records were divided.
  */
 public final class Forgetting {
     /** One group, and its way to the duty's other groups. */
@@ -56,20 +59,45 @@ public final class Forgetting {
         if (!sweeps && !erasures.hasStep()) {
             return Credits.NONE;
         }
-        List<byte[]> received = team.swap(team.compute(group -> propose(group, sweeps)));
-        Parcel due = team.compute(_ -> Parcel.decode(received));
-        if (!due.wereAnySent() && !erasures.hasStep()) {
+        DueEdges found = team.compute(group -> findDue(group, sweeps));
+        Parcel first = receive(found);
+        if (first.rounds() == 0 && !erasures.hasStep()) {
             return Credits.NONE;
         }
         HalfEpoch half = HalfEpoch.departuresOf(epoch);
-        Pass.Outcome outcome = team.pass(half, group -> decide(group, due));
-        team.apply(outcome.changes());
-        moveAges(half, outcome.changes());
+        Pass.Outcome outcome = inPasses(half, first.rounds(), pass -> {
+            Parcel due = pass == 0 ? first : receive(found);
+            return group -> decide(group, due);
+        });
+        apply(half, outcome.changes());
         return outcome.credits();
     }
 
-    /** Returns what gives the records for the pass of arrivals. */
-    public Function<ShardGroup, Edges> admit(Function<ShardGroup, Edges> records) {
+    /**
+     * Returns the credits, and the changes that have not been applied yet, which are for {@link #finish}.
+     *
+     * @param passes the same for all groups
+     * @param records this group's, for each pass. It is called while the group computes.
+     */
+    public Pass.Outcome arrive(int passes, IntFunction<Edges> records) {
+        return inPasses(HalfEpoch.arrivalsOf(epoch), passes, pass -> admit(_ -> records.apply(pass)));
+    }
+
+    private Pass.Outcome inPasses(HalfEpoch half, int passes, IntFunction<Function<ShardGroup, Edges>> edges) {
+        if (passes <= 1) {
+            return team.pass(half, edges.apply(0));
+        }
+        CreditTotal total = new CreditTotal(calendar.grouping());
+        for (int pass = 0; pass < passes; pass++) {
+            Pass.Outcome outcome = team.pass(half, edges.apply(pass));
+            team.compute(_ -> total.add(outcome.credits()));
+            apply(half, outcome.changes());
+        }
+        return new Pass.Outcome(team.compute(_ -> total.toCredits()), List.of());
+    }
+
+    /** Returns what gives the records for a pass of arrivals. */
+    private Function<ShardGroup, Edges> admit(Function<ShardGroup, Edges> records) {
         Function<ShardGroup, Edges> sifted = group -> erasures.admit(group, records.apply(group));
         if (!calendar.isOn()) {
             return sifted;
@@ -96,8 +124,7 @@ public final class Forgetting {
     /** Applies the changes of the arrivals. */
     public void finish(List<Changes> ofArrivals) {
         HalfEpoch half = HalfEpoch.arrivalsOf(epoch);
-        team.apply(ofArrivals);
-        moveAges(half, ofArrivals);
+        apply(half, ofArrivals);
         if (agenda.erasures().isEmpty() && agenda.equals(before)) {
             return;
         }
@@ -120,18 +147,19 @@ public final class Forgetting {
         return agenda;
     }
 
-    /** A pass takes each edge at its smaller end's group, which need not be the one that finds it due. */
-    private List<byte[]> propose(ShardGroup group, boolean sweeps) {
-        List<Parcel> parcels = Parcel.forEachOf(group.grouping);
+    private DueEdges findDue(ShardGroup group, boolean sweeps) {
+        DueEdges due = new DueEdges(group.grouping);
         if (sweeps) {
             new Ages(group, calendar, HalfEpoch.departuresOf(epoch))
-                    .forEachDue((key, larger, _) ->
-                            parcels.get(group.grouping.groupOfKey(key)).add(key, larger, EXPIRED));
+                    .forEachDue((key, larger, _) -> due.add(key, larger, EXPIRED));
         }
-        erasures.forEachDue(
-                group,
-                (key, larger, _) -> parcels.get(group.grouping.groupOfKey(key)).add(key, larger, ERASED));
-        return Parcel.encode(parcels);
+        erasures.forEachDue(group, (key, larger, _) -> due.add(key, larger, ERASED));
+        return due;
+    }
+
+    private Parcel receive(DueEdges found) {
+        List<byte[]> received = team.swap(team.compute(_ -> found.nextRound()));
+        return team.compute(_ -> Parcel.decode(received));
     }
 
     private Edges decide(ShardGroup group, Parcel due) {
@@ -145,7 +173,9 @@ public final class Forgetting {
         return departing;
     }
 
-    private void moveAges(HalfEpoch half, List<Changes> ofPass) {
+    /** The ages of the entries that go or move follow them. */
+    private void apply(HalfEpoch half, List<Changes> ofPass) {
+        team.apply(ofPass);
         boolean turned = takesRound(ofPass);
         if (!turned && !(calendar.mayHaveAges() && half.departures())) {
             return;

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  * Entries with a byte each, on their way to another group in a round outside any {@link Pass}.
  *
  * <pre>
- * {@link Wire} = version (1) | 1 if the sender has entries for any group (1) | number of entries (4)
+ * {@link Wire} = version (1) | rounds that the sender has {@link DueEdges} for (4) | number of entries (4)
  *        | list of their keys | list of their neighbours | their bytes
  * </pre>
  */
@@ -16,8 +16,8 @@ final class Parcel {
     final Entries entries = new Entries();
     private final LongList values = new LongList();
 
-    /** Whether any of the senders had entries for anybody. So all receivers see the same. */
-    private boolean anyEntries;
+    /** The most that any of the senders needs. So all receivers see the same. */
+    private int rounds;
 
     static List<Parcel> forEachOf(Grouping grouping) {
         return Stream.generate(Parcel::new).limit(grouping.groups()).toList();
@@ -32,13 +32,12 @@ final class Parcel {
         return (int) values.values[index];
     }
 
-    boolean wereAnySent() {
-        return anyEntries;
+    int rounds() {
+        return rounds;
     }
 
     static List<byte[]> encode(List<Parcel> parcels) {
-        boolean any = parcels.stream().anyMatch(parcel -> parcel.entries.size() > 0);
-        return parcels.stream().map(parcel -> parcel.encode(any)).toList();
+        return parcels.stream().map(parcel -> parcel.encode(0)).toList();
     }
 
     /** Joins one from each sender. */
@@ -46,7 +45,7 @@ final class Parcel {
         Parcel all = new Parcel();
         for (byte[] message : messages) {
             Wire.Reader in = new Wire.Reader(message);
-            all.anyEntries |= in.field(1) != 0;
+            all.rounds = Math.max(all.rounds, (int) in.field(Integer.BYTES));
             long size = in.field(Integer.BYTES);
             in.list(size, all.entries.keys);
             in.list(size, all.entries.neighbours);
@@ -67,11 +66,11 @@ final class Parcel {
         return sorted;
     }
 
-    private byte[] encode(boolean any) {
+    byte[] encode(int roundsNeeded) {
         int size = entries.size();
         Wire.Writer out = new Wire.Writer(16 + 15 * size)
                 .field(Wire.VERSION, 1)
-                .field(any ? 1 : 0, 1)
+                .field(roundsNeeded, Integer.BYTES)
                 .field(size, Integer.BYTES)
                 .list(entries.keys.values, 0, size)
                 .list(entries.neighbours.values, 0, size);

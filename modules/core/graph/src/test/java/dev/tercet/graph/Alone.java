@@ -45,8 +45,7 @@ final class Alone implements Forgetting.Team {
         forgetting.finish(
                 records.size() == 0 && erasures.isEmpty() && !hasTransfer
                         ? List.of()
-                        : pass(HalfEpoch.arrivalsOf(epoch), forgetting.admit(_ -> records))
-                                .changes());
+                        : forgetting.arrive(1, _ -> records).changes());
         agenda = forgetting.agenda();
         position = epoch;
         return departures;

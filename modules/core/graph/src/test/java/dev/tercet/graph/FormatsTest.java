@@ -63,7 +63,7 @@ class FormatsTest {
         Parcel parcel = new Parcel();
         parcel.add(5, 9, 38);
         assertThat(HexFormat.of().formatHex(Parcel.encode(List.of(parcel)).getFirst()))
-                .isEqualTo("02" + "01" + "01000000" + "010a" + "0112" + "26" + "00".repeat(8));
+                .isEqualTo("02" + "00000000" + "01000000" + "010a" + "0112" + "26" + "00".repeat(8));
 
         Changes changes =
                 new Changes(0, HalfEpoch.arrivalsOf(300), Changes.Cause.AGES, 3, 6, parcel.entries, new byte[] {1, 38});

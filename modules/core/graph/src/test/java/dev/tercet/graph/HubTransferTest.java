@@ -119,6 +119,32 @@ class HubTransferTest {
         }
     }
 
+    /** The next step must take the whole row of a new hub, so it may not wait for the end of the pause. */
+    @Test
+    void aRowThatBecomesAHubDuringAPauseIsNotCopiedInOneStep() {
+        long hub = 999;
+        close(source, SINCE - 1, star(hub, HUB_ROW), List.of());
+        beginCopy();
+        int pause = SINCE + STEPS / 2;
+        int resume = pause + 40;
+        Transfer paused = COPY.restAfter(pause - 1, 1).withStride(0).startingAt(pause);
+        Transfer resumed =
+                paused.restAfter(resume - 1, 1).withStride(COPY.stride()).startingAt(resume);
+        for (int epoch = SINCE; epoch < resume + STEPS; epoch++) {
+            Transfer transfer = epoch < pause ? COPY : epoch < resume ? paused : resumed;
+            Edges records = new Edges(0);
+            for (int i = 0; transfer.stride() == 0 && i < 100; i++) {
+                records.add(hub, 100L * epoch + i);
+            }
+            close(source, epoch, records, List.of());
+            close(gaining, epoch, records, List.of());
+            if (transfer.nextStep(epoch - 1, 1) == epoch) {
+                assertThat(copy(transfer, epoch)).isLessThan(3_000);
+            }
+        }
+        assertThat(gaining.replica.neighbours(hub)).hasSize(HUB_ROW + 4_000).isEqualTo(source.replica.neighbours(hub));
+    }
+
     private void fill(long hub) {
         close(source, 1, star(hub, CONTACTS), List.of());
         close(source, 2, new Edges(0), List.of());
@@ -148,13 +174,19 @@ class HubTransferTest {
     private void closeBoth(long epoch, Edges records, List<Erasure> erasures) {
         close(source, epoch, records, erasures);
         close(gaining, epoch, records, erasures);
-        List<byte[]> copies = source.each(member -> new TransferStep(COPY, CALENDAR, member.agenda, epoch)
+        copy(COPY, epoch);
+    }
+
+    /** Takes one step, and returns the bytes that it has sent. */
+    private int copy(Transfer transfer, long epoch) {
+        List<byte[]> copies = source.each(member -> new TransferStep(transfer, CALENDAR, member.agenda, epoch)
                 .copy(member, List.of(ALL))
                 .getFirst());
         gaining.each(member -> {
-            new TransferStep(COPY, CALENDAR, member.agenda, epoch).adopt(member, copies.get(member.index));
+            new TransferStep(transfer, CALENDAR, member.agenda, epoch).adopt(member, copies.get(member.index));
             return true;
         });
+        return copies.stream().mapToInt(copy -> copy.length).sum();
     }
 
     private static void close(Together duty, long epoch, Edges records, List<Erasure> erasures) {
@@ -162,8 +194,7 @@ class HubTransferTest {
         duty.each(member -> {
             Forgetting forgetting = new Forgetting(member, CALENDAR, member.agenda, epoch, erasures);
             forgetting.depart();
-            forgetting.finish(member.pass(HalfEpoch.arrivalsOf(epoch), forgetting.admit(_ -> dealt.get(member.index)))
-                    .changes());
+            forgetting.finish(forgetting.arrive(1, _ -> dealt.get(member.index)).changes());
             member.agenda = forgetting.agenda();
             return true;
         });

@@ -18,6 +18,9 @@ final class Together {
         /** The entries and ages that it has changed in the last {@link #each}. */
         int changed;
 
+        /** The most edges that it has taken into any one pass. */
+        int largestPass;
+
         private Member(int index) {
             this.index = index;
         }
@@ -45,7 +48,11 @@ final class Together {
         @Override
         public Pass.Outcome pass(HalfEpoch half, Function<ShardGroup, Edges> edges) {
             Pass pass = compute(group -> group.begin(half));
-            List<Message> messages = compute(group -> pass.deduplicate(edges.apply(group)));
+            List<Message> messages = compute(group -> {
+                Edges taken = edges.apply(group);
+                largestPass = Math.max(largestPass, taken.size());
+                return pass.deduplicate(taken);
+            });
             while (!messages.isEmpty()) {
                 List<Message> received = swap(
                                 messages.stream().map(Message::encode).toList())

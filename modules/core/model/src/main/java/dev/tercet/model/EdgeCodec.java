@@ -25,6 +25,10 @@ public final class EdgeCodec {
     private static final int MAX_HEADER_BYTES = 32;
     private static final long SMALLER_MASK = (1L << Bits.MAX_WIDTH) - 1;
 
+    public interface Visitor {
+        void edge(long smaller, long larger);
+    }
+
     private final Homes homes;
 
     public EdgeCodec(Homes homes) {
@@ -60,13 +64,17 @@ public final class EdgeCodec {
 
     /** Appends the edges of the given classes, smaller number first. Each section's come in ascending order. */
     public static void decode(byte[] payload, long classes, Edges into) {
-        int count = count(payload, classes);
-        into.reserve(count);
-        long[] gaps = new long[Math.min(count, BLOCK_EDGES)];
+        into.reserve(count(payload, classes));
+        forEach(payload, classes, into::add);
+    }
+
+    /** Visits the edges that {@link #decode} would append. */
+    public static void forEach(byte[] payload, long classes, Visitor visitor) {
+        long[] gaps = new long[Math.min(count(payload, classes), BLOCK_EDGES)];
         long[] offsets = new long[gaps.length];
         Sections.forEach(payload, classes, (_, bytes, offset, length) -> {
             Bits.Reader in = new Bits.Reader(bytes, offset, length);
-            readBlocks(in, readCount(in, length), gaps, offsets, into);
+            readBlocks(in, readCount(in, length), gaps, offsets, visitor);
         });
     }
 
@@ -136,7 +144,7 @@ public final class EdgeCodec {
         return (int) count;
     }
 
-    private static void readBlocks(Bits.Reader in, int count, long[] gaps, long[] offsets, Edges into) {
+    private static void readBlocks(Bits.Reader in, int count, long[] gaps, long[] offsets, Visitor visitor) {
         long smaller = in.readNumber();
         long previousLarger = 0;
         for (int left = count; left > 0; left -= BLOCK_EDGES) {
@@ -153,7 +161,7 @@ public final class EdgeCodec {
                         || gaps[i] == 0 && larger <= previousLarger) {
                     throw Bits.corrupt("an edge is out of range or out of order");
                 }
-                into.add(smaller, larger);
+                visitor.edge(smaller, larger);
                 previousLarger = larger;
             }
         }

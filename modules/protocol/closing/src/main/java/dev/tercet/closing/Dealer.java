@@ -12,6 +12,7 @@ import dev.tercet.model.PackedWriter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -24,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
  * on the epochs in which they exchange messages.
  *
  * <pre>
- * share  = varint: count | erasure* | varint: count | record*
+ * share  = varint: count | erasure* | varint: records in the largest part's share | varint: count | record*
  * erasure = varint: number | varint: steps
  * record = varint: change of the smaller number, zigzag | varint: larger number - smaller number
  * </pre>
@@ -62,18 +63,34 @@ final class Dealer implements Share.Dealer {
         return new Chunk(chunk.through(), items);
     }
 
-    static Edges unpack(List<byte[]> shares) {
-        Edges records = new Edges(shares.stream()
-                .mapToInt(share -> (int) recordsOf(share).varint())
-                .sum());
+    /** How many passes an epoch with these shares takes. All parts of the duty get the same number. */
+    static int passes(List<byte[]> shares, Grouping grouping) {
+        long most = shares.stream()
+                .mapToLong(share -> afterErasures(share).varint())
+                .sum();
+        return (int) Math.max(1, Math.ceilDiv(most, grouping.passRecords()));
+    }
+
+    /** Those records of the shares that one of the passes takes. */
+    static Edges unpack(List<byte[]> shares, int pass, int passes) {
+        long all = shares.stream().mapToLong(share -> recordsOf(share).varint()).sum();
+        long from = all * pass / passes;
+        long to = all * (pass + 1) / passes;
+        Edges records = new Edges((int) (to - from));
         for (byte[] share : shares) {
             PackedReader in = recordsOf(share);
+            long count = in.varint();
             long smaller = 0;
-            for (long left = in.varint(); left > 0; left--) {
+            for (long i = 0, end = from < count ? Math.min(count, to) : 0; i < end; i++) {
                 long zigzag = in.varint();
                 smaller += zigzag >>> 1 ^ -(zigzag & 1);
-                records.add(smaller, smaller + in.varint());
+                long larger = smaller + in.varint();
+                if (i >= from) {
+                    records.add(smaller, larger);
+                }
             }
+            from -= count;
+            to -= count;
         }
         return records;
     }
@@ -85,6 +102,12 @@ final class Dealer implements Share.Dealer {
     }
 
     private static PackedReader recordsOf(byte[] share) {
+        PackedReader in = afterErasures(share);
+        in.varint();
+        return in;
+    }
+
+    private static PackedReader afterErasures(byte[] share) {
         PackedReader in = new PackedReader(share);
         readErasures(in);
         return in;
@@ -96,19 +119,6 @@ final class Dealer implements Share.Dealer {
             erasures.add(new Erasure(in.varint(), (int) in.varint()));
         }
         return erasures;
-    }
-
-    static byte[] pack(List<Erasure> erasures, Edges records) {
-        PackedWriter out = new PackedWriter(16 + 8 * records.size()).varint(erasures.size());
-        erasures.forEach(erasure -> out.varint(erasure.number()).varint(erasure.steps()));
-        out.varint(records.size());
-        long smaller = 0;
-        for (int i = 0; i < records.size(); i++) {
-            long change = records.first(i) - smaller;
-            smaller = records.first(i);
-            out.varint(change << 1 ^ change >> 63).varint(records.second(i) - smaller);
-        }
-        return out.toArray();
     }
 
     /** The work belongs to the node and not to the first reader, since the others wait for it even if that one leaves. */
@@ -134,13 +144,41 @@ final class Dealer implements Share.Dealer {
     }
 
     private List<byte[]> split(byte[] payload, long classes) {
-        Edges records = new Edges(0);
-        EdgeCodec.decode(payload, classes, records);
+        int count = EdgeCodec.count(payload, classes);
         List<Erasure> erasures = Erasure.decode(payload);
-        return records.size() == 0 && erasures.isEmpty()
-                ? List.of()
-                : grouping.deal(records).stream()
-                        .map(share -> pack(erasures, share))
-                        .toList();
+        if (count == 0 && erasures.isEmpty()) {
+            return List.of();
+        }
+        // Every lane's records may be dealt at the same time, so they are never unpacked.
+        Packer[] shares = new Packer[grouping.groups()];
+        Arrays.setAll(shares, _ -> new Packer(count / shares.length));
+        EdgeCodec.forEach(
+                payload, classes, (smaller, larger) -> shares[grouping.groupOf(smaller)].add(smaller, larger));
+        int largest = Arrays.stream(shares).mapToInt(share -> share.count).max().orElseThrow();
+        return Arrays.stream(shares).map(share -> share.pack(erasures, largest)).toList();
+    }
+
+    /** Writes one share. */
+    private static final class Packer {
+        private final PackedWriter records;
+        private int count;
+        private long previous;
+
+        Packer(int expected) {
+            records = new PackedWriter(16 + 8 * expected);
+        }
+
+        void add(long smaller, long larger) {
+            long change = smaller - previous;
+            records.varint(change << 1 ^ change >> 63).varint(larger - smaller);
+            previous = smaller;
+            count++;
+        }
+
+        byte[] pack(List<Erasure> erasures, int largestShare) {
+            PackedWriter out = new PackedWriter(32 + records.size()).varint(erasures.size());
+            erasures.forEach(erasure -> out.varint(erasure.number()).varint(erasure.steps()));
+            return out.varint(largestShare).varint(count).append(records).toArray();
+        }
     }
 }

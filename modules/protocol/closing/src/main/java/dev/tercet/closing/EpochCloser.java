@@ -71,9 +71,10 @@ final class EpochCloser implements Forgetting.Team {
         Credits departures = forgetting.depart();
         // Copied edges count as records do, in that the sweep for expired edges must not end before they have left.
         boolean hasTransfer = transfers.hasStep(epoch);
+        int passes = Dealer.passes(shares, store.grouping());
         Pass.Outcome arrivals = shares.isEmpty() && !hasTransfer
                 ? new Pass.Outcome(Credits.NONE, List.of())
-                : pass(HalfEpoch.arrivalsOf(epoch), forgetting.admit(_ -> Dealer.unpack(shares)));
+                : forgetting.arrive(passes, pass -> Dealer.unpack(shares, pass, passes));
         Supplier<byte[]> credits = () -> sumOverParts(arrivals.credits(), departures);
         List<byte[]> sections = new ArrayList<>();
         if (hasTransfer || forgetting.takesRound(arrivals.changes())) {

@@ -48,12 +48,36 @@ class DealerTest {
 
         for (int part = 0; part < PARTS; part++) {
             int own = part;
-            assertThat(pairs(Dealer.unpack(deal(0, 5, payload, WITHIN_A, part))))
+            assertThat(pairs(Dealer.unpack(deal(0, 5, payload, WITHIN_A, part), 0, 1)))
                     .isNotEmpty()
                     .containsExactlyInAnyOrderElementsOf(pairs(records).stream()
                             .filter(pair -> grouping.groupOf(pair.getFirst()) == own)
                             .toList());
         }
+    }
+
+    /** Two lanes bring one subscriber's records, so one part has them all. */
+    @Test
+    void allPartsTakeAsManyPassesAsTheBusiestNeedsAndEachRecordIsInOne() {
+        Grouping cramped = new Grouping(grouping.sharding(), PARTS, 6, 24, 2_000);
+        List<Edges> lanes = List.of(new Edges(0), new Edges(0));
+        IntStream.range(0, 500).forEach(i -> lanes.get(i < 130 ? 0 : 1).add(1_000_001, 1_000_002 + i));
+        Edges taken = new Edges(0);
+
+        for (int part = 0; part < PARTS; part++) {
+            List<byte[]> shares = List.of(
+                    deal(0, 5, codec.encode(lanes.get(0)), WITHIN_A, part).getFirst(),
+                    deal(1, 5, codec.encode(lanes.get(1)), WITHIN_A, part).getFirst());
+            int passes = Dealer.passes(shares, cramped);
+            assertThat(passes).isEqualTo(Math.ceilDiv(500, cramped.passRecords()));
+            for (int pass = 0; pass < passes; pass++) {
+                Edges records = Dealer.unpack(shares, pass, passes);
+                assertThat(records.size()).isLessThanOrEqualTo(cramped.passRecords());
+                taken.addAll(records);
+            }
+        }
+        assertThat(pairs(taken))
+                .isEqualTo(lanes.stream().flatMap(lane -> pairs(lane).stream()).toList());
     }
 
     /** Otherwise some parts would wait for messages that the others never send. */
@@ -75,7 +99,7 @@ class DealerTest {
         int part = grouping.groupOf(1_000_001);
         for (int i = 0; i < 4; i++) {
             byte[] payload = codec.encode(Edges.wrap(1_000_001, 1_000_002 + i));
-            assertThat(pairs(Dealer.unpack(deal(i % 2, 5 + i / 2, payload, WITHIN_A, part))))
+            assertThat(pairs(Dealer.unpack(deal(i % 2, 5 + i / 2, payload, WITHIN_A, part), 0, 1)))
                     .containsExactly(List.of(1_000_001L, 1_000_002L + i));
         }
     }

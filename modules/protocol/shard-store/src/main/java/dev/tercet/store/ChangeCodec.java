@@ -2,11 +2,12 @@ package dev.tercet.store;
 
 import dev.tercet.graph.Changes;
 import dev.tercet.model.Sections;
-import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * An epoch's payload in a change log: one of {@link Sections} for each {@link Changes}, in the order of their
@@ -16,24 +17,30 @@ final class ChangeCodec {
     private ChangeCodec() {}
 
     static byte[] encode(List<Changes> changes) {
-        ByteArrayOutputStream payload = new ByteArrayOutputStream();
-        for (Changes ofShard : changes) {
-            byte[] body = ofShard.encode();
-            payload.writeBytes(Sections.of(ofShard.shard() % Long.SIZE, body, body.length));
+        List<byte[]> bodies = changes.stream().map(Changes::encode).toList();
+        ByteBuffer payload = ByteBuffer.allocate(Math.toIntExact(bodies.stream()
+                .mapToLong(body -> Sections.HEADER_BYTES + body.length)
+                .sum()));
+        for (int i = 0; i < bodies.size(); i++) {
+            payload.put(Sections.of(changes.get(i).shard() % Long.SIZE, bodies.get(i), bodies.get(i).length));
         }
-        return payload.toByteArray();
+        return payload.array();
     }
 
-    static List<Changes> decode(byte[] payload, Collection<Integer> shards) {
+    /** @param looseEntries the changes that come after so many entries stay {@link Changes#packed} in the payload */
+    static List<Changes> decode(byte[] payload, Collection<Integer> shards, long looseEntries) {
         long tags = 0;
         for (int shard : shards) {
             tags |= 1L << (shard % Long.SIZE);
         }
         List<Changes> changes = new ArrayList<>();
+        long[] entries = {0};
         Sections.forEach(payload, tags, (_, bytes, offset, length) -> {
-            Changes ofShard = Changes.decode(Arrays.copyOfRange(bytes, offset, offset + length));
+            Supplier<byte[]> body = () -> Arrays.copyOfRange(bytes, offset, offset + length);
+            Changes ofShard = Changes.decode(body.get());
             if (shards.contains(ofShard.shard())) {
-                changes.add(ofShard);
+                entries[0] += ofShard.size();
+                changes.add(entries[0] > looseEntries ? ofShard.packedIn(body) : ofShard);
             }
         });
         return changes;

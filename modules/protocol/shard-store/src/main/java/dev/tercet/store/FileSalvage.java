@@ -79,8 +79,9 @@ final class FileSalvage {
             }
             scheduler.offload(() -> patch.chunk()
                     .items()
-                    .forEach(item -> ChangeCodec.decode(item.payload(), List.of(damaged.shard))
-                            .forEach(salvage::add)));
+                    .forEach(
+                            item -> ChangeCodec.decode(item.payload(), List.of(damaged.shard), node.tuning.looseEntries)
+                                    .forEach(salvage::add)));
             after = patch.chunk().through();
         }
     }

@@ -35,6 +35,7 @@ final class LoadedShards implements AutoCloseable {
     private final Grouping grouping;
     private final PageReader pages;
     private final RewriteRule rule;
+    private final long looseEntries;
     private final Permits lock;
     private final Signal rewriteDue;
     private final TreeMap<Integer, LoadedShard> shards = new TreeMap<>();
@@ -51,6 +52,7 @@ final class LoadedShards implements AutoCloseable {
         this.scheduler = platform.scheduler();
         this.workers = platform.workers();
         this.grouping = grouping;
+        this.looseEntries = platform.tuning().store().looseEntries;
         this.pages = pages;
         this.rule = rule;
         this.lock = new Permits(scheduler, 1);
@@ -160,10 +162,17 @@ final class LoadedShards implements AutoCloseable {
             moving.forEach(loaded -> freezeIfScheduled(loaded, before));
         }
         boolean[] applied = new boolean[changes.size()];
+        long room = looseEntries - staged.stream().mapToLong(Changes::size).sum();
+        List<Changes> kept = new ArrayList<>(changes);
         try {
-            scheduler.offload(() -> apply(changes, applied));
+            scheduler.offload(() -> {
+                apply(changes, applied);
+                if (changes.stream().mapToLong(Changes::size).sum() > room) {
+                    kept.replaceAll(Changes::packed);
+                }
+            });
         } finally {
-            IntStream.range(0, applied.length).filter(i -> applied[i]).forEach(i -> staged.add(changes.get(i)));
+            IntStream.range(0, applied.length).filter(i -> applied[i]).forEach(i -> staged.add(kept.get(i)));
             moving.forEach(LoadedShard::measure);
         }
     }
@@ -258,7 +267,7 @@ final class LoadedShards implements AutoCloseable {
         List<LoadedShard> behind =
                 moving.stream().filter(loaded -> loaded.isBefore(item.epoch())).toList();
         List<Changes> changes = ChangeCodec.decode(
-                item.payload(), behind.stream().map(loaded -> loaded.number).toList());
+                item.payload(), behind.stream().map(loaded -> loaded.number).toList(), looseEntries);
         behind.forEach(loaded -> freezeIfScheduled(loaded, item.epoch() - 1));
         try {
             apply(changes, new boolean[changes.size()]);

@@ -259,7 +259,7 @@ public final class PartStore implements AutoCloseable {
                             through,
                             items -> read.run(items.stream()
                                     .<Read.Job>map(item -> _ -> {
-                                        ChangeCodec.decode(item.payload(), wanted)
+                                        ChangeCodec.decode(item.payload(), wanted, node.tuning.looseEntries)
                                                 .forEach(visitor);
                                         return (long) item.payload().length
                                                 * wanted.size()
@@ -292,7 +292,8 @@ public final class PartStore implements AutoCloseable {
     /** Applies each epoch before it is logged, so that changes which do not fit these shards never reach the log. */
     private void apply(Replica replica, Chunk chunk) {
         for (Chunk.Item item : chunk.items()) {
-            stage(scheduler.offload(() -> ChangeCodec.decode(item.payload(), shape.shards())));
+            stage(scheduler.offload(
+                    () -> ChangeCodec.decode(item.payload(), shape.shards(), node.tuning.looseEntries)));
             commit(replica, item.epoch(), item.payload());
         }
         if (chunk.through() > position()) {

@@ -19,6 +19,7 @@ final class Replayer {
     private final ChangeLog log;
     private final LoadedShards shards;
     private final long batchBytes;
+    private final long looseEntries;
 
     Replayer(Replica replica, Stores node) {
         this.scheduler = node.platform.scheduler();
@@ -27,6 +28,7 @@ final class Replayer {
         this.memory = node.memory;
         this.log = replica.log;
         this.shards = replica.shards;
+        this.looseEntries = node.tuning.looseEntries;
         this.batchBytes = Math.ceilDiv(node.platform.memoryBytes(), node.tuning.replayDivisor);
     }
 
@@ -65,7 +67,7 @@ final class Replayer {
                 List<Integer> numbers =
                         shards.all().stream().map(loaded -> loaded.number).toList();
                 shards.undo(scheduler.offload(() -> items.stream()
-                        .flatMap(item -> ChangeCodec.decode(item.payload(), numbers).stream())
+                        .flatMap(item -> ChangeCodec.decode(item.payload(), numbers, looseEntries).stream())
                         .toList()));
                 shards.all().forEach(loaded -> loaded.epoch = after);
             });

@@ -119,6 +119,9 @@ public final class StoreTuning extends DerivedSection {
     /** How much one part ships in a round, which bounds its heap: the rows of about 10,000 new edges at degree 200. */
     public final int roundBytes = shrink(8 << 20, 2_000);
 
+    /** Of an epoch's changes, this many entries are kept at 16 bytes each, as one pass makes them. The rest stay packed. */
+    public final long looseEntries = shrink(1L << 19, 100L);
+
     StoreTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder("a larger shard waits for more changes", leastRewriteEntries, replayEntries);
