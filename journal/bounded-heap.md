@@ -63,7 +63,7 @@ On one machine, with six nodes on five cores and heaps of 512 MB, one run each:
 
 The simulation holds each run to a bound on the bytes of rounds, waiting credits, copies and rewinds (`HeapAccount`). Its graphs are too small to show a round or a copy that is too large, so directed tests hold those.
 
-## Where 512 MB ends
+## With a heap of 512 MB
 
 Three sites of two nodes, with 4 parts, on four cores, one run each. On so small a machine, nodes use the serial collector and only the quick compiler.
 For the records, one site was stopped while 16 batches of a million new edges of one class went to the other two, with epochs of a second.

@@ -35,6 +35,7 @@ public final class Machine {
     private final int site;
     private final DiskFaults diskFaults;
     private long memoryBytes = 256 << 20;
+    private long heapBytes = 16L << 30;
     private int threads = 1;
     private long clockOffsetMillis;
     private long poweredSinceMillis;
@@ -113,6 +114,7 @@ public final class Machine {
                 new FakeDisk(this, process),
                 threads,
                 memoryBytes,
+                heapBytes,
                 this::bytesSentBySite,
                 tuning,
                 new Counters());
@@ -259,6 +261,11 @@ public final class Machine {
     /** Takes effect at the next boot. */
     public void setMemoryBytes(long bytes) {
         memoryBytes = bytes;
+    }
+
+    /** The heap that the node is told it has, from the next boot. */
+    public void setHeapBytes(long bytes) {
+        heapBytes = bytes;
     }
 
     /** The threads that the node is told it has, from the next boot. It runs no faster for them. */

@@ -34,7 +34,8 @@ public record Report(
         List<Integer> slowSites,
         @Nullable SiteSummary siteSummary,
         @Nullable String version,
-        Usage usage) {
+        Usage usage,
+        long heapBytes) {
 
     /** @param roundTripsMillis by site; negative while the direct link is down */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -69,6 +70,7 @@ public record Report(
                 slowSites,
                 siteSummary,
                 version,
-                usage);
+                usage,
+                heapBytes);
     }
 }

@@ -112,6 +112,7 @@ public final class Reporter {
                 links.slowSites(),
                 siteSummary,
                 Build.VERSION,
-                usage.get());
+                usage.get(),
+                platform.heapBytes());
     }
 }

@@ -73,7 +73,8 @@ class DecoderFuzzTest {
                         List.of(1),
                         new Report.SiteSummary(List.of("a-2"), List.of(0, 40)),
                         "1.2",
-                        Usage.NONE));
+                        Usage.NONE,
+                        5));
         for (Object message : messages) {
             byte[] bytes = Wire.encode(message);
             assertThat(Wire.decode(bytes, message.getClass()))

@@ -1,5 +1,6 @@
 package dev.tercet.ingest;
 
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Diagnosis;
 import dev.tercet.cluster.LinkHealth;
@@ -41,6 +42,7 @@ final class ClusterHealth {
     private final Diagnosis diagnosis;
     private List<Incarnation> lastLive = List.of();
     private Optional<TercetException> shortage = Optional.empty();
+    private EpochLimit.Budget epochBudget;
     private long nodeLostUntilMillis = Long.MIN_VALUE;
     private long nothingMissingMillis;
 
@@ -54,6 +56,7 @@ final class ClusterHealth {
         controller = new AdmissionController(platform);
         nothingMissingMillis = scheduler.monotonicMillis();
         throughput = new Throughput(tuning.periodMillis, nothingMissingMillis);
+        epochBudget = findEpochBudget();
     }
 
     void refresh() {
@@ -67,6 +70,7 @@ final class ClusterHealth {
         LaneId.all(state.record())
                 .forEach(id -> id.lastReport(peers).ifPresent(lane -> throughput.hear(id, lane.report())));
         throughput.observe(nowMillis, state.progress().watermark(), !controller.hasAllowance());
+        epochBudget = findEpochBudget();
         controller.observe(lagMillis(), stall(reports, nowMillis));
     }
 
@@ -91,6 +95,10 @@ final class ClusterHealth {
         return found;
     }
 
+    EpochLimit.Budget epochBudget() {
+        return epochBudget;
+    }
+
     long lagMillis() {
         return diagnosis.lagMillis();
     }
@@ -98,6 +106,20 @@ final class ClusterHealth {
     boolean hasSecondSite() {
         return IntStream.range(0, state.record().sites())
                 .anyMatch(site -> site != state.site() && links.isLinkUp(state.site(), site));
+    }
+
+    /** A node that is down counts too, since it has to go through these epochs when it returns. */
+    private EpochLimit.Budget findEpochBudget() {
+        ClusterRecord record = state.record();
+        long records = IntStream.range(0, record.sites())
+                .filter(site -> !record.isRetired(site))
+                .mapToObj(record.topology()::nodeNames)
+                .flatMap(List::stream)
+                .flatMap(node -> peers.report(node).stream())
+                .mapToLong(report -> EpochLimit.recordsThatFit(report, tuning))
+                .min()
+                .orElse(tuning.minEpochRecords);
+        return new EpochLimit.Budget(records, record.sites() * record.settings().lanesPerSite());
     }
 
     private Optional<TercetException> shortageAt(Report report) {

@@ -1,30 +1,61 @@
 package dev.tercet.ingest;
 
+import dev.tercet.api.Ingest;
+import dev.tercet.cluster.Report;
 import dev.tercet.platform.tuning.AdmissionTuning;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
- * <b>A lane stamps only so many records into one epoch.</b> A graph's leader holds its share of an epoch on the heap,
- * and does so again at every replay. An empty epoch takes a batch of any size, so no batch waits for ever.
+ * <b>All lanes together stamp no more records into an epoch than the smallest heap can count.</b> A replica holds an
+ * epoch's changes until they are logged, and does so again at every replay.
+ *
+ * <p>Each lane has an even share. But a batch cannot be split, so if that share is less than the largest batch, a rota
+ * gives a few lanes in each epoch room for one, and the others share the rest. The rota follows from the epoch's number,
+ * so the lanes need no messages.
  */
 final class EpochLimit {
-    private final long limit;
-    private final LongSupplier openEpoch;
+    /** How many records an epoch may have, and how many lanes share them. */
+    record Budget(long records, int lanes) {}
+
+    private final long mostRecords;
+    private final int lane;
+    private final Supplier<Budget> budget;
     private long epoch;
     private long taken;
 
-    /** @param openEpoch the one that a batch would be stamped into now */
-    EpochLimit(AdmissionTuning tuning, int parts, LongSupplier openEpoch) {
-        this.limit = Math.max(tuning.minEpochRecords, parts * tuning.epochRecordsPerPart);
-        this.openEpoch = openEpoch;
+    /** @param lane its place among all of the cluster's lanes */
+    EpochLimit(AdmissionTuning tuning, int parts, int lane, Supplier<Budget> budget) {
+        this.mostRecords = Math.max(Ingest.MAX_RECORDS, parts * tuning.epochRecordsPerPart);
+        this.lane = lane;
+        this.budget = budget;
     }
 
-    long records() {
-        return limit;
+    /** At worst, every record is a new edge for each of the node's duties, and falls to the parts that it has. */
+    static long recordsThatFit(Report node, AdmissionTuning tuning) {
+        long duties = node.graphs().stream()
+                .mapToInt(graph -> graph.part().duty())
+                .distinct()
+                .count();
+        // A node that is starting has not reported its duties yet, and a site usually has two.
+        long fitting =
+                (node.heapBytes() - tuning.reservedHeapBytes) / (Math.max(2, duties) * tuning.heapBytesPerRecord);
+        return Math.max(tuning.minEpochRecords, fitting);
     }
 
-    boolean hasRoom(int records) {
-        return taken + records <= limit || openEpoch.getAsLong() > epoch;
+    /** This lane's share of the epoch. */
+    long records(long of) {
+        Budget all = budget.get();
+        if (all.records / all.lanes >= Ingest.MAX_RECORDS) {
+            return Math.min(mostRecords, all.records / all.lanes);
+        }
+        long onRota = Math.max(1, all.records / 2 / Ingest.MAX_RECORDS);
+        return Math.floorMod(lane - of * onRota, all.lanes) < onRota
+                ? Ingest.MAX_RECORDS
+                : (all.records - onRota * Ingest.MAX_RECORDS) / (all.lanes - onRota);
+    }
+
+    boolean hasRoom(long in, int records) {
+        return records == 0 || (in == epoch ? taken : 0) + records <= records(in);
     }
 
     void add(long into, int records) {

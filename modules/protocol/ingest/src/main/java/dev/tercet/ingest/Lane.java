@@ -84,7 +84,13 @@ final class Lane {
         stamper = new Stamper(platform, clock, record, coarseness, log);
         feed = new LaneFeed(platform, record.epochs(tuning.feedCacheMillis), peers::liveNodes, log);
         long configuredPerS = record.topology().sites().get(id.site()).recordsPerS() / settings.lanesPerSite();
-        gate = new LaneGate(platform, health.controller, health.throughput, id, configuredPerS, settings, stamper);
+        EpochLimit epochLimit = new EpochLimit(
+                platform.tuning().admission(),
+                settings.parts(),
+                LaneId.all(record).indexOf(id),
+                health::epochBudget);
+        gate = new LaneGate(
+                platform, health.controller, health.throughput, id, configuredPerS, settings, stamper, epochLimit);
         traffic = new TrafficMix(
                 scheduler, tuning.trafficHalfLifeMillis, record.topology().regions());
         loaded = new Signal(scheduler);
@@ -141,15 +147,16 @@ final class Lane {
         if (batchId != null) {
             awaitReceipts(stampBy);
         }
+        long epoch = 0;
         if (!isResend(batchId)) {
             checkRoom();
-            gate.awaitTurn(batch.records(), batch.bytes().length, stampBy);
+            epoch = gate.awaitTurn(batch.records(), batch.bytes().length, stampBy);
         }
         // Another attempt at the same batch may have been stamped while this one waited.
         return settings.stampOf(
                 batchId != null && isResend(batchId)
                         ? originalEpoch(batchId, batch.contentHash(), deadline)
-                        : awaitSaved(append(batch), deadline));
+                        : awaitSaved(append(batch, epoch), deadline));
     }
 
     /** @param batch null for one without a producer */
@@ -203,7 +210,7 @@ final class Lane {
         }
     }
 
-    private Stamper.Append append(StoredBatch batch) {
+    private Stamper.Append append(StoredBatch batch, long epoch) {
         boolean isHome = id.site() == state.site() && !state.record().isRetired(id.site());
         if (log.isClosed() || !isHome || permitted.state() != Future.State.SUCCESS) {
             throw new TercetException(ErrorCode.NOT_READY, state.self() + " takes no batches for lane " + name);
@@ -212,7 +219,7 @@ final class Lane {
         if (batchId != null) {
             receipts().checkRoomFor(batchId);
         }
-        Stamper.Append append = stamper.stamp(batch);
+        Stamper.Append append = stamper.stamp(batch, epoch);
         gate.stamped(append.epoch(), batch.records());
         if (batchId != null) {
             inFlight.put(batchId, new Unconfirmed(batch.contentHash(), append));

@@ -1,5 +1,6 @@
 package dev.tercet.ingest;
 
+import dev.tercet.api.Ingest;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
@@ -19,7 +20,7 @@ import java.util.Deque;
  *   <li>counting has room: the lane is under its {@link BacklogLimit}, and has its {@link Turns turn} if the batch is
  *       larger than that; or the controller's allowance has tokens;
  *   <li>the log has room: less is in flight than it can confirm promptly. This is the in-flight window;
- *   <li>the open epoch has room for the batch, under the {@link EpochLimit}.
+ *   <li>an epoch has room for the batch, under the {@link EpochLimit}.
  * </ul>
  */
 final class LaneGate {
@@ -40,6 +41,7 @@ final class LaneGate {
     private final Deque<Signal> queue = new ArrayDeque<>();
     private long queuedBytes;
     private long windowBytes;
+    private long epochWithRoom;
 
     private boolean closed;
 
@@ -51,7 +53,8 @@ final class LaneGate {
             LaneId id,
             long configuredPerS,
             Settings settings,
-            Stamper stamper) {
+            Stamper stamper,
+            EpochLimit epochLimit) {
         this.scheduler = platform.scheduler();
         this.tuning = platform.tuning().admission();
         this.controller = controller;
@@ -60,7 +63,7 @@ final class LaneGate {
         this.configuredPerS = configuredPerS;
         this.settings = settings;
         this.stamper = stamper;
-        epochLimit = new EpochLimit(tuning, settings.parts(), stamper::openEpoch);
+        this.epochLimit = epochLimit;
         backlog = new BacklogLimit(tuning, platform.threads(), scheduler.monotonicMillis());
         turns = new Turns(tuning, throughput, id, scheduler.monotonicMillis());
         long lateMillis = platform.tuning().deadlines().lateMillis;
@@ -70,8 +73,8 @@ final class LaneGate {
         windowBytes = tuning.minWindowBytes;
     }
 
-    /** Returns when the batch may be stamped, or the gate is closed. The caller must stamp it without waiting again. */
-    void awaitTurn(int records, int bytes, Deadline deadline) {
+    /** Returns the batch's epoch, or anything if the gate is closed. The caller must stamp it without waiting again. */
+    long awaitTurn(int records, int bytes, Deadline deadline) {
         if (refusesAtOnce(records)) {
             throw controller.refusal();
         }
@@ -87,13 +90,14 @@ final class LaneGate {
                             || (queue.getFirst() == turn
                                     && countingHasRoom(records)
                                     && logHasRoom()
-                                    && epochLimit.hasRoom(records)),
+                                    && findsEpoch(records)),
                     deadline.remainingMillis())) {
                 // At a new leader, the batch has spent its time on the failover, which is no sign of overload.
                 throw scheduler.monotonicMillis() < newUntilMillis
                         ? new TercetException(ErrorCode.NOT_READY, "the lane's leader was not ready in time")
                         : refusal(records);
             }
+            return epochWithRoom;
         } finally {
             queuedBytes -= bytes;
             queue.remove(turn);
@@ -145,6 +149,14 @@ final class LaneGate {
                 || (controller.hasAllowance() && allowance.hasTokens(nowMillis));
     }
 
+    /** Coarse stamps leave epochs unused, which a lane whose share is small cannot afford. */
+    private boolean findsEpoch(int records) {
+        long open = stamper.openEpoch();
+        boolean staysOpen = epochLimit.hasRoom(open, records) || epochLimit.records(open) >= Ingest.MAX_RECORDS;
+        epochWithRoom = staysOpen ? open : stamper.presentEpoch();
+        return epochLimit.hasRoom(epochWithRoom, records);
+    }
+
     private boolean logHasRoom() {
         return stamper.stalledMillis() < tuning.logStalledMillis && stamper.unconfirmedBytes() < windowBytes;
     }
@@ -155,9 +167,10 @@ final class LaneGate {
         }
         return new TercetException(
                 ErrorCode.BUFFERS_FULL,
-                epochLimit.hasRoom(records)
-                        ? "batches arrive faster than " + stamper.partner() + " takes their second copies"
-                        : "a lane takes at most " + epochLimit.records() + " records in an epoch");
+                logHasRoom() && !findsEpoch(records)
+                        ? "this lane's share of an epoch is " + epochLimit.records(epochWithRoom)
+                                + " records just now; it grows with the smallest heap of any node"
+                        : "batches arrive faster than " + stamper.partner() + " takes their second copies");
     }
 
     private void wakeFirst() {

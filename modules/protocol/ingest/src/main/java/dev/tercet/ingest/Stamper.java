@@ -58,11 +58,16 @@ final class Stamper {
         return Math.max(mark, coarseness.sealable(settings.epochAt(clock.nowMillis()))) + 1;
     }
 
-    /** Puts the batch into the open epoch. Never waits. */
-    Append stamp(StoredBatch batch) {
+    /** The same as the open epoch, unless stamps are coarse. */
+    long presentEpoch() {
+        return Math.max(mark, settings.epochAt(clock.nowMillis())) + 1;
+    }
+
+    /** Puts the batch into an epoch that has been the open or the present one since the last wait. Never waits. */
+    Append stamp(StoredBatch batch, long epoch) {
         clock.checkFitToStamp(settings.stampOf(mark + 1));
         // An erasure must not get an earlier stamp than a record that another lane has just acknowledged.
-        mark = batch.erasures().isEmpty() ? openEpoch() - 1 : Math.max(mark, settings.epochAt(clock.nowMillis()));
+        mark = (batch.erasures().isEmpty() ? Math.max(mark + 1, epoch) : presentEpoch()) - 1;
         return append(batch, batch.bytes());
     }
 

@@ -3,20 +3,25 @@ package dev.tercet.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Ingest;
+import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Edges;
+import dev.tercet.platform.tuning.AdmissionTuning;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class EpochLimitTest {
+    private static final AdmissionTuning TUNING = Tuning.from(Draw.SHIPPED).admission();
+
     /** A lane admits at any rate in the first seconds of an outage. */
     @Test
     void largeBatchesThatComeTogetherAreSpreadOverEpochs() {
@@ -35,26 +40,65 @@ class EpochLimitTest {
         }
     }
 
+    /** Stamps are coarse here, so a lane whose place on the rota is in the middle of a step has to seal early. */
+    @Test
+    void oneSmallHeapMakesTheLanesTakeTheLargestBatchesOneAfterAnother() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
+            Machine small = cluster.world.machine("c-2");
+            small.kill();
+            small.setHeapBytes(512 << 20);
+            cluster.boot(small);
+            cluster.world.runFor(12_000);
+            cluster.world.cutSite(2);
+            cluster.world.runFor(8_000);
+            List<String> nodes = List.of("a-1", "a-2", "b-1", "b-2");
+            List<CompletableFuture<Ingest.Receipt>> sent = nodes.stream()
+                    .map(node -> cluster.send(node, new Ingest.Batch(null, 0, records(7, Ingest.MAX_RECORDS))))
+                    .toList();
+            assertThat(sent.stream().map(receipt -> cluster.world.await(receipt).stamp()))
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1250000, 10", "2000000, 2", "2000000, 3", "7300000, 10", "9999999, 10", "30000000, 64"})
+    void theSharesFitTheBudgetAndEveryLaneSoonHasRoomForTheLargestBatch(long records, int lanes) {
+        List<EpochLimit> limits = IntStream.range(0, lanes)
+                .mapToObj(lane -> new EpochLimit(TUNING, 8, lane, () -> new EpochLimit.Budget(records, lanes)))
+                .toList();
+        for (long first = 7; first < 107; first++) {
+            long epoch = first;
+            assertThat(limits.stream().mapToLong(limit -> limit.records(epoch)).sum())
+                    .isBetween(records - lanes, records);
+            assertThat(limits)
+                    .allMatch(limit -> limit.hasRoom(epoch, 10_000))
+                    .allMatch(limit -> LongStream.range(epoch, epoch + lanes)
+                            .anyMatch(later -> limit.hasRoom(later, Ingest.MAX_RECORDS)));
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 1000000", "8, 1000000", "32, 4000000"})
-    void theLimitGrowsWithThePartsAndStartsAfreshInEachEpoch(int parts, int records) {
-        long[] open = {7};
-        EpochLimit limit = new EpochLimit(Tuning.from(Draw.SHIPPED).admission(), parts, () -> open[0]);
+    void withLargeHeapsTheLimitGrowsWithThePartsAndStartsAfreshInEachEpoch(int parts, int records) {
+        EpochLimit limit = new EpochLimit(TUNING, parts, 0, () -> new EpochLimit.Budget(100_000_000, 10));
         limit.add(7, records - 1);
-        assertThat(limit.hasRoom(1)).isTrue();
-        assertThat(limit.hasRoom(2)).isFalse();
+        assertThat(limit.hasRoom(7, 1)).isTrue();
+        assertThat(limit.hasRoom(7, 2)).isFalse();
 
-        open[0] = 8;
-        assertThat(limit.hasRoom(Ingest.MAX_RECORDS)).isTrue();
+        assertThat(limit.hasRoom(8, Ingest.MAX_RECORDS)).isTrue();
         limit.add(8, 1);
-        assertThat(limit.hasRoom(records - 1)).isTrue();
+        assertThat(limit.hasRoom(8, records - 1)).isTrue();
+    }
+
+    private static Ingest.Batch batch(long number, int records) {
+        return new Ingest.Batch("p", number, records(number, records));
     }
 
     /** All records but one are self-calls, which keeps the test cheap. */
-    private static Ingest.Batch batch(long number, int records) {
+    private static Edges records(long number, int records) {
         long[] ends = new long[2 * records];
         Arrays.fill(ends, number);
         ends[1] = 1_000_000_000;
-        return new Ingest.Batch("p", number, Edges.wrap(ends));
+        return Edges.wrap(ends);
     }
 }

@@ -127,6 +127,7 @@ public final class Node {
                     data.disk(),
                     threads(),
                     memoryBytes(),
+                    Runtime.getRuntime().maxMemory(),
                     () -> sum(sum(network.bytesSent(), storage.bytesSent()), tunnels.resentBytes()),
                     Tuning.SHIPPED,
                     counters);

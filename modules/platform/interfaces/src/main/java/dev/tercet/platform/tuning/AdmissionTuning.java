@@ -72,11 +72,17 @@ public final class AdmissionTuning extends DerivedSection {
     /** Bounds the tasks that queue for the window. */
     public final int maxQueuedBatches = 4_096;
 
-    /** A lane stamps this many records into an epoch for each part of a duty. It bounds the heap of a part's leader. */
+    /** However large the heaps are, a lane stamps at most this many records into an epoch for each part, or one full batch. */
     public final long epochRecordsPerPart = 125_000;
 
-    /** With few parts it may still stamp this many, since the largest batch must go into one epoch anyway. */
-    public final long minEpochRecords = 1_000_000;
+    /** What a node needs beside an epoch's changes: for its libraries, requests, caches and passes. */
+    public final long reservedHeapBytes = 256 << 20;
+
+    /** What one new edge takes at a replica, until its epoch is logged and copied. See journal/bounded-heap.md. */
+    public final long heapBytesPerRecord = 64;
+
+    /** However small the heaps are, an epoch has room for one lane's largest batch, and a little for the other lanes. */
+    public final long minEpochRecords = 1_250_000;
 
     /** Ingest is refused when a disk has less room than this. The rest is for the backlog. */
     public final long minFreeDiskBytes = 512 << 20;
