@@ -25,11 +25,12 @@ public final class Sections {
     private Sections() {}
 
     public static byte[] of(int tag, byte[] body, int length) {
-        return ByteBuffer.allocate(HEADER_BYTES + length)
-                .put((byte) tag)
-                .putInt(length)
-                .put(body, 0, length)
+        return put(ByteBuffer.allocate(HEADER_BYTES + length), tag, body, length)
                 .array();
+    }
+
+    public static ByteBuffer put(ByteBuffer payload, int tag, byte[] body, int length) {
+        return payload.put((byte) tag).putInt(length).put(body, 0, length);
     }
 
     public static void forEach(byte[] payload, long tags, Visitor visitor) {

@@ -125,7 +125,7 @@ final class EpochCloser implements Forgetting.Team {
     private byte[] sumOverParts(Credits arrivals, Credits departures) {
         List<byte[]> own = scheduler.offload(() -> codec.split(arrivals, departures));
         List<byte[]> all = exchange.swap(Round.lastOf(epoch), own);
-        return scheduler.offload(() -> codec.sum(all));
+        return all.size() == 1 ? all.getFirst() : scheduler.offload(() -> codec.sum(all));
     }
 
     /** A part's message to itself is never encoded. */

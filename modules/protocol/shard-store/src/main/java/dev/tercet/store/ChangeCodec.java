@@ -22,7 +22,7 @@ final class ChangeCodec {
                 .mapToLong(body -> Sections.HEADER_BYTES + body.length)
                 .sum()));
         for (int i = 0; i < bodies.size(); i++) {
-            payload.put(Sections.of(changes.get(i).shard() % Long.SIZE, bodies.get(i), bodies.get(i).length));
+            Sections.put(payload, changes.get(i).shard() % Long.SIZE, bodies.get(i), bodies.get(i).length);
         }
         return payload.array();
     }

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
 final class LoadedShards implements AutoCloseable {
     static final long LEAST_CACHE_BYTES = 5L * PageReader.PAGE_BYTES;
 
-    /** Smaller caches would read ahead too little. */
-    private static final long LEAST_SPLIT_CACHE_BYTES = 4L << 20;
+    /** On a node with less memory, a cache for each strand would be too small to read ahead. */
+    private static final long SPLIT_CACHES_FROM_BYTES = 128L << 20;
 
     private final Scheduler scheduler;
     private final Workers workers;
@@ -43,7 +43,7 @@ final class LoadedShards implements AutoCloseable {
     private final List<LoadedShard> abandoned = new ArrayList<>();
 
     private final List<Changes> staged = new ArrayList<>();
-    /** One for each of some strands. */
+    /** One for each strand, so that they can run side by side; or one for all. */
     private List<PageCache> caches;
 
     private long cacheBudgetBytes = LEAST_CACHE_BYTES;
@@ -57,7 +57,8 @@ final class LoadedShards implements AutoCloseable {
         this.rule = rule;
         this.lock = new Permits(scheduler, 1);
         this.rewriteDue = new Signal(scheduler);
-        this.caches = List.of(new PageCache(pages, cacheBudgetBytes));
+        this.caches = newCaches(
+                platform.memoryBytes() < SPLIT_CACHES_FROM_BYTES ? 1 : grouping.mostStrands(), cacheBudgetBytes);
     }
 
     <T> T locked(Supplier<T> work) {
@@ -239,11 +240,7 @@ final class LoadedShards implements AutoCloseable {
             // A shard that is still being rewritten gives its frames back to the old cache when it closes.
             if (abandoned.isEmpty()) {
                 List<PageCache> old = caches;
-                int count = Integer.highestOneBit(
-                        Math.clamp(budgetBytes / LEAST_SPLIT_CACHE_BYTES, 1, grouping.mostStrands()));
-                caches = Stream.generate(() -> new PageCache(pages, budgetBytes / count))
-                        .limit(count)
-                        .toList();
+                caches = newCaches(old.size(), budgetBytes);
                 cacheBudgetBytes = budgetBytes;
                 shards.values().forEach(loaded -> loaded.shard.useCache(cacheOf(loaded.number)));
                 old.forEach(PageCache::close);
@@ -257,6 +254,12 @@ final class LoadedShards implements AutoCloseable {
         shards.values().forEach(loaded -> loaded.shard.close());
         abandoned.forEach(loaded -> loaded.shard.close());
         caches.forEach(PageCache::close);
+    }
+
+    private List<PageCache> newCaches(int count, long budgetBytes) {
+        return Stream.generate(() -> new PageCache(pages, Math.max(LEAST_CACHE_BYTES, budgetBytes / count)))
+                .limit(count)
+                .toList();
     }
 
     private PageCache cacheOf(int shard) {

@@ -4,7 +4,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * What changed in one shard in one epoch: rows in the order of their ids, as columns of fixed bit width, so that they
@@ -70,11 +69,12 @@ final class Block {
         }
     }
 
-    /** @param rows keyed by id */
-    static byte[] encode(Rows rows, long[] backs, int idsBefore, long[] newcomers) {
-        long[] contacts = new long[rows.size];
-        Arrays.setAll(contacts, row -> rows.contacts[row] << 1 ^ rows.contacts[row] >> 63);
-        long[][] columns = {rows.keys, rows.closed, rows.opened, contacts, backs};
+    /** Uses up the rows. */
+    static byte[] encode(Columns rows, int idsBefore, long[] newcomers) {
+        for (int row = 0; row < rows.size; row++) {
+            rows.contacts[row] = rows.contacts[row] << 1 ^ rows.contacts[row] >> 63;
+        }
+        long[][] columns = {rows.ids, rows.closed, rows.opened, rows.contacts, rows.backs};
         byte[] widths = new byte[columns.length];
         long bits = (long) newcomers.length * NUMBER_BITS;
         for (int column = 0; column < columns.length; column++) {
@@ -181,7 +181,7 @@ final class Block {
         int at = (int) (firstBit >>> 3);
         int filled = (int) (firstBit & 7);
         long word = out[at] & 0xff;
-        for (int i = 0; i < size; i++) {
+        for (int i = 0; i < size && width > 0; i++) {
             word |= values[i] << filled;
             LONGS.set(out, at, word);
             filled += width;

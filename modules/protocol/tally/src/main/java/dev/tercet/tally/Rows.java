@@ -1,74 +1,42 @@
 package dev.tercet.tally;
 
-import dev.tercet.model.KeyOrder;
 import java.util.Arrays;
 
-/** A growable list of credits. The key is a subscriber's number or its id, depending on the caller. */
+/** A growable list of credits by subscriber. A row's amounts lie together, since rows are read in another order. */
 final class Rows {
-    long[] keys;
-    long[] closed;
-    long[] opened;
-    long[] contacts;
+    private static final int AMOUNTS = 3;
+
+    long[] numbers;
     int size;
 
+    private long[] amounts;
+
     Rows(int capacity) {
-        keys = new long[capacity];
-        closed = new long[capacity];
-        opened = new long[capacity];
-        contacts = new long[capacity];
+        numbers = new long[capacity];
+        amounts = new long[AMOUNTS * capacity];
     }
 
-    void add(long key, long closedMore, long openedMore, long contactsMore) {
-        if (size == keys.length) {
-            int capacity = Math.max(8, 2 * size);
-            keys = Arrays.copyOf(keys, capacity);
-            closed = Arrays.copyOf(closed, capacity);
-            opened = Arrays.copyOf(opened, capacity);
-            contacts = Arrays.copyOf(contacts, capacity);
+    void add(long number, long closed, long opened, long contacts) {
+        if (size == numbers.length) {
+            numbers = Arrays.copyOf(numbers, Math.max(8, size + size / 2));
+            amounts = Arrays.copyOf(amounts, AMOUNTS * numbers.length);
         }
-        keys[size] = key;
-        closed[size] = closedMore;
-        opened[size] = openedMore;
-        contacts[size] = contactsMore;
+        numbers[size] = number;
+        amounts[AMOUNTS * size] = closed;
+        amounts[AMOUNTS * size + 1] = opened;
+        amounts[AMOUNTS * size + 2] = contacts;
         size++;
     }
 
-    /** Adds a row of another list, under a new key. */
-    void add(long key, Rows from, int row) {
-        add(key, from.closed[row], from.opened[row], from.contacts[row]);
+    long closed(int row) {
+        return amounts[AMOUNTS * row];
     }
 
-    /** Some rows of a list, each under a new key. */
-    static final class Selection {
-        private final long[] keys;
-        private final int[] rows;
-        private int size;
+    long opened(int row) {
+        return amounts[AMOUNTS * row + 1];
+    }
 
-        Selection(int capacity) {
-            keys = new long[capacity];
-            rows = new int[capacity];
-        }
-
-        void add(long key, int row) {
-            keys[size] = key;
-            rows[size++] = row;
-        }
-
-        /** Copies them in the order of their keys, and sums those that have the same key. May be called only once. */
-        Rows sortedFrom(Rows list) {
-            Rows sorted = new Rows(size);
-            int[] order = size == 0 ? new int[0] : KeyOrder.sort(keys, size);
-            int last = -1;
-            for (int i = 0; i < size; i++) {
-                int row = rows[order[i]];
-                last += i > 0 && keys[i] == keys[i - 1] ? 0 : 1;
-                sorted.keys[last] = keys[i];
-                sorted.closed[last] += list.closed[row];
-                sorted.opened[last] += list.opened[row];
-                sorted.contacts[last] += list.contacts[row];
-            }
-            sorted.size = last + 1;
-            return sorted;
-        }
+    long contacts(int row) {
+        return amounts[AMOUNTS * row + 2];
     }
 }

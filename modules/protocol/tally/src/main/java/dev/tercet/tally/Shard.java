@@ -1,5 +1,6 @@
 package dev.tercet.tally;
 
+import dev.tercet.model.KeyOrder;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -58,21 +59,25 @@ final class Shard {
      * Turns credits, keyed by number, into a {@link Block}, whose bytes do not depend on their order. Changes nothing.
      */
     byte[] prepare(long epoch, Rows credits) {
-        int[] ids = index.findAll(credits.keys, credits.size);
-        int missing = 0;
-        for (int id : ids) {
-            missing += id >>> 31;
+        int[] ids = index.findAll(credits.numbers, credits.size);
+        long[] newcomers = giveIds(credits, ids);
+        long[] idsAndRows = new long[credits.size];
+        for (int row = 0; row < idsAndRows.length; row++) {
+            idsAndRows[row] = (long) ids[row] << Integer.SIZE | row;
         }
-        Rows.Selection known = new Rows.Selection(credits.size - missing);
-        Rows.Selection unknown = new Rows.Selection(missing);
-        for (int i = 0; i < credits.size; i++) {
-            if (ids[i] >= 0) {
-                known.add(ids[i], i);
-            } else {
-                unknown.add(credits.keys[i], i);
+        Columns columns = new Columns(credits.size);
+        for (long idAndRow : KeyOrder.sortAbove(idsAndRows, idsAndRows.length, Integer.SIZE)) {
+            columns.add((int) (idAndRow >>> Integer.SIZE), credits, (int) idAndRow);
+        }
+        for (int row = 0; row < columns.size; row++) {
+            int id = (int) columns.ids[row];
+            boolean isNewcomer = newcomers.length > 0 && (id >= records.size() || vacant.get(id));
+            if (columns.opened[row] > 0 || columns.contacts[row] < 0) {
+                requireNotNegative(isNewcomer ? Counts.ZERO : records.counts(id), columns, row);
             }
+            columns.backs[row] = isNewcomer ? 0 : Math.min(Block.MAX_BACK, epoch - records.get(id, Records.CHANGED));
         }
-        return merge(epoch, known.sortedFrom(credits), unknown.sortedFrom(credits));
+        return Block.encode(columns, records.size(), newcomers);
     }
 
     void commit(long epoch, Block block) {
@@ -157,34 +162,32 @@ final class Shard {
         return Long.MAX_VALUE;
     }
 
-    /** Gives the newcomers their ids, and puts their rows among the others. */
-    private byte[] merge(long epoch, Rows returning, Rows newcomers) {
-        // In a loop of their own, these cache misses overlap.
-        long[] changed = new long[returning.size];
-        for (int row = 0; row < changed.length; row++) {
-            changed[row] = records.get((int) returning.keys[row], Records.CHANGED);
+    /** Fills in the ids that are missing: the free ones, in the order of the numbers. Returns those numbers. */
+    private long[] giveIds(Rows credits, int[] ids) {
+        int missing = 0;
+        for (int id : ids) {
+            missing += id >>> 31;
         }
-        Rows rows = new Rows(returning.size + newcomers.size);
-        long[] backs = new long[returning.size + newcomers.size];
-        int free = nextFree(0);
-        for (int known = 0, fresh = 0; rows.size < backs.length; ) {
-            if (fresh == newcomers.size || (known < returning.size && returning.keys[known] < free)) {
-                int id = (int) returning.keys[known];
-                if (returning.opened[known] > 0 || returning.contacts[known] < 0) {
-                    requireNotNegative(records.counts(id), returning, known);
-                }
-                backs[rows.size] = Math.min(Block.MAX_BACK, epoch - changed[known]);
-                rows.add(id, returning, known++);
-            } else {
-                requireNotNegative(Counts.ZERO, newcomers, fresh);
-                rows.add(free, newcomers, fresh++);
-                free = nextFree(free + 1);
+        long[] numbers = new long[missing];
+        int[] rows = new int[missing];
+        for (int row = 0, next = 0; next < missing; row++) {
+            numbers[next] = credits.numbers[row];
+            rows[next] = row;
+            next += ids[row] >>> 31;
+        }
+        int[] order = missing == 0 ? rows : KeyOrder.sort(numbers, missing);
+        int distinct = 0;
+        for (int i = 0, id = -1; i < missing; i++) {
+            if (distinct == 0 || numbers[i] != numbers[distinct - 1]) {
+                numbers[distinct++] = numbers[i];
+                id = nextFree(id + 1);
             }
+            ids[rows[order[i]]] = id;
         }
-        return Block.encode(rows, backs, records.size(), Arrays.copyOf(newcomers.keys, newcomers.size));
+        return Arrays.copyOf(numbers, distinct);
     }
 
-    private static void requireNotNegative(Counts before, Rows rows, int row) {
+    private static void requireNotNegative(Counts before, Columns rows, int row) {
         if (before.triangles() + rows.closed[row] < rows.opened[row] || before.edges() + rows.contacts[row] < 0) {
             throw Checksums.corrupt("a credit would take a subscriber's counts below zero");
         }

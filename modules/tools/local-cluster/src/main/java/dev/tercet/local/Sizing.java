@@ -30,6 +30,7 @@ record Sizing(int cores, long machineMb, int nodes) {
             "-XX:+UseG1GC",
             "-XX:G1HeapRegionSize=8m",
             "-XX:MaxHeapFreeRatio=100",
+            "-XX:MaxTenuringThreshold=1",
             "-XX:InlineSmallCode=500",
             "-XX:FreqInlineSize=120");
 
