@@ -104,6 +104,7 @@ class LeaderTest {
         LEADERS.forEach(node -> rig.world.machine(node).losePower());
         rig.world.machine(SPARE).losePower();
         LEADERS.forEach(rig::boot);
+        rig.boot(Rig.READER);
         rig.world.runFor(3_000);
         rig.assertCatchesUp();
     }

@@ -43,7 +43,10 @@ final class Rig implements AutoCloseable {
     static final List<String> LEADERS = List.of("a-1", "a-2", "a-3", "a-4");
     static final String SPARE = "a-5";
 
-    private static final List<String> LANE_NODES = List.of("a-6", "b-1");
+    /** Whenever it starts, it reads all credits from the beginning. */
+    static final String READER = "a-6";
+
+    private static final List<String> LANE_NODES = List.of(READER, "b-1");
     private static final int PARTS = 8;
     private static final int SUBSCRIBERS = 150;
     private static final int RECORDS = 12;
@@ -104,7 +107,7 @@ final class Rig implements AutoCloseable {
             if (LANE_NODES.contains(node)) {
                 serveLane(platform, membership, feeds, machine.site());
             }
-            if (node.equals(LANE_NODES.getFirst())) {
+            if (node.equals(READER)) {
                 platform.scope().spawn("tally", () -> checkCredits(platform, feeds));
             }
         });
@@ -209,6 +212,8 @@ final class Rig implements AutoCloseable {
     }
 
     private void checkCredits(Platform platform, Feeds feeds) {
+        List.of(contacts, expected, credited).forEach(Map::clear);
+        checked = record.firstEpoch();
         Merge credits = feeds.merge(platform.scope(), checked);
         record.layout().partsOf(0).forEach(part -> credits.add(FeedId.credits(part), 0b11));
         while (true) {

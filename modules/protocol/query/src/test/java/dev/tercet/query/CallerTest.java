@@ -25,16 +25,18 @@ class CallerTest {
     @ValueSource(booleans = {false, true})
     void everyTallyThatWasAskedLearnsOfIt(boolean isRelayed) {
         if (isRelayed) {
-            rig.world.machine("a-1").lose(rig.world.machine("b-2"));
-            rig.ask("a-1", answers -> answers.surges(2, 7, Moment.LATEST));
-            rig.world.runFor(4_000);
+            List.of("b-2", "b-3").forEach(node -> rig.world.machine("a-1").lose(rig.world.machine(node)));
+            for (int second = 0; second < 8; second++) {
+                rig.ask("a-1", answers -> answers.surges(2, 7, Moment.LATEST));
+                rig.world.runFor(1_000);
+            }
         }
         List<Caller> callers = rig.stall(TallyCalls.SURGES);
         CompletableFuture<?> answer = rig.start("a-1", client, answers -> answers.surges(2, 7, Moment.LATEST));
         rig.world.runFor(2_000);
         assertThat(callers)
-                .as("three replicas of six parts, and more through other nodes")
-                .hasSizeGreaterThan(18)
+                .as("three replicas of six parts, each through three nodes")
+                .hasSize(54)
                 .noneMatch(Caller::hasGone);
 
         client.leave();
