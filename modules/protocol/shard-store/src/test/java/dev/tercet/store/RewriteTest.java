@@ -172,7 +172,8 @@ class RewriteTest {
             PartStore store = rig.store("a-2");
             long through = store.logged();
             List<Changes> seen = new ArrayList<>();
-            Read read = new ReadBudget(rig.machine("a-2").platform()).begin(3_600_000);
+            Read read = rig.machine("a-2")
+                    .call(() -> new ReadBudget(rig.machine("a-2").platform()).begin(3_600_000));
             rig.machine("a-2").run(() -> store.scan(through - 20, through, shard -> shard < 4, read, seen::add));
             assertThat(seen.stream()
                             .filter(changes -> !changes.isMove())
