@@ -3,8 +3,8 @@ package dev.tercet.store;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.HostedParts;
 import dev.tercet.graph.Calendar;
+import dev.tercet.graph.Grouping;
 import dev.tercet.graph.ShardWriter;
-import dev.tercet.graph.Sharding;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.tuning.Tuning;
@@ -21,8 +21,8 @@ public final class FirstFiles {
         this.record = record;
     }
 
-    public Sharding sharding() {
-        return PartShape.of(record, new Part(0, 0), Tuning.SHIPPED.store()).sharding();
+    public Grouping grouping() {
+        return PartShape.of(record, new Part(0, 0), Tuning.SHIPPED.store()).grouping();
     }
 
     public void startLog(Part part, Disk disk) {
@@ -62,12 +62,12 @@ public final class FirstFiles {
         }
 
         /**
-         * Entries must ascend. Those of classes that the part does not hold are left out.
+         * Entries must ascend. One is left out unless the part holds any of its classes.
          *
          * @param lastSeen an epoch
          */
-        public void add(long key, long neighbour, int edgeClass, long lastSeen) {
-            if ((classes >>> edgeClass & 1) != 0) {
+        public void add(long key, long neighbour, long ofClasses, long lastSeen) {
+            if ((classes & ofClasses) != 0) {
                 writer.add(key, neighbour, calendar.firstAgeOf(key, neighbour, lastSeen));
             }
         }

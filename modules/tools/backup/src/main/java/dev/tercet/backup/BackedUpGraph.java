@@ -1,14 +1,24 @@
 package dev.tercet.backup;
 
+import dev.tercet.graph.Excerpt;
+import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A backup, read once into scratch files, with its edges dealt out to the shards of a new cluster. */
 final class BackedUpGraph implements FirstGraph, AutoCloseable {
+    /**
+     * A row of this many times a hub's limit is sliced here, since a node would hold all of it on its heap to do that. A
+     * shorter one may be below the limit in every duty, and is left to the nodes.
+     */
+    private static final int SLICED_FROM_HUB_ROWS = 4;
+
     private final Manifest manifest;
     private final AgeCode ages;
     private final Path scratch;
@@ -20,21 +30,37 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
      *
      * @param scratch a folder with room for about 25 bytes an edge
      */
-    BackedUpGraph(Backup backup, Sharding sharding, List<Integer> shards, Path scratch, Progress progress) {
+    BackedUpGraph(Backup backup, Grouping grouping, List<Integer> shards, Path scratch, Progress progress) {
         this.manifest = backup.manifest();
         this.ages = manifest.ageCode();
         this.scratch = scratch;
         this.counts = new Spool(scratch);
-        this.byShard = new Spool[sharding.shards()];
+        this.byShard = new Spool[grouping.sharding().shards()];
+        Set<Long> hubs = new HashSet<>();
         try {
             shards.forEach(shard -> byShard[shard] = new Spool(scratch));
             backup.read(
                     progress,
                     (smaller, packed) -> {
-                        deal(sharding, smaller, packed);
-                        deal(sharding, ages.number(packed), ages.pack(smaller, ages.lastSeen(packed)));
+                        long larger = ages.number(packed);
+                        deal(grouping, smaller, grouping.groupOf(hubs.contains(smaller) ? larger : smaller), packed);
+                        deal(
+                                grouping,
+                                larger,
+                                grouping.groupOf(hubs.contains(larger) ? smaller : larger),
+                                ages.pack(smaller, ages.lastSeen(packed)));
                     },
-                    counts);
+                    (key, count) -> {
+                        counts.add(key, count);
+                        if (key % 2 == 0 && count > (long) SLICED_FROM_HUB_ROWS * grouping.hubRow()) {
+                            hubs.add(key / 2);
+                        }
+                    });
+            for (int group = 0; group < grouping.groups(); group++) {
+                for (long hub : hubs) {
+                    deal(grouping, Excerpt.HUBS, group, ages.pack(hub, manifest.watermark()));
+                }
+            }
             counts.endRun();
             Arrays.stream(byShard).filter(Objects::nonNull).forEach(Spool::endRun);
         } catch (RuntimeException e) {
@@ -79,11 +105,10 @@ final class BackedUpGraph implements FirstGraph, AutoCloseable {
         Arrays.stream(byShard).filter(Objects::nonNull).forEach(Spool::close);
     }
 
-    private void deal(Sharding sharding, long subscriber, long neighbour) {
-        long key = sharding.key(subscriber);
-        Spool spool = byShard[sharding.shardOfKey(key)];
+    private void deal(Grouping grouping, long subscriber, int group, long neighbour) {
+        Spool spool = byShard[grouping.shardOf(subscriber, group)];
         if (spool != null) {
-            spool.add(key, neighbour);
+            spool.add(grouping.sharding().key(subscriber), neighbour);
         }
     }
 }

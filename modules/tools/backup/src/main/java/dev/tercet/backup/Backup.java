@@ -77,9 +77,9 @@ public final class Backup {
         read(progress, (_, _) -> {}, (_, _) -> {});
     }
 
+    /** All counts come before the first edge. */
     void read(Progress progress, PairSink edges, PairSink counts) {
         progress.begin("reading the backup", tableBytes());
-        read(Manifest::edgeTable, progress, edges);
         // The contacts and the triangles of all subscribers.
         long[] sums = new long[2];
         read(Manifest::countTable, progress, (key, count) -> {
@@ -90,6 +90,7 @@ public final class Backup {
             throw Manifest.refusal(
                     location, Manifest.name(manifest().watermark()), "has other totals than its subscribers add up to");
         }
+        read(Manifest::edgeTable, progress, edges);
         readAlerts(_ -> {});
     }
 

@@ -20,6 +20,9 @@ public interface FirstGraph {
     /** Everybody who has a contact, in the same order on every machine. */
     void subscribers(SubscriberSink sink);
 
-    /** The key of each of the shard's subscribers with each of its neighbours, ascending by both. */
+    /**
+     * The key of each of the shard's subscribers with each of its neighbours, ascending by both. A graph that has sliced
+     * its hubs gives the shard's slices instead of their rows, and the list of hubs.
+     */
     void entries(Sharding sharding, int shard, EntrySink sink);
 }

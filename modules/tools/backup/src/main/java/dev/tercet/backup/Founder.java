@@ -4,10 +4,13 @@ import dev.tercet.alerts.FirstAlerts;
 import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
 import dev.tercet.engine.Founding;
+import dev.tercet.graph.Excerpt;
+import dev.tercet.graph.Grouping;
 import dev.tercet.graph.Sharding;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
+import dev.tercet.model.Sections;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Disk;
@@ -61,7 +64,11 @@ public final class Founder {
     }
 
     public Sharding sharding() {
-        return files.sharding();
+        return grouping().sharding();
+    }
+
+    Grouping grouping() {
+        return files.grouping();
     }
 
     /** Those of which any of these nodes holds a replica. */
@@ -109,9 +116,10 @@ public final class Founder {
             Sharding sharding = sharding();
             graph.entries(sharding, shard, (key, neighbour, lastSeen) -> {
                 long epoch = Math.ceilDiv(lastSeen, record.settings().epochMs());
-                int edgeClass = homes.edgeClass(sharding.number(key), neighbour);
+                long number = sharding.number(key);
+                long classes = number == Excerpt.HUBS ? Sections.ALL : 1L << homes.edgeClass(number, neighbour);
                 for (FirstFiles.Writer writer : writers) {
-                    writer.add(key, neighbour, edgeClass, epoch);
+                    writer.add(key, neighbour, classes, epoch);
                 }
             });
             writers.forEach(FirstFiles.Writer::finish);

@@ -32,7 +32,7 @@ public record Restore(Backup backup, Topology topology, long seed, Path scratch)
                 List.of(Revocation.ofEveryToken(nowMillis)),
                 emptyDisks,
                 scheduler);
-        try (BackedUpGraph graph = new BackedUpGraph(backup, founder.sharding(), founder.shards(), scratch, progress)) {
+        try (BackedUpGraph graph = new BackedUpGraph(backup, founder.grouping(), founder.shards(), scratch, progress)) {
             FirstAlerts alerts = founder.alerts();
             backup.readAlerts(alerts::add);
             alerts.finish(nowMillis);

@@ -28,12 +28,16 @@ final class Model {
             long one = number(random.nextInt(PEOPLE));
             long other = number(random.nextInt(PEOPLE));
             if (one != other) {
-                rows.computeIfAbsent(one, _ -> new TreeSet<>()).add(other);
-                rows.computeIfAbsent(other, _ -> new TreeSet<>()).add(one);
+                link(one, other);
                 added.add(one, other);
             }
         }
         return added;
+    }
+
+    void link(long one, long other) {
+        rows.computeIfAbsent(one, _ -> new TreeSet<>()).add(other);
+        rows.computeIfAbsent(other, _ -> new TreeSet<>()).add(one);
     }
 
     void erase(long number) {
@@ -42,11 +46,14 @@ final class Model {
 
     long triangles(long number) {
         Set<Long> row = rows.get(number);
-        return row.stream()
-                        .mapToLong(other ->
-                                rows.get(other).stream().filter(row::contains).count())
-                        .sum()
-                / 2;
+        return row.size() < 2
+                ? 0
+                : row.stream()
+                                .mapToLong(other -> rows.get(other).stream()
+                                        .filter(row::contains)
+                                        .count())
+                                .sum()
+                        / 2;
     }
 
     long triangles() {

@@ -21,6 +21,7 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import java.io.IOException;
 import java.lang.reflect.Method;
@@ -97,6 +98,28 @@ class RestoreTest {
         startAll();
         ingest(graph.grow(2_000));
         assertExact();
+    }
+
+    /** A node would have to hold the whole row on its heap to slice it. */
+    @Test
+    void aLargeHubIsRestoredInSlices() {
+        long hub = Model.number(1);
+        LongStream.range(0, 270_000).forEach(i -> graph.link(hub, 1_500_000_000L + 3_701 * i));
+        graph.backUp(location, watermark + 100, folder);
+        world.machines().forEach(machine -> restore(machine, 7));
+        startAll();
+
+        for (int i = 0; i < 3; i++) {
+            ingest(graph.grow(2_000));
+            Answers.Count count = ask(answers -> answers.count(moment));
+            assertThat(List.of(count.triangles(), count.edges()))
+                    .containsExactly(graph.triangles(), (long) graph.edges().size());
+        }
+        assertThat(ask(answers -> answers.triangles(Model.number(2), 1_000, null, moment))
+                        .triangles())
+                .hasSize((int) graph.triangles(Model.number(2)));
+        assertThat(world.machines())
+                .allMatch(machine -> machine.platform().counters().get(Counter.HUB_CHANGES) == 0);
     }
 
     @Test
