@@ -62,9 +62,9 @@ public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, i
         return Math.ceilDiv(roundBytes, Long.BYTES);
     }
 
-    /** A group with more records than this, which is usually 262,144, takes its half-epoch in several passes. */
+    /** A group with more records than this, which is usually 131,072, takes its half-epoch in several passes. */
     public int passRecords() {
-        return Math.ceilDiv(roundBytes, 4 * Long.BYTES);
+        return Math.ceilDiv(roundBytes, 8 * Long.BYTES);
     }
 
     /** A row that may be longer is read in pieces of this many neighbours. */

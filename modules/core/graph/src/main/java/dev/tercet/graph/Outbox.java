@@ -107,7 +107,8 @@ final class Outbox {
 
     private void clear() {
         for (int receiver = 0; receiver < items.length; receiver++) {
-            items[receiver].clear();
+            // The first round has most of the items, and their room would stay taken for the whole pass.
+            items[receiver] = new Wire.Writer(0);
             rows[receiver].clear();
         }
         full = false;

@@ -189,13 +189,15 @@ final class Leader {
         Calendar calendar = new Calendar(rules.retention(), state.record().settings(), store.grouping());
         try (Merge lanes = readLanes(assignment.held(), rules.sites());
                 Transfers transfers = new Transfers(node, scope, part, opened, assignment, store.position())) {
+            // The lanes read ahead again while a step is computed, so it should hold little more than one epoch.
+            long stepBytes = platform.tuning().feed().chunkBytes;
             Stint stint = new Stint(opened, calendar, transfers);
             while (opened.isOpen()) {
                 Optional<RulesInForce> next = awaitNextRules();
                 if (next.isPresent() && next.get().rules().number() != rules.number()) {
                     return;
                 }
-                next.ifPresent(inForce -> compute(stint, lanes.next(Long.MAX_VALUE, pollMillis(), inForce.through())));
+                next.ifPresent(inForce -> compute(stint, lanes.next(stepBytes, pollMillis(), inForce.through())));
             }
         }
     }
