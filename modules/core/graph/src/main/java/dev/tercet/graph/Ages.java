@@ -2,7 +2,6 @@ package dev.tercet.graph;
 
 import dev.tercet.model.Edges;
 import dev.tercet.model.Sweep;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -34,7 +33,7 @@ final class Ages {
     private final Sharding sharding;
     private final Calendar calendar;
     private final HalfEpoch half;
-    private final long[] hubs;
+    private final HubList hubs;
     private final Rows rows = new Rows();
 
     Ages(ShardGroup group, Calendar calendar, HalfEpoch half) {
@@ -42,18 +41,18 @@ final class Ages {
         this.sharding = group.sharding;
         this.calendar = calendar;
         this.half = half;
-        this.hubs = group.row(Hubs.LIST);
+        this.hubs = new HubList(group);
     }
 
     boolean hasHubs() {
-        return hubs.length > 0;
+        return !hubs.isEmpty();
     }
 
     /** Sends the records whose smaller end is a hub to the groups that have those entries. */
     List<byte[]> forward(Edges records) {
         List<Parcel> parcels = Parcel.forEachOf(group.grouping);
         for (int i = 0; i < records.size(); i++) {
-            if (isHub(records.first(i)) && holds(records, i)) {
+            if (hubs.contains(records.first(i)) && group.duty.holds(records.first(i), records.second(i))) {
                 parcels.get(group.grouping.groupOf(records.second(i)))
                         .add(sharding.key(records.first(i)), records.second(i), NONE);
             }
@@ -67,9 +66,9 @@ final class Ages {
         Edges uncertain = new Edges(records.size() / 4);
         seen.reserve(records.size());
         for (int i = 0; i < records.size(); i++) {
-            if (isHub(records.first(i))) {
+            if (hubs.contains(records.first(i))) {
                 uncertain.add(records.first(i), records.second(i));
-            } else if (holds(records, i)) {
+            } else if (group.duty.holds(records.first(i), records.second(i))) {
                 seen.add(sharding.key(records.first(i)), records.second(i));
             }
         }
@@ -78,7 +77,7 @@ final class Ages {
         byte[] after = new byte[seen.size()];
         for (int i = 0; i < seen.size(); i++) {
             after[i] = (byte) calendar.ageOf(seen.key(i), seen.neighbour(i), half.epoch());
-            if (before[i] == NONE && !isHub(sharding.number(seen.key(i)))) {
+            if (before[i] == NONE && !hubs.contains(sharding.number(seen.key(i)))) {
                 uncertain.add(sharding.number(seen.key(i)), seen.neighbour(i));
             }
         }
@@ -99,8 +98,7 @@ final class Ages {
             changes.addAges(lost, ages, new byte[ages.length]);
             for (int i = 0; i < lost.size() && ofShard.isMove(); i++) {
                 long smaller = sharding.number(lost.key(i));
-                moved.get(group.grouping.groupOf(isHub(smaller) ? lost.neighbour(i) : smaller))
-                        .add(lost.key(i), lost.neighbour(i), ages[i] & MASK);
+                moved.get(hubs.holder(smaller, lost.neighbour(i))).add(lost.key(i), lost.neighbour(i), ages[i] & MASK);
             }
         }
         return changes.toList();
@@ -120,7 +118,6 @@ final class Ages {
         Sweep sweep = calendar.sweep();
         int lap = sweep.lapAt(half.epoch());
         Entries visited = new Entries();
-        LongList row = new LongList();
         Runnable judge = () -> {
             byte[] ages = read(visited);
             for (int i = 0; i < visited.size(); i++) {
@@ -130,26 +127,14 @@ final class Ages {
             }
             visited.keys.size = visited.neighbours.size = 0;
         };
-        for (long key : keysOf(sweep.stepAt(half.epoch()))) {
-            long number = sharding.number(key);
-            for (long through = number; through != Rows.END; ) {
-                rows.take(group.shardOf(key), key);
-                if (isHub(number)) {
-                    through = rows.readPiece(0, through, group.grouping.piece(), row);
-                } else {
-                    through = Rows.END;
-                    rows.read(0, row);
-                }
-                for (int i = LongList.lowerBound(row.values, 0, row.size, number); i < row.size; i++) {
-                    if (calendar.lapOf(sweep, row.values[i]) == lap) {
-                        visited.add(key, row.values[i]);
-                    }
-                }
-                if (visited.size() >= SWEEP_ENTRIES) {
+        new Rows().forEachEntry(group, keysOf(sweep.stepAt(half.epoch())), (key, subscriber, neighbour) -> {
+            if (subscriber < neighbour && calendar.lapOf(sweep, neighbour) == lap) {
+                visited.add(key, neighbour);
+                if (visited.size() == SWEEP_ENTRIES) {
                     judge.run();
                 }
             }
-        }
+        });
         judge.run();
     }
 
@@ -163,20 +148,20 @@ final class Ages {
         return ages;
     }
 
-    /** Ascending, and including every hub of which this group has a slice. Some may have no entries. */
-    private long[] keysOf(int step) {
+    /** Including every hub of which this group has a slice. Some rows may be empty. */
+    private Entries keysOf(int step) {
         LongList keys = new LongList();
         long end = calendar.firstKey(group.index, step + 1);
         for (long first = calendar.firstKey(group.index, step), last; first < end; first = last + 1) {
             last = Math.min(end, sharding.firstKey(sharding.shardOfKey(first) + 1)) - 1;
             appendKeys(group.shardOf(first), first, last, keys);
         }
-        for (long hub : hubs) {
+        for (long hub : hubs.numbers) {
             if (calendar.stepOf(calendar.sweep(), sharding.key(hub)) == step) {
                 keys.add(sharding.key(hub));
             }
         }
-        return Arrays.stream(keys.toArray()).sorted().distinct().toArray();
+        return Entries.oneFor(keys);
     }
 
     static void appendKeys(Shard shard, long first, long last, LongList keys) {
@@ -200,13 +185,5 @@ final class Ages {
                     entries.neighbour(i));
         }
         return kept;
-    }
-
-    private boolean holds(Edges records, int index) {
-        return (group.duty.classes() >>> group.duty.edgeClass(records.first(index), records.second(index)) & 1) != 0;
-    }
-
-    private boolean isHub(long number) {
-        return hubs.length > 0 && Arrays.binarySearch(hubs, number) >= 0;
     }
 }

@@ -37,7 +37,7 @@ final class Deduplicator {
                 throw new IllegalArgumentException(
                         "a record must be two valid numbers, first the smaller, of this group");
             }
-            int held = (int) (classes >>> group.duty.edgeClass(smaller, larger)) & 1;
+            int held = group.duty.oneIfAmong(classes, smaller, larger);
             if (!hubs.contains(smaller)) {
                 asked.addIf(held, key, larger);
             } else if (hubs.contains(larger)) {

@@ -58,8 +58,17 @@ public final class Duty {
         return half.departures() ? classes | stale : classes;
     }
 
-    int edgeClass(long a, long b) {
-        return homes.edgeClass(a, b);
+    /** 1 if the edge's class is one of these, or else 0. */
+    int oneIfAmong(long someClasses, long a, long b) {
+        return (int) (someClasses >>> homes.edgeClass(a, b)) & 1;
+    }
+
+    boolean isAmong(long someClasses, long a, long b) {
+        return oneIfAmong(someClasses, a, b) == 1;
+    }
+
+    boolean holds(long a, long b) {
+        return isAmong(classes, a, b);
     }
 
     /** Credits each entry as a contact, and the one at an edge's smaller end as the edge, as far as the duty counts them. */

@@ -16,6 +16,16 @@ final class Entries {
         neighbours = new LongList(capacity);
     }
 
+    /** One entry for each of the keys, sorted. */
+    static Entries oneFor(LongList keys) {
+        Entries entries = new Entries(keys.size);
+        for (int i = 0; i < keys.size; i++) {
+            entries.add(keys.values[i], 1);
+        }
+        entries.sort();
+        return entries;
+    }
+
     int size() {
         return keys.size;
     }

@@ -37,12 +37,11 @@ final class Erasures {
 
     /** Visits the edges in this group's rows and slices whose turn it is, whether or not they are spared. */
     void forEachDue(ShardGroup group, Ages.Visitor visitor) {
-        long[] hubs = group.row(Hubs.LIST);
+        HubList hubs = new HubList(group);
         Rows rows = new Rows();
         for (Pending pending : all) {
             long number = pending.number();
-            if (hasStep(pending)
-                    && (group.grouping.groupOf(number) == group.index || Arrays.binarySearch(hubs, number) >= 0)) {
+            if (hasStep(pending) && (group.grouping.groupOf(number) == group.index || hubs.contains(number))) {
                 long key = group.sharding.key(number);
                 rows.forEachNeighbour(group.shardOf(key), key, 0, group.grouping.piece(), contact -> {
                     if (pending.epochOf(contact, stepEpochs) == epoch) {
@@ -81,13 +80,14 @@ final class Erasures {
 
     /** Those that go on after this epoch. Its changes must have been applied. */
     List<Pending> unfinished(ShardGroup group) {
-        long[] hubs = all.isEmpty() ? new long[0] : group.row(Hubs.LIST);
+        if (all.isEmpty()) {
+            return all;
+        }
+        HubList hubs = new HubList(group);
         return all.stream()
                 .filter(pending -> epoch
                         < pending.lastEpoch(stepEpochs)
-                                + (Arrays.binarySearch(hubs, pending.number()) >= 0
-                                        ? Agenda.SETTLING_STEPS * stepEpochs
-                                        : 0))
+                                + (hubs.contains(pending.number()) ? Agenda.SETTLING_STEPS * stepEpochs : 0))
                 .toList();
     }
 

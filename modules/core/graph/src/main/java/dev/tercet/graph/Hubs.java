@@ -34,11 +34,7 @@ final class Hubs {
     private final ShardGroup group;
     private final Sharding sharding;
     private final Rows rows;
-    private final long[] hubs;
-    /** A bit for each hub, by hash, so that few other numbers have to be searched for. */
-    private final long[] filter;
-
-    private final long multiplier;
+    private final HubList hubs;
     private final long[] due;
     private final long hubRow;
     private final LongList noted = new LongList();
@@ -52,27 +48,17 @@ final class Hubs {
         this.group = group;
         sharding = group.sharding;
         this.rows = rows;
-        hubs = read(LIST).toArray();
+        hubs = new HubList(group);
         due = read(DUE).toArray();
         hubRow = half.departures() ? Long.MAX_VALUE : group.grouping.hubRow();
-        multiplier = sharding.multiplier();
-        filter = new long[2 * Integer.highestOneBit(hubs.length + 1)];
-        for (long hub : hubs) {
-            int bit = bit(hub);
-            filter[bit >>> 6] |= 1L << bit;
-        }
     }
 
     boolean isEmpty() {
-        return hubs.length == 0;
+        return hubs.isEmpty();
     }
 
     boolean contains(long number) {
-        if (hubs.length == 0) {
-            return false;
-        }
-        int bit = bit(number);
-        return (filter[bit >>> 6] >>> bit & 1) != 0 && Arrays.binarySearch(hubs, number) >= 0;
+        return hubs.contains(number);
     }
 
     /** Each row that grows must be shown here. Only this and {@link #contains} may be called by several threads. */
@@ -118,7 +104,7 @@ final class Hubs {
 
     /** A hub's own group judges it by its slice, which is a fair sample of the row. */
     void noteDepartures(LongFunction<Entries> departingByKey) {
-        for (long hub : hubs) {
+        for (long hub : hubs.numbers) {
             long key = sharding.key(hub);
             if (group.owns(key)) {
                 long left = degree(key) - departingByKey.apply(key).row(key).length;
@@ -183,9 +169,5 @@ final class Hubs {
 
     private long degree(long key) {
         return rows.take(group.shardOf(key), key).degree(0);
-    }
-
-    private int bit(long number) {
-        return (int) Math.unsignedMultiplyHigh(number * multiplier, (long) Long.SIZE * filter.length);
     }
 }

@@ -18,6 +18,10 @@ final class Rows {
     /** A row that is not long rarely spans more pages. */
     private static final int SHORT_ROW_PAGES = 3;
 
+    interface Visitor {
+        void entry(long key, long subscriber, long neighbour);
+    }
+
     final Probe probe = new Probe();
 
     private final Prefetch prefetch = new Prefetch();
@@ -227,6 +231,30 @@ final class Rows {
             through = take(shard, key).readPiece(0, through, wanted, piece);
             for (int i = 0; i < piece.size; i++) {
                 visitor.accept(piece.values[i]);
+            }
+        }
+    }
+
+    /** Visits the rows under some sorted keys, in order. The visitor must not use these rows. */
+    void forEachEntry(ShardGroup group, Entries sorted, Visitor visitor) {
+        LongList neighbours = new LongList();
+        int piece = group.grouping.piece();
+        for (int start = 0, end; start < sorted.size(); start = end) {
+            end = take(group, sorted, start);
+            fetch();
+            for (int row = 0; row < size; row++) {
+                long key = keys[row];
+                long subscriber = group.sharding.number(key);
+                if (degree(row) > piece) {
+                    new Rows()
+                            .forEachNeighbour(
+                                    shards[row], key, 0, piece, neighbour -> visitor.entry(key, subscriber, neighbour));
+                    continue;
+                }
+                read(row, neighbours);
+                for (int i = 0; i < neighbours.size; i++) {
+                    visitor.entry(key, subscriber, neighbours.values[i]);
+                }
             }
         }
     }

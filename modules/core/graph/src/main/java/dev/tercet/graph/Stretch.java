@@ -22,7 +22,7 @@ final class Stretch {
     private final Sharding sharding;
     private final int from;
     private final int to;
-    private final long[] hubs;
+    private final HubList hubs;
     private final Rows rows = new Rows();
 
     Stretch(ShardGroup group, int from, int to) {
@@ -30,14 +30,14 @@ final class Stretch {
         this.sharding = group.sharding;
         this.from = from;
         this.to = to;
-        this.hubs = group.row(Hubs.LIST);
+        this.hubs = new HubList(group);
     }
 
     /** The entries at the edges' smaller ends, sorted. This group holds them all. */
     Entries edges(Filter filter) {
         Entries kept = new Entries();
-        forEachEntry(ownRows(firstKey(from), firstKey(to)), (subscriber, neighbour) -> {
-            if (subscriber < neighbour || isHub(neighbour)) {
+        rows.forEachEntry(group, ownRows(firstKey(from), firstKey(to)), (_, subscriber, neighbour) -> {
+            if (subscriber < neighbour || hubs.contains(neighbour)) {
                 keep(Math.min(subscriber, neighbour), Math.max(subscriber, neighbour), filter, kept);
             }
         });
@@ -62,7 +62,7 @@ final class Stretch {
     /** A hub's own group has every other hub's entry for it. */
     private void takeFromSmallerHubs(long hub, Filter filter, Entries kept) {
         Entries pairs = new Entries();
-        Arrays.stream(hubs).filter(other -> other < hub).forEach(other -> keep(other, hub, filter, pairs));
+        Arrays.stream(hubs.numbers).filter(other -> other < hub).forEach(other -> keep(other, hub, filter, pairs));
         pairs.sort();
         Entries present = rows.select(group, pairs, true);
         kept.addAll(present, 0, present.size());
@@ -72,7 +72,7 @@ final class Stretch {
         Entries keys = ownRows(Math.max(first, firstKey(0)), Math.min(end, firstKey(Transfer.PLACES)));
         Arrays.stream(hubsBetween(first, end)).forEach(hub -> keys.add(sharding.key(hub), 1));
         keys.sort();
-        forEachEntry(keys, (subscriber, neighbour) -> {
+        rows.forEachEntry(group, keys, (_, subscriber, neighbour) -> {
             if (subscriber < neighbour) {
                 keep(subscriber, neighbour, filter, kept);
             }
@@ -85,25 +85,6 @@ final class Stretch {
         }
     }
 
-    private interface Visitor {
-        void entry(long subscriber, long neighbour);
-    }
-
-    private void forEachEntry(Entries keys, Visitor visitor) {
-        LongList row = new LongList();
-        for (int start = 0, end; start < keys.size(); start = end) {
-            end = rows.take(group, keys, start);
-            rows.fetch();
-            for (int index = 0; index < rows.size(); index++) {
-                long subscriber = sharding.number(rows.key(index));
-                rows.read(index, row);
-                for (int i = 0; i < row.size; i++) {
-                    visitor.entry(subscriber, row.values[i]);
-                }
-            }
-        }
-    }
-
     /** One entry for each row in a range of this group's keys, without the hubs and the rows that keep books. */
     private Entries ownRows(long from, long end) {
         LongList keys = new LongList();
@@ -113,20 +94,16 @@ final class Stretch {
         }
         Entries sorted = new Entries(keys.size);
         Arrays.stream(keys.toArray())
-                .filter(key -> sharding.number(key) <= Numbers.MAX && !isHub(sharding.number(key)))
+                .filter(key -> sharding.number(key) <= Numbers.MAX && !hubs.contains(sharding.number(key)))
                 .forEach(key -> sorted.add(key, 1));
         sorted.sort();
         return sorted;
     }
 
     private long[] hubsBetween(long firstKey, long endKey) {
-        return Arrays.stream(hubs)
+        return Arrays.stream(hubs.numbers)
                 .filter(hub -> sharding.key(hub) >= firstKey && sharding.key(hub) < endKey)
                 .toArray();
-    }
-
-    private boolean isHub(long number) {
-        return Arrays.binarySearch(hubs, number) >= 0;
     }
 
     private long firstKey(int place) {

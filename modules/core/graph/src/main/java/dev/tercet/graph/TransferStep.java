@@ -65,8 +65,7 @@ public final class TransferStep {
 
     /** Both entries of an edge go at once, so an erasure can still take the edges that are left. */
     public void drop(Forgetting.Team team) {
-        Entries edges = team.compute(
-                group -> new Stretch(group, from, to).edges((a, b) -> !has(group.duty.classes(), group, a, b)));
+        Entries edges = team.compute(group -> new Stretch(group, from, to).edges((a, b) -> !group.duty.holds(a, b)));
         List<byte[]> reversed = team.swap(team.compute(group -> reverse(group, edges)));
         team.apply(team.compute(group -> new ChangeList(group, half)
                 .add(Changes.Cause.MOVE_OUT, joined(edges, reversed))
@@ -83,7 +82,7 @@ public final class TransferStep {
 
     private List<byte[]> copy(ShardGroup group, List<Long> classes) {
         long all = classes.stream().reduce(0L, (some, more) -> some | more);
-        Entries edges = new Stretch(group, from, to).edges((a, b) -> has(all, group, a, b));
+        Entries edges = new Stretch(group, from, to).edges((a, b) -> group.duty.isAmong(all, a, b));
         byte[] ages = agesOf(group, edges);
         return Parcel.encode(
                 classes.stream().map(some -> pack(group, edges, ages, some)).toList());
@@ -92,7 +91,7 @@ public final class TransferStep {
     private Parcel pack(ShardGroup group, Entries edges, byte[] ages, long classes) {
         Parcel parcel = new Parcel();
         for (int i = 0; i < edges.size(); i++) {
-            if (has(classes, group, group.sharding.number(edges.key(i)), edges.neighbour(i))) {
+            if (group.duty.isAmong(classes, group.sharding.number(edges.key(i)), edges.neighbour(i))) {
                 parcel.add(edges.key(i), edges.neighbour(i), ages[i] & Ages.MASK);
             }
         }
@@ -107,7 +106,7 @@ public final class TransferStep {
     /** The two duties need not have the same hubs, so an entry may belong to another group here. */
     private List<byte[]> route(ShardGroup group, Parcel copy, Entries newlySpared) {
         List<Parcel> parcels = Parcel.forEachOf(group.grouping);
-        long[] hubs = group.row(Hubs.LIST);
+        HubList hubs = new HubList(group);
         List<long[]> spared = isFirst
                 ? erasures.stream()
                         .map(pending -> group.row(pending.sparedRow()))
@@ -117,8 +116,7 @@ public final class TransferStep {
             long key = copy.entries.key(i);
             long neighbour = copy.entries.neighbour(i);
             if (copy.value(i) != SPARED) {
-                parcels.get(holder(group, hubs, group.sharding.number(key), neighbour))
-                        .add(key, neighbour, copy.value(i));
+                parcels.get(hubs.holder(group.sharding.number(key), neighbour)).add(key, neighbour, copy.value(i));
             } else if (Arrays.binarySearch(spared.get((int) key), neighbour) < 0) {
                 newlySpared.add(group.sharding.key(erasures.get((int) key).sparedRow()), neighbour);
             }
@@ -130,11 +128,11 @@ public final class TransferStep {
     /** Tells the groups of the edges' larger ends. */
     private static List<byte[]> reverse(ShardGroup group, Entries edges) {
         List<Parcel> parcels = Parcel.forEachOf(group.grouping);
-        long[] hubs = group.row(Hubs.LIST);
+        HubList hubs = new HubList(group);
         for (int i = 0; i < edges.size(); i++) {
             long smaller = group.sharding.number(edges.key(i));
             long larger = edges.neighbour(i);
-            parcels.get(holder(group, hubs, larger, smaller)).add(group.sharding.key(larger), smaller, Ages.NONE);
+            parcels.get(hubs.holder(larger, smaller)).add(group.sharding.key(larger), smaller, Ages.NONE);
         }
         return Parcel.encode(parcels);
     }
@@ -147,13 +145,5 @@ public final class TransferStep {
 
     private byte[] agesOf(ShardGroup group, Entries entries) {
         return calendar.mayHaveAges() ? new Ages(group, calendar, half).read(entries) : new byte[entries.size()];
-    }
-
-    private static int holder(ShardGroup group, long[] hubs, long subscriber, long neighbour) {
-        return group.grouping.groupOf(Arrays.binarySearch(hubs, subscriber) >= 0 ? neighbour : subscriber);
-    }
-
-    private static boolean has(long classes, ShardGroup group, long a, long b) {
-        return (classes >>> group.duty.edgeClass(a, b) & 1) != 0;
     }
 }
