@@ -179,8 +179,10 @@ and tests of moves, spilling and restarts from disk hold their promises.
 
 The later changes to tests, from `a4d15e8` to `6ea57a0`, were compared in the same way. One lost strictness: to save time, `ShapeTest` no longer orders a second prefix to move during the first.
 
-**`PlannerTest` is not as strict as it was, and the present plan cannot meet its old limits.** They were 0.38 for the largest share of the graph, and 2.5 for the copies of traffic without locality.
-They are now 0.45, and 2.55 or 3.15, which is about 1% above the forecasts. So the test notices a plan that gets worse, and no longer shows that the old targets are met. [Shadow sites](moves.md) are the cause.
+**`PlannerTest` no longer has its old limits**, which were 0.38 for the largest share of the graph, and 2.5 for the copies of traffic without locality. [Shadow sites](moves.md) are the cause.
+[Integer programs](../experiments/planner-bounds/README.md) show that no plan has a largest share under 0.39, and that no plan for carrier traffic which spreads the graph as well as ours makes under 3.06 copies.
+A plan for traffic without locality could make under 2.5 by keeping the graph at fewer sites. With our shadow sites and our spread, 2.528 is the least. The test now holds the copies to those optima.
+Its limit on the share stays at 0.45, since the planner gives up some evenness for cheaper traffic.
 
 `ArchitectureTest` had left out the three new modules, and now covers them.
 

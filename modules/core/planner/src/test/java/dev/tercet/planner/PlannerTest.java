@@ -27,6 +27,14 @@ class PlannerTest {
     private static final int OREGON = 3;
     private static final int SINGAPORE = 4;
 
+    /**
+     * The fewest copies of traffic without locality that a plan can make, if it spreads the graph as well as the tests
+     * here demand. experiments/planner-bounds computes them, and says among which plans.
+     */
+    private static final double FEWEST_COPIES = 2.528;
+
+    private static final double FEWEST_COPIES_OF_A_CARRIERS_PLAN = 3.064;
+
     @Property(tries = 60)
     void everyDutyIsAtTwoLiveSitesAndARetirementKeepsWhatItCan(
             @ForAll @IntRange(min = 2, max = 8) int sites, @ForAll Settings.Routing routing, @ForAll long seed) {
@@ -95,7 +103,7 @@ class PlannerTest {
         assertThat(plan(HALVARD)).isEqualTo(plan(Topology.halvard()));
     }
 
-    /** The limits here and below are about 1% above the forecasts, so that any worse plan is noticed. */
+    /** These limits are about 1% above the forecasts, so that any worse plan is noticed. */
     @Test
     void carrierTrafficCrossesLittleMoreThanOnceAndSitesShareTheWork() {
         Forecast forecast = forecast(HALVARD, 1);
@@ -108,13 +116,16 @@ class PlannerTest {
 
     @Test
     void trafficWithoutLocalityStaysWellBelowBroadcast() {
-        assertThat(forecast(HALVARD, 0).copies()).isLessThan(2.55);
+        Forecast forecast = forecast(HALVARD, 0);
+        assertThat(forecast.copies()).isLessThanOrEqualTo(FEWEST_COPIES);
+        assertThat(Collections.max(forecast.shares())).isLessThanOrEqualTo(0.84);
+        assertThat(Collections.max(forecast.work())).isLessThanOrEqualTo(0.84);
     }
 
     @Test
     void thePlanForCarrierTrafficCopesWithoutLocalityToo() {
         Forecast surprised = Forecast.of(HALVARD, Set.of(), Traffic.expected(HALVARD, 0), plan(HALVARD));
-        assertThat(surprised.copies()).isLessThan(3.15);
+        assertThat(surprised.copies()).isLessThan(1.02 * FEWEST_COPIES_OF_A_CARRIERS_PLAN);
     }
 
     @Test
