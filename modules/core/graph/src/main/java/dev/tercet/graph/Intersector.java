@@ -14,6 +14,9 @@ final class Intersector {
     /** A longer row is always searched where it lies, which bounds the heap. */
     private static final int MAX_SET = 1 << 18;
 
+    private static final int OFFERS_AT_ONCE = 64;
+    private static final int NUMBERS_AT_ONCE = 1024;
+
     private final ShardGroup group;
     private final HalfEpoch half;
     private final Hubs hubs;
@@ -22,6 +25,8 @@ final class Intersector {
     private final CreditSums sums;
     private final RowSet nearRow;
     private final LongList scratch = new LongList();
+    private final LongList farRow = new LongList();
+    private final int[] farRowStarts = new int[OFFERS_AT_ONCE + 1];
     private int changesFrom;
     private int changesTo;
 
@@ -40,7 +45,7 @@ final class Intersector {
         for (int start = 0, end; start < inbox.offers.size(); start = end) {
             end = rows.take(group, inbox.offers, start);
             rows.fetch();
-            inbox.prefetchRows(start, end);
+            inbox.prefetchRows(start, Math.min(end, start + 8 * Rows.BATCH));
             for (int row = 0; row < rows.size(); row++) {
                 changesFrom = changing.rowStart(changesTo, rows.key(row));
                 changesTo = changing.rowStart(changesFrom, rows.key(row) + 1);
@@ -67,35 +72,52 @@ final class Intersector {
     /** Takes the edges from the greatest far end down, and makes the near row's changes as it passes them. */
     private void matchInSet(Inbox inbox, int row, long nearEnd) {
         nearRow.setTo(rows.read(row, scratch), changesTo - changesFrom);
-        LongList apexes = rows.probe.numbers;
         int unchanged = changesTo;
         for (int offer = rows.to(row) - 1; offer >= rows.from(row); offer--) {
             long farEnd = inbox.offers.neighbour(offer);
             while (unchanged > changesFrom && changing.neighbour(unchanged - 1) > farEnd) {
                 nearRow.flip(changing.neighbour(--unchanged));
             }
-            readFarRow(inbox, offer, nearEnd, apexes);
-            nearRow.keepPresent(apexes);
-            group.duty.creditTriangles(farEnd, nearEnd, apexes, sums);
+            readFarRow(inbox, offer, nearEnd);
+            nearRow.keepPresent(farRow);
+            group.duty.creditTriangles(farEnd, nearEnd, farRow, sums);
         }
     }
 
+    /** A hub gets many short rows, so they are searched for together, and their cache misses overlap. */
     private void searchInPlace(Inbox inbox, int row, long nearEnd) {
         Probe probe = rows.probe;
-        long[] changes = changing.neighbours.values;
-        for (int offer = rows.from(row); offer < rows.to(row); offer++) {
-            long farEnd = inbox.offers.neighbour(offer);
-            readFarRow(inbox, offer, nearEnd, probe.numbers);
-            rows.markPresent(row);
-            int above = LongList.lowerBound(changes, changesFrom, changesTo, farEnd + 1);
-            probe.flipListed(0, probe.numbers.size, changes, above, changesTo);
-            probe.keepMarked();
-            group.duty.creditTriangles(farEnd, nearEnd, probe.numbers, sums);
+        for (int first = rows.from(row), end; first < rows.to(row); first = end) {
+            inbox.prefetchRows(first, Math.min(rows.to(row), first + OFFERS_AT_ONCE));
+            probe.numbers.size = 0;
+            end = first;
+            do {
+                readFarRow(inbox, end++, nearEnd);
+                probe.numbers.addAll(farRow.values, 0, farRow.size);
+                farRowStarts[end - first] = probe.numbers.size;
+            } while (end < rows.to(row) && end - first < OFFERS_AT_ONCE && probe.numbers.size < NUMBERS_AT_ONCE);
+            rows.markPresent(row, farRowStarts, end - first);
+            for (int offer = first; offer < end; offer++) {
+                creditMarked(
+                        inbox.offers.neighbour(offer),
+                        nearEnd,
+                        farRowStarts[offer - first],
+                        farRowStarts[offer - first + 1]);
+            }
         }
+    }
+
+    /** For the range of the probe's numbers that is the far end's row. */
+    private void creditMarked(long farEnd, long nearEnd, int from, int to) {
+        long[] changes = changing.neighbours.values;
+        int above = LongList.lowerBound(changes, changesFrom, changesTo, farEnd + 1);
+        rows.probe.flipListed(from, to, changes, above, changesTo);
+        rows.probe.copyMarked(from, to, farRow);
+        group.duty.creditTriangles(farEnd, nearEnd, farRow, sums);
     }
 
     /** As the edge sees it: with the neighbours that have arrived already, or that have not departed yet. */
-    private void readFarRow(Inbox inbox, int offer, long nearEnd, LongList farRow) {
+    private void readFarRow(Inbox inbox, int offer, long nearEnd) {
         inbox.readRow(offer, farRow, scratch);
         if (scratch.size > 0) {
             int above = LongList.lowerBound(scratch.values, 0, scratch.size, nearEnd + 1);

@@ -45,9 +45,14 @@ final class Probe {
 
     /** Flips, by the next {@link #finishSearches}, those in a range of the numbers that are in an ascending native list. */
     void search(long address, int length, int from, int to) {
-        if (to - from > MAX_SEARCHES && (long) SEARCH_RATIO * (to - from) > length) {
-            walk(address, length, from, to);
-            return;
+        if (to - from > MAX_SEARCHES) {
+            // A piece of one hub's slice meets only a stretch of another's.
+            int start = lowerBound(address, length, numbers.values[from]);
+            int end = lowerBound(address, length, numbers.values[to - 1] + 1);
+            if ((long) SEARCH_RATIO * (to - from) > end - start) {
+                walk(address + (long) Long.BYTES * start, end - start, from, to);
+                return;
+            }
         }
         for (int index = from; index < to && length > 0; index++) {
             searchStarts[searches] = address;
@@ -127,11 +132,29 @@ final class Probe {
 
     /** Drops the numbers that are not marked. */
     void keepMarked() {
-        int kept = 0;
-        for (int index = 0; index < numbers.size; index++) {
-            numbers.values[kept] = numbers.values[index];
-            kept += marks[index];
+        copyMarked(0, numbers.size, numbers);
+    }
+
+    /** Sets the list to those in a range of the numbers that are marked. */
+    void copyMarked(int from, int to, LongList marked) {
+        marked.size = 0;
+        marked.reserve(to - from);
+        for (int index = from; index < to; index++) {
+            marked.values[marked.size] = numbers.values[index];
+            marked.size += marks[index];
         }
-        numbers.size = kept;
+    }
+
+    private static int lowerBound(long address, int length, long number) {
+        int low = 0;
+        for (int high = length; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (Raw.get(address + (long) Long.BYTES * middle) < number) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 }

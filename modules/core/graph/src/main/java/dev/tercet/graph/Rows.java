@@ -162,11 +162,19 @@ final class Rows {
         }
     }
 
-    /** Marks those of the probe's numbers that are in one row. It reads only the pages that could have them. */
-    void markPresent(int row) {
+    /**
+     * Marks those of the probe's numbers that are in one row. It reads only the pages that could have them.
+     *
+     * @param listStarts the numbers are so many ascending lists, and one more cell has the end of the last
+     */
+    void markPresent(int row, int[] listStarts, int lists) {
         probe.clearMarks();
-        stored[row].want(probe.numbers.values, 0, probe.numbers.size);
-        flipPresent(row, 0, probe.numbers.size);
+        for (int list = 0; list < lists; list++) {
+            stored[row].want(probe.numbers.values, listStarts[list], listStarts[list + 1]);
+        }
+        for (int list = 0; list < lists; list++) {
+            flipPresent(row, listStarts[list], listStarts[list + 1]);
+        }
         probe.finishSearches();
     }
 

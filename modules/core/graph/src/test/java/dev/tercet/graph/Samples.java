@@ -88,7 +88,7 @@ final class Samples {
         Rows rows = new Rows().take(shard, ONE_SHARD.key(subscriber));
         Probe probe = rows.probe;
         Arrays.stream(numbers).forEach(probe.numbers::add);
-        rows.markPresent(0);
+        rows.markPresent(0, new int[] {0, probe.numbers.size}, 1);
         probe.keepMarked();
         return probe.numbers.toArray();
     }

@@ -157,7 +157,7 @@ public final class CreditRows {
     }
 
     private static void packRow(PackedWriter out, long gap, long triangles, long contacts) {
-        int gapBytes = (Long.SIZE - Long.numberOfLeadingZeros(gap) + 7) / 8;
+        int gapBytes = PackedWriter.widthOf(gap);
         long head = gapBytes | Math.min(triangles, MANY_TRIANGLES) << 3 | Math.min(contacts, MANY_CONTACTS) << 6;
         out.fixed(head | gap << 8, 1 + gapBytes);
         if (triangles >= MANY_TRIANGLES) {

@@ -31,6 +31,11 @@ public final class PackedWriter {
         return this;
     }
 
+    /** The bytes that {@link #fixed} needs for it. */
+    public static int widthOf(long value) {
+        return (Long.SIZE - Long.numberOfLeadingZeros(value) + 7) / 8;
+    }
+
     public PackedWriter append(PackedWriter other) {
         reserve(other.size);
         System.arraycopy(other.bytes, 0, bytes, size, other.size);

@@ -27,7 +27,7 @@ import java.util.concurrent.CompletableFuture;
  * <pre>
  * share  = varint: count | erasure* | varint: records in the largest part's share | varint: count | record*
  * erasure = varint: number | varint: steps
- * record = varint: change of the smaller number, zigzag | varint: larger number - smaller number
+ * record = their lengths (4 bits each) | change of the smaller number, zigzag | larger number - smaller number
  * </pre>
  */
 final class Dealer implements Share.Dealer {
@@ -82,9 +82,10 @@ final class Dealer implements Share.Dealer {
             long count = in.varint();
             long smaller = 0;
             for (long i = 0, end = from < count ? Math.min(count, to) : 0; i < end; i++) {
-                long zigzag = in.varint();
+                int lengths = (int) in.fixed(1);
+                long zigzag = in.fixed(lengths & 7);
                 smaller += zigzag >>> 1 ^ -(zigzag & 1);
-                long larger = smaller + in.varint();
+                long larger = smaller + in.fixed(lengths >>> 4 & 7);
                 if (i >= from) {
                     records.add(smaller, larger);
                 }
@@ -165,12 +166,15 @@ final class Dealer implements Share.Dealer {
         private long previous;
 
         Packer(int expected) {
-            records = new PackedWriter(16 + 8 * expected);
+            records = new PackedWriter(16 + 9 * expected);
         }
 
         void add(long smaller, long larger) {
             long change = smaller - previous;
-            records.varint(change << 1 ^ change >> 63).varint(larger - smaller);
+            long zigzag = change << 1 ^ change >> 63;
+            int first = PackedWriter.widthOf(zigzag);
+            int second = PackedWriter.widthOf(larger - smaller);
+            records.fixed(first | second << 4 | zigzag << 8, 1 + first).fixed(larger - smaller, second);
             previous = smaller;
             count++;
         }

@@ -39,11 +39,11 @@ record Layout(Topology topology, boolean isolatable) {
         return new Layout(new Topology(sites, given.links(), split), options.isolatable());
     }
 
-    /** By default only as many as the nodes and the cores need, since every part costs messages. */
+    /** By default only as many as the nodes need, since every part costs messages. */
     private static int parts(ClusterOptions options, Settings settings, List<Topology.Site> sites) {
         int largest = sites.stream().mapToInt(site -> site.nodes().size()).max().orElse(0);
         int chosen = options.parts() > 0 ? options.parts() : settings.parts();
-        return chosen > 0 ? chosen : Math.clamp(Math.max(largest, Sizing.partsForCores()), 2, settings.mostParts());
+        return chosen > 0 ? chosen : Math.clamp(largest, 2, settings.mostParts());
     }
 
     Layout movedTo(Block block) {

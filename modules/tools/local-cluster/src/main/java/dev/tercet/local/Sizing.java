@@ -12,8 +12,6 @@ record Sizing(int cores, long machineMb, int nodes) {
     static final int DEFAULT_NODES_PER_SITE = 2;
 
     private static final int LARGE_MACHINE_CORES = 16;
-    private static final int CORES_PER_PART = 8;
-    private static final int MOST_PARTS_FOR_CORES = 8;
     private static final int WARM_UP_S = 20;
     private static final int SMALL_MACHINE_CORES = 4;
 
@@ -42,11 +40,6 @@ record Sizing(int cores, long machineMb, int nodes) {
     /** A smaller machine cannot take the load at which warming up would matter. */
     static int defaultWarmUpS() {
         return Runtime.getRuntime().availableProcessors() >= LARGE_MACHINE_CORES ? WARM_UP_S : 0;
-    }
-
-    /** A part computes on one thread. With this many, the busiest duty can keep up with the rest of the machine. */
-    static int partsForCores() {
-        return Math.min(Runtime.getRuntime().availableProcessors() / CORES_PER_PART, MOST_PARTS_FOR_CORES);
     }
 
     static boolean isSmallMachine() {
