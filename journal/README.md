@@ -119,6 +119,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [No test noticed when the fsync was removed](bugs/missing-fsync-unnoticed.md)
 - [A lane that moved during an overload was taken for idle](bugs/moved-lane-taken-for-idle.md)
 - [After a retirement under load, moves showed nothing left and did not end](bugs/moves-with-nothing-left.md)
+- [An order for other triples always came second](bugs/order-that-always-came-second.md)
 - [Status said redundant before a new voter knew that it was one](bugs/voter-that-did-not-know.md)
 - [With no wide path, T fell more than 15 s behind](bugs/narrow-everywhere.md)
 - [A new site's lane seemed to have lost the end of its log](bugs/new-site-seems-to-have-lost-its-log.md)

@@ -25,10 +25,15 @@ record ClassSizes(ClusterState state, GraphClient graphs, Disks disks) {
     private record Sampled(long a, long b, double weight) {}
 
     /** Asks every duty, and fails if one does not answer. */
-    Room room(ClusterRecord record) {
-        Assignment present = record.newestRules().assignment();
-        double[] edges = new double[Regions.classes(present.duties())];
+    double[] edgesByClass() {
+        ClusterRecord record = state.record();
+        double[] edges = new double[Regions.classes(record.layout().duties())];
         sample(record).forEach(edge -> edges[state.homes().edgeClass(edge.a, edge.b)] += edge.weight);
+        return edges;
+    }
+
+    Room room(ClusterRecord record, double[] edges) {
+        Assignment present = record.newestRules().assignment();
         double bytesPerEdge = bytesPerEdge(record, present, edges);
         List<Long> classBytes = Arrays.stream(edges)
                 .mapToObj(count -> (long) (count * bytesPerEdge))

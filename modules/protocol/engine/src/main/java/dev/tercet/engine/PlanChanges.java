@@ -94,6 +94,7 @@ final class PlanChanges {
 
     /** The same, and chooses the triples' owners too. */
     ClusterRecord reassign(long[][] measured) {
+        double[] edges = sizes.edgesByClass();
         return editor.change(record -> {
             Plan plan = scheduler.offload(() -> Planner.withBetterOwners(
                     record.layout().plan(),
@@ -101,19 +102,26 @@ final class PlanChanges {
                     record.topology(),
                     Set.copyOf(record.retired()),
                     traffic(record, measured)));
-            return reachable(fitting(goals.revised(
-                    record, record.topology(), record.retired(), record.layout().with(plan), record.pending())));
+            return reachable(
+                    edges,
+                    fitting(goals.revised(
+                            record,
+                            record.topology(),
+                            record.retired(),
+                            record.layout().with(plan),
+                            record.pending())));
         });
     }
 
     /** @param named from the regions of triples, with commas between them, to the names of duties */
     ClusterRecord assign(Map<String, String> named) {
+        double[] edges = sizes.edgesByClass();
         return editor.change(record -> {
             Topology topology = record.topology();
             List<Integer> owners = new ArrayList<>(record.layout().plan().owners());
             new TreeMap<>(named)
                     .forEach((triple, duty) -> owners.set(tripleOf(topology, triple), regionOf(topology, duty)));
-            return reachable(withOwners(record, owners));
+            return reachable(edges, withOwners(record, owners));
         });
     }
 
@@ -196,9 +204,10 @@ final class PlanChanges {
         return next;
     }
 
-    private ClusterRecord reachable(ClusterRecord next) {
+    /** @param edges sampled before the edit, which would otherwise take so long that the {@link Reassigner} always wrote first */
+    private ClusterRecord reachable(double[] edges, ClusterRecord next) {
         Plan goal = next.layout().plan();
-        Stages stages = new Stages(goal, next.historyEpochs(), sizes.room(next)::fits);
+        Stages stages = new Stages(goal, next.historyEpochs(), sizes.room(next, edges)::fits);
         if (!stages.from(next.newestRules().assignment()).getLast().fulfils(goal)) {
             throw new TercetException(
                     ErrorCode.CONFLICT,

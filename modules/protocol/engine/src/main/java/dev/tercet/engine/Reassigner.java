@@ -97,7 +97,7 @@ final class Reassigner {
             if (room == null
                     || !room.present().equals(record.newestRules().assignment())
                     || now - sampledMillis > tuning.horizonMillis) {
-                room = sizes.room(record);
+                room = sizes.room(record, sizes.edgesByClass());
                 sampledMillis = platform.scheduler().monotonicMillis();
             }
             return room.fits(held);
