@@ -114,6 +114,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A look-up waited at a lane that had just moved](bugs/look-up-at-a-fenced-lane.md)
 - [Fifty look-ups of the past froze T](bugs/look-ups-froze-t.md)
 - [A lane that had lost both copies of its end went on as if nothing had happened](bugs/lost-end-of-a-lane.md)
+- [A lane asked twice for the same loss to be accepted](bugs/loss-accepted-twice.md)
 - [Three ways in which a first-seen log was misjudged](bugs/lost-end-of-a-log.md)
 - [The next leader forgot that receipts had been lost](bugs/lost-receipts-were-forgotten.md)
 - [No test noticed when the fsync was removed](bugs/missing-fsync-unnoticed.md)

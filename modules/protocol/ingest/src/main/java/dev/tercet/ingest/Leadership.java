@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,7 +40,7 @@ final class Leadership {
                 String key,
                 ReplicatedLog.Rolling rolling,
                 Consumer<List<String>> waitingFor,
-                Consumer<ReplicatedLog.End> checkEnd);
+                ToLongFunction<ReplicatedLog.End> checkEnd);
     }
 
     interface LaneFactory {
@@ -179,7 +180,7 @@ final class Leadership {
      * A log that ends before an epoch that was read from it has lost confirmed records at both bookies. To go on would
      * delete their ledger, and show later readers empty epochs where earlier ones saw edges. Only a retirement allows it.
      */
-    private void checkEnd(LaneId id, ReplicatedLog.End end, long readThrough) {
+    private long checkEnd(LaneId id, ReplicatedLog.End end, long readThrough) {
         ClusterRecord record = state.record();
         boolean isShort = wasRead(id, readThrough) && Math.max(end.mark(), record.firstEpoch()) < readThrough;
         boolean mayComeBack = !end.nodes().isEmpty() && end.nodes().stream().noneMatch(record::isGone);
@@ -195,6 +196,7 @@ final class Leadership {
             throw new TercetException(ErrorCode.NOT_READY, "both copies of the end of its log are lost");
         }
         lostEnds.remove(id);
+        return isShort ? readThrough : ReplicatedLog.NO_MARK;
     }
 
     /** The lanes of a site that was added are read only from some epoch on. In doubt, they count as read. */
@@ -212,7 +214,7 @@ final class Leadership {
         ReplicatedLog log = null;
         while (log == null) {
             try {
-                log = logs.takeOver(scope, id.receiptsKey(), rolling, waitingFor, _ -> {});
+                log = logs.takeOver(scope, id.receiptsKey(), rolling, waitingFor, _ -> ReplicatedLog.NO_MARK);
             } catch (TercetException failed) {
                 scheduler.sleep(retryMillis);
             }

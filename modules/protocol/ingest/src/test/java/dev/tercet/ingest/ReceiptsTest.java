@@ -78,7 +78,7 @@ class ReceiptsTest {
                     key,
                     new ReplicatedLog.Rolling(1_000, 1 << 20),
                     _ -> {},
-                    _ -> {});
+                    _ -> ReplicatedLog.NO_MARK);
             List<Boolean> complete = machine.call(() -> {
                 ReplicatedLog lane = takeOver.apply("a lane");
                 for (long mark = 1; mark <= 20; mark++) {

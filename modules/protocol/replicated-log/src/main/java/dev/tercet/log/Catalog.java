@@ -30,6 +30,7 @@ final class Catalog {
      * @param trimmed the last segment that was trimmed away
      * @param open the segment being written and, while the writer moves, the next one; both as they were when empty
      * @param garbage ledgers that no segment needs any more
+     * @param excusedMark records through this mark may be missing, and a takeover has accepted that
      */
     record Document(
             int format,
@@ -38,7 +39,8 @@ final class Catalog {
             Segment trimmed,
             List<Segment> closed,
             List<Segment> open,
-            List<Long> garbage) {}
+            List<Long> garbage,
+            long excusedMark) {}
 
     private final Platform platform;
     private final String key;
@@ -50,6 +52,7 @@ final class Catalog {
     private List<Segment> open;
     private Segment trimmed;
     private long deletedMark = ReplicatedLog.NO_MARK;
+    private long excusedMark;
     private int version;
     private boolean saving;
 
@@ -67,12 +70,13 @@ final class Catalog {
         trimmed = document.trimmed();
         document.closed().forEach(segment -> closed.put(segment.number(), segment));
         open = document.open();
+        excusedMark = document.excusedMark();
         garbage = new ArrayList<>(document.garbage());
     }
 
     private Document decode(Registry.Document stored) {
         if (stored.version() == Registry.ABSENT) {
-            return new Document(FORMAT, 0, 0, Segment.ORIGIN, List.of(), List.of(), List.of());
+            return new Document(FORMAT, 0, 0, Segment.ORIGIN, List.of(), List.of(), List.of(), ReplicatedLog.NO_MARK);
         }
         Document document = Wire.decode(stored.bytes(), Document.class);
         if (document.format() != FORMAT) {
@@ -95,6 +99,14 @@ final class Catalog {
 
     long deletedMark() {
         return deletedMark;
+    }
+
+    long excusedMark() {
+        return excusedMark;
+    }
+
+    void excuseThrough(long mark) {
+        excusedMark = Math.max(excusedMark, mark);
     }
 
     List<Segment> open() {
@@ -164,8 +176,8 @@ final class Catalog {
     }
 
     private boolean trySave() {
-        Document document =
-                new Document(FORMAT, term, token, trimmed, List.copyOf(closed.values()), open, List.copyOf(garbage));
+        Document document = new Document(
+                FORMAT, term, token, trimmed, List.copyOf(closed.values()), open, List.copyOf(garbage), excusedMark);
         Registry.Document stored;
         try {
             if (platform.scheduler().await(platform.registry().write(key, Wire.encode(document), version))) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +37,7 @@ public final class ReplicatedLog implements AutoCloseable {
     /** When a healthy ledger is closed, so that it can be trimmed. */
     public record Rolling(long afterMillis, long afterBytes) {}
 
-    /** The last mark that a takeover has found, and the nodes that it asked. A new log has no nodes. */
+    /** The last mark that a takeover has found or an earlier one has excused, and the nodes that it asked. A new log has no nodes. */
     public record End(long mark, List<String> nodes) {}
 
     private final Platform platform;
@@ -82,7 +83,8 @@ public final class ReplicatedLog implements AutoCloseable {
      *
      * @param scope the log's tasks run in it, and the log is closed with it
      * @param waitingFor is told which absent nodes the takeover cannot end without, and when there are none
-     * @param checkEnd sees where the log would end before anything is deleted, and may throw to stop the takeover
+     * @param checkEnd sees where the log would end before anything is deleted, and may throw to stop the takeover. It
+     *     returns the mark through which it accepts that records are lost, or {@link #NO_MARK}.
      */
     public static ReplicatedLog takeOver(
             Platform platform,
@@ -91,7 +93,7 @@ public final class ReplicatedLog implements AutoCloseable {
             String key,
             Rolling rolling,
             Consumer<List<String>> waitingFor,
-            Consumer<End> checkEnd) {
+            ToLongFunction<End> checkEnd) {
         Bookies bookies = new Bookies(platform, membership.state(), membership.peers(), membership.links());
         Takeover.Result taken = new Takeover(platform, bookies, waitingFor, checkEnd).run(scope, key);
         ReplicatedLog log = new ReplicatedLog(platform, scope.child(), key, rolling, bookies, taken);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,14 +27,14 @@ final class Takeover {
     private final Scheduler scheduler;
     private final Bookies bookies;
     private final Consumer<List<String>> waitingFor;
-    private final Consumer<ReplicatedLog.End> checkEnd;
+    private final ToLongFunction<ReplicatedLog.End> checkEnd;
     private @Nullable Draft unlisted;
 
     Takeover(
             Platform platform,
             Bookies bookies,
             Consumer<List<String>> waitingFor,
-            Consumer<ReplicatedLog.End> checkEnd) {
+            ToLongFunction<ReplicatedLog.End> checkEnd) {
         this.checkEnd = checkEnd;
         this.waitingFor = waitingFor;
         this.platform = platform;
@@ -69,7 +70,9 @@ final class Takeover {
                     .toList();
             catalog.save();
             Tail.End end = settle(catalog, tails);
-            checkEnd.accept(new ReplicatedLog.End(end.mark(), nodesOf(catalog.open())));
+            long mark = Math.max(end.mark(), catalog.excusedMark());
+            // It is saved with the new ledger, whose nodes the next takeover would otherwise blame for the same loss.
+            catalog.excuseThrough(checkEnd.applyAsLong(new ReplicatedLog.End(mark, nodesOf(catalog.open()))));
             Futures.succeeds(scheduler, early, Scheduler.FOREVER);
             Segment segment = copy(end, catalog);
             Ledgers.Writer writer = Objects.requireNonNull(unlisted).writer();

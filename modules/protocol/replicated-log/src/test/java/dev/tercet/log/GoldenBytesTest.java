@@ -31,13 +31,13 @@ class GoldenBytesTest {
     @Test
     void theDocument() {
         assertGolden(
-                new Catalog.Document(1, 7, 8, Segment.ORIGIN, List.of(SEGMENT), List.of(), List.of(9L)),
+                new Catalog.Document(1, 7, 8, Segment.ORIGIN, List.of(SEGMENT), List.of(), List.of(9L), 10),
                 Catalog.Document.class,
                 "bf66666f726d617401647465726d0765746f6b656e08677472696d6d6564bf666e756d62657200666c656467"
                         + "65722066636f7069657380646c61737400646d61726b206b6f6666736574427974657300ff66636c6f736564"
                         + "81bf666e756d62657201666c65646765720266636f7069657381bf646e6f646563612d316b696e6361726e61"
                         + "74696f6e03ff646c61737404646d61726b056b6f6666736574427974657306ff646f70656e80676761726261"
-                        + "67658109ff");
+                        + "676581096b657863757365644d61726b0aff");
     }
 
     private static <T> void assertGolden(T message, Class<T> type, String hex) {

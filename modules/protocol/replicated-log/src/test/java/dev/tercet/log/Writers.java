@@ -77,7 +77,8 @@ final class Writers implements AutoCloseable {
         return machine.start(() -> new Writer(
                 machine,
                 platform,
-                ReplicatedLog.takeOver(platform, membership, platform.scope(), KEY, rolling, _ -> {}, _ -> {})));
+                ReplicatedLog.takeOver(
+                        platform, membership, platform.scope(), KEY, rolling, _ -> {}, _ -> ReplicatedLog.NO_MARK)));
     }
 
     Writer takeOver(String node) {
