@@ -25,6 +25,12 @@ final class CostModel {
     /** The price of the machines for one more copy of the graph, in WAN copies of every record. */
     private static final double MACHINE_WEIGHT = 1;
 
+    /**
+     * The price of counting a region's own edges in another duty. It evens out the homes, which work alone once the graph
+     * has left memory.
+     */
+    private static final double AWAY_WEIGHT = 0.25;
+
     private static final double EXCESS_PENALTY = 100;
     /** A site without replicas cannot answer while it is cut off. That outweighs the traffic of a shadow. */
     private static final double EMPTY_SITE_PENALTY = 5;
@@ -118,8 +124,18 @@ final class CostModel {
         double machines = (crowding(siteLoad) + crowding(siteWork)) / 2;
         return wan / (meanBytePrice * EDGE_BYTES)
                 + MACHINE_WEIGHT * machines
+                + AWAY_WEIGHT * countedAway(placement)
                 + EXCESS_PENALTY * excess
                 + EMPTY_SITE_PENALTY * emptySites(placement);
+    }
+
+    private double countedAway(Placement placement) {
+        double share = 0;
+        for (int region = 0; region < regions; region++) {
+            boolean isAway = placement.owners()[Regions.triple(region, region, region)] != region;
+            share += isAway ? demand.classShare[Regions.edgeClass(region, region)] : 0;
+        }
+        return share;
     }
 
     /** Only a site that is no duty's home can be empty. Filling one beyond its {@code max_share} earns nothing. */

@@ -105,7 +105,7 @@ class SiteFaultTest {
             });
             scenario.outlast();
 
-            // Oregon was Singapore's partner, so this loses edges unless they have regained a second site.
+            // Singapore was Oregon's partner, so this loses edges unless they have regained a second site.
             destroy(scenario, "oregon");
         });
     }
