@@ -7,7 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
-import java.util.BitSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,7 +75,7 @@ final class Ring {
     }
 
     /** At most {@link #DEPTH} before each {@link #finish}. */
-    void add(int file, long offset, MemorySegment into, int tag) {
+    void add(int file, long offset, MemorySegment into) {
         // From io_uring_sqe: opcode, fd, off, addr, len and user_data.
         long request = REQUEST_BYTES * added;
         requests.set(JAVA_BYTE, request, IORING_OP_READ);
@@ -83,13 +83,14 @@ final class Ring {
         requests.set(JAVA_LONG, request + 8, offset);
         requests.set(JAVA_LONG, request + 16, into.address());
         requests.set(JAVA_INT, request + 24, (int) into.byteSize());
-        requests.set(JAVA_LONG, request + 32, into.byteSize() << Integer.SIZE | tag);
+        requests.set(JAVA_LONG, request + 32, added);
         queues.set(JAVA_INT, indexesAt + (long) Integer.BYTES * (earlier + added & DEPTH - 1), added);
         added++;
     }
 
-    /** Returns once no read is in flight. Sets the tags of those that were read in full. */
-    void finish(BitSet done) {
+    /** Returns once no read is in flight. Sets how many bytes each got, in their order. It is negative for a failure. */
+    void finish(int[] results) {
+        Arrays.fill(results, 0, added, -1);
         COUNTER.setRelease(queues, submittedAt, earlier + added);
         for (int unsubmitted = added; (int) COUNTER.getAcquire(queues, completedAt) != earlier + added; ) {
             int taken = Linux.enterRing(descriptor, unsubmitted, added);
@@ -103,8 +104,7 @@ final class Ring {
         for (; added > 0; added--) {
             // From io_uring_cqe: user_data and res.
             long completion = completionsAt + COMPLETION_BYTES * (earlier++ & COMPLETIONS - 1);
-            long lengthAndTag = queues.get(JAVA_LONG, completion);
-            done.set((int) lengthAndTag, queues.get(JAVA_INT, completion + 8) == lengthAndTag >>> Integer.SIZE);
+            results[(int) queues.get(JAVA_LONG, completion)] = queues.get(JAVA_INT, completion + 8);
         }
         COUNTER.setRelease(queues, reapedAt, earlier);
     }

@@ -14,7 +14,7 @@ final class Rings {
     static final int NO_DESCRIPTOR = -1;
 
     private static final Logger LOG = LoggerFactory.getLogger(Rings.class);
-    private static final Deque<Ring> IDLE = new ConcurrentLinkedDeque<>();
+    private static final Deque<Spans> IDLE = new ConcurrentLinkedDeque<>();
 
     static final boolean ARE_ALLOWED = openFirst();
 
@@ -22,23 +22,16 @@ final class Rings {
 
     /** See {@link Disk#tryRead}. */
     static BitSet read(List<Disk.Block> blocks, ToIntFunction<Disk.File> descriptors) {
-        BitSet done = new BitSet(blocks.size());
-        Ring idle = IDLE.poll();
-        Ring ring = idle == null && ARE_ALLOWED ? Ring.open() : idle;
-        if (ring == null) {
-            return done;
-        }
-        for (int start = 0; start < blocks.size(); start += Ring.DEPTH) {
-            for (int i = start; i < Math.min(blocks.size(), start + Ring.DEPTH); i++) {
-                Disk.Block block = blocks.get(i);
-                int descriptor = descriptors.applyAsInt(block.file());
-                if (descriptor != NO_DESCRIPTOR && block.into().isNative() && block.offset() >= 0) {
-                    ring.add(descriptor, block.offset(), block.into(), i);
-                }
+        Spans spans = IDLE.poll();
+        if (spans == null) {
+            Ring ring = ARE_ALLOWED ? Ring.open() : null;
+            if (ring == null) {
+                return new BitSet();
             }
-            ring.finish(done);
+            spans = new Spans(ring);
         }
-        IDLE.push(ring);
+        BitSet done = spans.read(blocks, descriptors);
+        IDLE.push(spans);
         return done;
     }
 
@@ -48,7 +41,7 @@ final class Rings {
             LOG.warn("io_uring is not available, so a graph that is larger than memory will be much slower");
             return false;
         }
-        IDLE.push(ring);
+        IDLE.push(new Spans(ring));
         return true;
     }
 }

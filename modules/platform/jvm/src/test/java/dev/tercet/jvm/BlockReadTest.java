@@ -37,8 +37,10 @@ class BlockReadTest {
             disk.rename("graph/shards/1.new", "graph/shards/1");
             // More than a ring holds, and often enough for its queues to wrap round.
             List<Disk.Block> blocks = new ArrayList<>();
-            for (int i = 0; i < 3 * Ring.DEPTH + 7; i++) {
-                long offset = (long) BLOCK * random.nextInt(BLOCKS + 2);
+            for (int i = 0, last = 0; i < 12 * Ring.DEPTH + 7; i++) {
+                // Runs that ascend by small steps are read as spans, and some of those reach past the end.
+                last = (last + 1 + random.nextInt(i % 7 == 0 ? BLOCKS : 3)) % (BLOCKS + 2);
+                long offset = (long) BLOCK * last;
                 blocks.add(new Disk.Block(i % 10 == 0 ? plain : file, offset, arena.allocate(BLOCK, BLOCK)));
             }
             BitSet done = disk.tryRead(blocks);
