@@ -26,11 +26,12 @@ import org.jspecify.annotations.Nullable;
  * Writes the graph of the workload {@code aged} straight into empty data folders, as a restore would.
  *
  * <pre>
- * Preload CONFIG SUBSCRIBERS NODE DATA   one node's folder; run it on every machine, and then start the nodes
- * Preload CONFIG SUBSCRIBERS DIR         starts a local cluster on that graph
+ * Preload CONFIG SUBSCRIBERS NODE DATA MS   one node's folder; run it on every machine, and then start the nodes
+ * Preload CONFIG SUBSCRIBERS DIR            starts a local cluster on that graph
  * </pre>
  *
- * Then run {@code tercet load --workload aged --subscribers SUBSCRIBERS}, and {@code tercet verify} on its histories.
+ * MS dates the files, in ms since 1970, and must be the same on all machines. Use the present, since old files are due for
+ * a rewrite. Then run {@code tercet load --workload aged --subscribers SUBSCRIBERS}, and {@code tercet verify} on its histories.
  * Each subscriber stands for 100 edges. It needs up to 8 bytes of heap for each, and 25 for each that the node tallies.
  */
 public final class Preload implements FirstGraph {
@@ -61,18 +62,19 @@ public final class Preload implements FirstGraph {
     public static void main(String[] arguments) throws IOException {
         Topology topology = TopologyFile.read(Path.of(arguments[0]));
         long subscribers = Long.parseLong(arguments[1]);
-        if (arguments.length == 4) {
-            fill(topology, subscribers, Map.of(arguments[2], Path.of(arguments[3])));
+        if (arguments.length == 5) {
+            fill(topology, subscribers, Long.parseLong(arguments[4]), Map.of(arguments[2], Path.of(arguments[3])));
         } else {
             LocalCluster.up(
                     Path.of(arguments[2]),
                     topology,
                     new ClusterOptions(0, 0, 0, false, false, false, 0),
-                    (planned, folders) -> fill(planned, subscribers, folders));
+                    (planned, folders) -> fill(planned, subscribers, System.currentTimeMillis(), folders));
         }
     }
 
-    private static void fill(Topology topology, long subscribers, Map<String, Path> folders) throws IOException {
+    private static void fill(Topology topology, long subscribers, long stamp, Map<String, Path> folders)
+            throws IOException {
         long startNanos = System.nanoTime();
         Aged circle = new Aged(new Spec(Spec.Kind.AGED, 1, Spec.sitesOf(topology), 1, subscribers, 1, 1, true, 1));
         Map<String, Disk> disks = new TreeMap<>();
@@ -82,7 +84,7 @@ public final class Preload implements FirstGraph {
             }
         }
         try (HostScheduler scheduler = new HostScheduler(() -> 0)) {
-            Founder founder = new Founder(topology, CLUSTER_SEED, 0, disks, scheduler);
+            Founder founder = new Founder(topology, CLUSTER_SEED, stamp, disks, scheduler);
             founder.fill(new Preload(circle, founder), new Progress());
         }
         System.out.printf(
