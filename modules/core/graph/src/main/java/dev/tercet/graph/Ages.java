@@ -142,7 +142,7 @@ final class Ages {
     byte[] read(Entries entries) {
         byte[] ages = new byte[entries.size()];
         for (int start = 0, end; start < entries.size(); start = end) {
-            end = rows.take(group, entries, start);
+            end = rows.takeForLookup(group, entries, start);
             rows.readAges(entries, ages);
         }
         return ages;

@@ -58,17 +58,25 @@ final class Deduplicator {
         Entries found = new Entries(asked.size());
         int absent = half.departures() ? 0 : 1;
         for (int start = 0, end, offered = 0; start < asked.size(); start = end) {
-            end = rows.take(group, asked, start);
+            end = rows.takeForLookup(group, asked, start);
             rows.markPresent(asked);
             for (int i = start; i < end; i++) {
                 found.addIf(rows.probe.mark(i - start) ^ absent, asked.key(i), asked.neighbour(i));
             }
-            // Offering at once finds the rows' pages still in the cache.
-            while (offered < found.size()) {
+            while (offered < found.size() && (end == asked.size() || isTimeToOffer(found, offered))) {
                 offered = shipper.offer(found, offered);
             }
         }
         asked = new Entries();
         return found;
+    }
+
+    /**
+     * Offering at once finds the rows' pages still in the cache. But after lookups in half pages, most whole ones have yet
+     * to be read, which is best done for a full batch.
+     */
+    private boolean isTimeToOffer(Entries found, int offered) {
+        return found.size() - offered >= Rows.BATCH
+                || !group.shardOf(found.key(offered)).hasHalfPages();
     }
 }

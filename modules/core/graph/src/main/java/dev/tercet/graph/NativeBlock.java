@@ -15,10 +15,6 @@ final class NativeBlock implements AutoCloseable {
             "aligned_alloc", FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG));
     private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(ValueLayout.ADDRESS));
 
-    private static final MethodHandle ADVISE = link(
-            "madvise", FunctionDescriptor.ofVoid(ValueLayout.ADDRESS, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT));
-    private static final int LINUX_MADV_HUGEPAGE = 14;
-
     private MemorySegment memory;
 
     /** @param unitBytes a power of two, to which the block is aligned */
@@ -39,17 +35,6 @@ final class NativeBlock implements AutoCloseable {
     /** Empty once the block is closed, so that a late access fails its bounds check. */
     MemorySegment memory() {
         return memory;
-    }
-
-    /** Saves a TLB miss for each random access. It is only advice, so a refusal is ignored. */
-    void preferHugePages() {
-        try {
-            if (System.getProperty("os.name").equals("Linux")) {
-                ADVISE.invokeExact(memory, memory.byteSize(), LINUX_MADV_HUGEPAGE);
-            }
-        } catch (Throwable e) {
-            throw new IllegalStateException("cannot call madvise", e);
-        }
     }
 
     MemorySegment page(int index) {

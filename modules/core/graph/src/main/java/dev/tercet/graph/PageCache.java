@@ -33,29 +33,31 @@ public final class PageCache implements AutoCloseable {
     }
 
     private final PageReader reader;
-    private final NativeBlock memory;
-    private final @Nullable Table[] owners;
-    private final int[] pages;
-    private final boolean[] used;
+    private final Frames memory = new Frames();
+    private @Nullable Table[] owners = {};
+    private int[] pages = {};
+    private boolean[] used = {};
     /** Frames that wait for their read, and so may be neither evicted nor served. */
-    private final boolean[] loading;
+    private boolean[] loading = {};
 
     private final LongList queue = new LongList();
     private int hand;
     private long reads;
 
     public PageCache(PageReader reader, long budgetBytes) {
+        this.reader = reader;
+        resize(budgetBytes);
+    }
+
+    /** A large cache keeps nearly all the pages that still fit. */
+    public void resize(long budgetBytes) {
         int frames = Math.toIntExact(budgetBytes / FRAME_BYTES);
         if (frames < MIN_FRAMES) {
             throw new IllegalArgumentException("a page cache needs " + MIN_FRAMES * FRAME_BYTES + " bytes or more");
         }
-        this.reader = reader;
-        memory = new NativeBlock(frames, Page.BYTES);
-        memory.preferHugePages();
-        owners = new Table[frames];
-        pages = new int[frames];
-        used = new boolean[frames];
-        loading = new boolean[frames];
+        if (frames != pages.length) {
+            setFrames(frames);
+        }
     }
 
     /** What the cache takes when it is full, which is never more than its budget. */
@@ -70,7 +72,7 @@ public final class PageCache implements AutoCloseable {
 
     @Override
     public void close() {
-        memory.close();
+        setFrames(0);
     }
 
     /** The hint is ignored once half of the frames are waiting, since more would only evict each other. */
@@ -84,7 +86,7 @@ public final class PageCache implements AutoCloseable {
 
     /** Pages that are read ahead must not evict each other, or those in use, before their turn comes. */
     boolean hasRoomAhead() {
-        return queue.size < Math.min(MAX_PAGES_AHEAD, pages.length / 8);
+        return queue.size < Math.min(MAX_PAGES_AHEAD, pages.length / 4);
     }
 
     /** The page's address, which holds until the next call of this cache. */
@@ -105,13 +107,13 @@ public final class PageCache implements AutoCloseable {
             }
         }
         used[frame] = true;
-        return address(frame);
+        return memory.address(frame);
     }
 
     /** Reads nothing, and does not count as a use. Zero if the page is absent. */
     long peek(Table table, int page) {
         int frame = table.frames[page];
-        return frame == Table.ABSENT || loading[frame] ? 0 : address(frame);
+        return frame == Table.ABSENT || loading[frame] ? 0 : memory.address(frame);
     }
 
     /** Frees the frames of a file that is no longer in use. */
@@ -123,14 +125,28 @@ public final class PageCache implements AutoCloseable {
         }
     }
 
-    private long address(int frame) {
-        if (memory.memory().byteSize() == 0) {
-            throw new IllegalStateException("the page cache is closed");
+    private void setFrames(int count) {
+        for (int i = 0; i < queue.size; i++) {
+            vacate((int) queue.values[i]);
+            loading[(int) queue.values[i]] = false;
         }
-        return memory.memory().address() + (long) frame * Page.BYTES;
+        queue.size = 0;
+        hand = memory.keptBy(count);
+        for (int frame = hand; frame < pages.length; frame++) {
+            vacate(frame);
+        }
+        hand = hand < count ? hand : 0;
+        memory.resize(count);
+        owners = Arrays.copyOf(owners, count);
+        pages = Arrays.copyOf(pages, count);
+        used = Arrays.copyOf(used, count);
+        loading = Arrays.copyOf(loading, count);
     }
 
     private void enqueue(Table table, int page) {
+        if (pages.length == 0) {
+            throw new IllegalStateException("the page cache is closed");
+        }
         while (used[hand] || loading[hand]) {
             used[hand] = false;
             advanceHand();
@@ -150,7 +166,7 @@ public final class PageCache implements AutoCloseable {
             int frame = (int) queue.values[i];
             Table owner = owners[frame];
             if (owner != null) {
-                batch.add(new PageReader.Read(owner.file.handle(), pages[frame], memory.page(frame)));
+                batch.add(new PageReader.Read(owner.file.handle(), pages[frame], memory.prepare(frame)));
             }
         }
         // If the reader throws, the frames stay queued, and the next miss asks for them again.
@@ -160,7 +176,7 @@ public final class PageCache implements AutoCloseable {
             int frame = (int) queue.values[i];
             Table owner = owners[frame];
             loading[frame] = false;
-            if (owner != null && !owner.file.isIntact(pages[frame], memory.page(frame))) {
+            if (owner != null && !owner.file.isIntact(pages[frame], memory.prepare(frame))) {
                 vacate(frame);
             }
         }

@@ -32,6 +32,10 @@ final class Raw {
         MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, into, 0, bytes);
     }
 
+    static void write(byte[] from, long address, int bytes) {
+        MemorySegment.copy(from, 0, ALL, ValueLayout.JAVA_BYTE, address, bytes);
+    }
+
     static void copy(long from, long to, long words) {
         MemorySegment.copy(ALL, from, ALL, to, words * Long.BYTES);
     }

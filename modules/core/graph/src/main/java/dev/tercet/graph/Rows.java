@@ -53,6 +53,15 @@ final class Rows {
 
     /** Becomes the next rows of some sorted entries, and returns where their entries end. */
     int take(ShardGroup group, Entries entries, int start) {
+        return take(group, entries, start, false);
+    }
+
+    /** The same for rows in which only those entries will be looked up, for which {@link HalfPages} may do. */
+    int takeForLookup(ShardGroup group, Entries entries, int start) {
+        return take(group, entries, start, true);
+    }
+
+    private int take(ShardGroup group, Entries entries, int start, boolean isLookup) {
         int end = start;
         long[] all = entries.keys.values;
         size = 0;
@@ -66,10 +75,12 @@ final class Rows {
         for (int row = 0; row < size; row++) {
             keys[row] = all[starts[row]];
             shards[row] = group.shardOf(keys[row]);
+            shards[row].lookups += isLookup ? 1 : 0;
+            aim(row, fileOf(shards[row], entries, starts[row], isLookup));
         }
         locate();
         if (hasUncachedRow()) {
-            readAhead(group, entries, start);
+            readAhead(group, entries, start, isLookup);
         }
         return end;
     }
@@ -84,12 +95,16 @@ final class Rows {
     }
 
     /** Sorted rows often share their pages, so the reads of one batch of rows are too few to keep a disk busy. */
-    private static void readAhead(ShardGroup group, Entries entries, int start) {
+    private static void readAhead(ShardGroup group, Entries entries, int start, boolean isLookup) {
         for (int i = start; i < Math.min(entries.size(), start + MAX_ENTRIES_AHEAD); i++) {
-            if (!group.shardOf(entries.key(i)).stored().wantAhead(entries.key(i))) {
+            if (!fileOf(group.shardOf(entries.key(i)), entries, i, isLookup).wantAhead(entries.key(i))) {
                 return;
             }
         }
+    }
+
+    private static FileRows fileOf(Shard shard, Entries entries, int index, boolean isLookup) {
+        return isLookup ? shard.storedFrom(entries.key(index), entries.neighbour(index)) : shard.stored();
     }
 
     /** Becomes one row. */
@@ -97,6 +112,7 @@ final class Rows {
         size = 1;
         keys[0] = key;
         shards[0] = shard;
+        aim(0, shard.stored());
         locate();
         return this;
     }
@@ -105,6 +121,7 @@ final class Rows {
     void fetch() {
         for (int row = 0; row < size; row++) {
             Shard shard = shards[row];
+            shard.wholeReads++;
             shard.active().prefetchRow(activeSlots[row], prefetch);
             if (!shard.frozen().isEmpty()) {
                 shard.frozen().prefetchRow(frozenSlots[row], prefetch);
@@ -288,12 +305,13 @@ final class Rows {
             activeSlots[row] = shards[row].active().find(keys[row]);
             frozenSlots[row] = shards[row].frozen().find(keys[row]);
         }
-        for (int row = 0; row < size; row++) {
-            if (stored[row] == null) {
-                stored[row] = shards[row].stored().row(keys[row]);
-            } else {
-                stored[row].aim(shards[row].stored(), keys[row]);
-            }
+    }
+
+    private void aim(int row, FileRows file) {
+        if (stored[row] == null) {
+            stored[row] = file.row(keys[row]);
+        } else {
+            stored[row].aim(file, keys[row]);
         }
     }
 

@@ -15,8 +15,16 @@ public final class Shard implements AutoCloseable {
 
     private static final Delta NO_DELTA = new Delta();
 
-    private PageCache cache;
+    private final PageCache cache;
     private FileRows stored;
+    private HalfPages halves;
+    private FileRows halved;
+
+    /** How many rows were lately searched for a neighbour, and how many were read whole. */
+    long lookups;
+
+    long wholeReads;
+
     private @Nullable Frozen frozen;
     private Delta active;
     private Delta activeAges = new Delta();
@@ -25,6 +33,8 @@ public final class Shard implements AutoCloseable {
     public Shard(ShardFile file, PageCache cache) {
         this.cache = cache;
         stored = new FileRows(file, cache);
+        halves = new HalfPages(file);
+        halved = stored.through(halves);
         active = new Delta();
         digest = file.digest();
     }
@@ -46,6 +56,17 @@ public final class Shard implements AutoCloseable {
     /** The heap memory that finds pages: 24 bytes for each. */
     public long indexBytes() {
         return stored.bytes();
+    }
+
+    /** Lets the {@link HalfPages} take one step toward this size, if they pay, and returns the most that they then hold. */
+    public long resizeHalfPages(long mostBytes) {
+        // A new edge needs two whole rows. Where those are common, their pages are read anyway.
+        boolean pays = lookups > (halves.isOn() ? 2 : 3) * wholeReads;
+        if (lookups + wholeReads > file().dataPages()) {
+            lookups /= 2;
+            wholeReads /= 2;
+        }
+        return halves.resize(pays ? mostBytes : 0);
     }
 
     /** The subscriber's neighbours as far as this shard has them, ascending: all of them, or a hub's slice. */
@@ -105,22 +126,19 @@ public final class Shard implements AutoCloseable {
                         && rewritten.digest().equals(source.digest),
                 "the new file of shard " + source.identity.shard() + " does not hold what was frozen");
         stored.forget();
+        halves.close();
         stored = new FileRows(rewritten, cache);
+        halves = new HalfPages(rewritten);
+        halved = stored.through(halves);
         frozen = null;
         source.delta.close();
         source.ages.close();
     }
 
-    /** Reads through another cache from now on, so that the old one can be closed. */
-    public void useCache(PageCache other) {
-        stored.forget();
-        cache = other;
-        stored = new FileRows(stored.file(), other);
-    }
-
     @Override
     public void close() {
         stored.forget();
+        halves.close();
         active.close();
         activeAges.close();
         if (frozen != null) {
@@ -135,6 +153,15 @@ public final class Shard implements AutoCloseable {
 
     FileRows stored() {
         return stored;
+    }
+
+    /** What a search of the key's row needs of the file, for neighbours from this one up. */
+    FileRows storedFrom(long key, long neighbour) {
+        return halves.isOn() && neighbour > file().identity().sharding().number(key) ? halved : stored;
+    }
+
+    boolean hasHalfPages() {
+        return halves.isOn();
     }
 
     Delta active() {

@@ -79,6 +79,9 @@ final class Replica implements AutoCloseable {
         for (int index = 0; index < shards.size(); index++) {
             Shard shard = shards.get(index);
             int dice = random.nextInt(8);
+            // Any mix of reads may call for half pages, and any budget may allow them.
+            shard.lookups += random.nextInt(3) == 0 ? 0 : 1_000_000;
+            shard.resizeHalfPages(random.nextInt(5) * 12_000L);
             if (dice == 0) {
                 restart(index);
             } else if (dice < 4 && frozen.add(index)) {

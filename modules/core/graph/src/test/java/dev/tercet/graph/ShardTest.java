@@ -196,6 +196,21 @@ class ShardTest {
     }
 
     @Test
+    void aCacheThatIsResizedKeepsThePagesThatStillFit() {
+        cache.resize(3 * Samples.LARGE_CACHE);
+        requireRows();
+        for (long bytes : List.of(5 * Samples.LARGE_CACHE, 2 * Samples.LARGE_CACHE)) {
+            cache.resize(bytes);
+            requireRows();
+        }
+        assertThat(cache.reads()).isEqualTo(shard.file().dataPages());
+
+        cache.resize(Samples.SMALL_CACHE);
+        requireRows();
+        assertThat(cache.bytes()).isLessThanOrEqualTo(Samples.SMALL_CACHE);
+    }
+
+    @Test
     void aTinyCacheOutlivesFailedReads() {
         try (PageCache tiny = new PageCache(disk, Samples.SMALL_CACHE);
                 Shard cramped = new Shard(shard.file(), tiny)) {

@@ -58,6 +58,7 @@ public enum Counter {
 
     // The graph's leaders.
     GRAPH_LEADER_STARTS("Times that a replica of the graph began to lead, or went on with other team mates"),
+    GRAPH_STANDBYS("Times that a replica left the computing to its duty's home site, to spare the disks"),
     HUB_CHANGES("Epochs in which a leader found a new hub, sliced its row, or joined it again"),
     GRAPH_REWINDS("Times that a leader went back to an earlier epoch, for a team mate that was behind"),
 

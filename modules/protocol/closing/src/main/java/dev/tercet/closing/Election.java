@@ -5,31 +5,60 @@ import dev.tercet.cluster.From;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.Part;
+import dev.tercet.platform.Backoff;
+import dev.tercet.platform.Counter;
+import dev.tercet.platform.Counters;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.ClosingTuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Works out from gossip who leads. Nodes may disagree for a moment, which costs time but cannot change a result. */
-record Election(ClusterState state, Peers peers, Part part) {
-    /**
-     * The first ready replica at this site of each of the duty's parts. It is empty if some part has none, since the
-     * others cannot compute without it.
-     */
+/**
+ * Works out from gossip who leads. Nodes may disagree for a moment, which costs time but cannot change a result.
+ *
+ * <p>While a leader at the duty's home site is {@linkplain DiskLoad disk-bound}, other sites <i>stand by</i>: they copy
+ * its changes, which needs no reads, and leave their memory and disks to the duties whose home they are. They compute
+ * again as soon as the home site lacks a part, or the duty stops advancing.
+ */
+final class Election {
+    private final ClusterState state;
+    private final Peers peers;
+    private final Part part;
+    private final Scheduler scheduler;
+    private final ClosingTuning tuning;
+    private final Backoff helping;
+    private final Counters counters;
+    private boolean standsBy;
+    private long slowestEpoch;
+    private long advancedMillis;
+
+    Election(Platform platform, ClusterState state, Peers peers, Part part) {
+        this.state = state;
+        this.peers = peers;
+        this.part = part;
+        this.scheduler = platform.scheduler();
+        this.counters = platform.counters();
+        this.tuning = platform.tuning().closing();
+        this.helping = new Backoff(scheduler, tuning.helpMillis, tuning.maxComputingAnywayMillis, tuning.helpMillis);
+        this.advancedMillis = scheduler.monotonicMillis();
+    }
+
+    /** The leaders of the duty's parts at this site, or nobody. To be called several times a second. */
     List<String> team() {
-        List<String> team = new ArrayList<>();
-        for (int index = 0; index < state.record().settings().parts(); index++) {
-            Optional<String> leader = readyHere(new Part(part.duty(), index)).findFirst();
-            if (leader.isEmpty()) {
-                return List.of();
-            }
-            team.add(leader.get());
+        List<From<GraphReport>> team = teamAt(state.site());
+        boolean stoodBy = standsBy;
+        standsBy = shouldStandBy(team);
+        if (standsBy && !stoodBy) {
+            counters.increment(Counter.GRAPH_STANDBYS);
         }
-        return team;
+        return standsBy ? List.of() : team.stream().map(From::node).toList();
     }
 
     boolean hasOtherReadyReplicaHere() {
-        return readyHere(part).anyMatch(node -> !node.equals(state.self()));
+        return readyAt(state.site(), part).anyMatch(replica -> !replica.node().equals(state.self()));
     }
 
     /** How far the epoch trails the most advanced replica that is ready, at any site. */
@@ -38,9 +67,45 @@ record Election(ClusterState state, Peers peers, Part part) {
         return (best - epoch) * state.record().settings().epochMs();
     }
 
-    private Stream<String> readyHere(Part of) {
-        List<String> neighbours = state.record().topology().nodeNames(state.site());
-        return ready(of).map(From::node).filter(neighbours::contains);
+    /** Every part goes by the slowest of both teams, so that all of them come to the same conclusion. */
+    private boolean shouldStandBy(List<From<GraphReport>> team) {
+        int home = state.record().layout().plan().home(part.duty());
+        List<From<GraphReport>> atHome = home == state.site() || team.isEmpty() ? List.of() : teamAt(home);
+        long now = scheduler.monotonicMillis();
+        if (atHome.stream().noneMatch(leader -> leader.report().isDiskBound())) {
+            advancedMillis = now;
+            return false;
+        }
+        long slowest = Stream.concat(team.stream(), atHome.stream())
+                .mapToLong(leader -> leader.report().applied())
+                .min()
+                .orElseThrow();
+        if (slowest != slowestEpoch) {
+            slowestEpoch = slowest;
+            advancedMillis = now;
+        } else if (now - advancedMillis > tuning.stalledMillis && !helping.isWaiting()) {
+            helping.fail();
+        }
+        return !helping.isWaiting();
+    }
+
+    /** The first ready replica of each part. It is empty if some part has none, since the others cannot compute without it. */
+    private List<From<GraphReport>> teamAt(int site) {
+        List<From<GraphReport>> team = new ArrayList<>();
+        for (int index = 0; index < state.record().settings().parts(); index++) {
+            Optional<From<GraphReport>> leader =
+                    readyAt(site, new Part(part.duty(), index)).findFirst();
+            if (leader.isEmpty()) {
+                return List.of();
+            }
+            team.add(leader.get());
+        }
+        return team;
+    }
+
+    private Stream<From<GraphReport>> readyAt(int site, Part of) {
+        List<String> nodes = state.record().topology().nodeNames(site);
+        return ready(of).filter(replica -> nodes.contains(replica.node()));
     }
 
     private Stream<From<GraphReport>> ready(Part of) {

@@ -46,6 +46,7 @@ final class GraphReplica implements HostedParts.Replica {
     private final Leader leader;
     private final Election election;
     private final Readiness readiness;
+    private final DiskLoad diskLoad;
     private State reported = State.LOADING;
     private boolean isResting;
 
@@ -66,8 +67,9 @@ final class GraphReplica implements HostedParts.Replica {
         this.creditFiles = new CreditFiles(platform, scope, folder + "/credits", salt);
         this.credits = new CreditLog(platform, state, creditFiles);
         this.leader = new Leader(node, part, scope, store, credits);
-        this.election = new Election(state, node.peers(), part);
+        this.election = new Election(platform, state, node.peers(), part);
         this.readiness = new Readiness(scheduler, platform.tuning().closing());
+        this.diskLoad = new DiskLoad(scheduler, platform.tuning().closing());
     }
 
     @Override
@@ -112,7 +114,8 @@ final class GraphReplica implements HostedParts.Replica {
                 store.memoryBytes(),
                 store.diskBytes(),
                 store.missingBytes(),
-                leader.work());
+                leader.work(),
+                diskLoad.isDiskBound());
     }
 
     private void leadOrFollow() {
@@ -176,6 +179,7 @@ final class GraphReplica implements HostedParts.Replica {
                 team = next;
                 leader.stop();
             }
+            diskLoad.observe(store.pagesRead(), leads && store.lacksCache());
             leader.skipArchived();
             scheduler.sleep(platform.tuning().deadlines().pollMillis);
         }

@@ -52,6 +52,10 @@ class ElectionTest {
     }
 
     private Election at(String node) {
-        return new Election(rig.at(node).state(), rig.at(node).peers(), new Part(0, 0));
+        return new Election(
+                rig.world.machine(node).platform(),
+                rig.at(node).state(),
+                rig.at(node).peers(),
+                new Part(0, 0));
     }
 }

@@ -10,6 +10,7 @@ import dev.tercet.model.Part;
  * @param credited its credit log reaches this epoch
  * @param durable its files and change log are on disk through this epoch; 0 while any shard is missing
  * @param missingBytes what it still has to copy from other replicas
+ * @param isDiskBound it has lately led, and read many pages that its cache had no room for
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
 public record GraphReport(
@@ -21,7 +22,8 @@ public record GraphReport(
         long memoryBytes,
         long diskBytes,
         long missingBytes,
-        long work) {
+        long work,
+        boolean isDiskBound) {
     @JsonFormat(shape = JsonFormat.Shape.NUMBER)
     public enum State {
         /** Some shard is still being loaded, copied or repaired. */
@@ -31,6 +33,20 @@ public record GraphReport(
         READY,
         /** Its entries differ from another replica's, which puts the whole cluster in dispute. */
         DISAGREEING
+    }
+
+    /** For a replica that is not disk-bound. */
+    public GraphReport(
+            Part part,
+            State state,
+            long logged,
+            long credited,
+            long durable,
+            long memoryBytes,
+            long diskBytes,
+            long missingBytes,
+            long work) {
+        this(part, state, logged, credited, durable, memoryBytes, diskBytes, missingBytes, work, false);
     }
 
     public long applied() {

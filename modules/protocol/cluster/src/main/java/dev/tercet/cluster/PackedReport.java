@@ -62,7 +62,8 @@ record PackedReport(String node, int boot, long sequence, int recordVersion, byt
             out.varint(graph.memoryBytes())
                     .varint(graph.diskBytes())
                     .varint(graph.missingBytes())
-                    .varint(graph.work());
+                    .varint(graph.work())
+                    .varint(graph.isDiskBound() ? 1 : 0);
         }
 
         void tally(TallyReport tally) {
@@ -130,7 +131,8 @@ record PackedReport(String node, int boot, long sequence, int recordVersion, byt
                     in.varint(),
                     in.varint(),
                     in.varint(),
-                    in.varint());
+                    in.varint(),
+                    in.varint() != 0);
         }
 
         TallyReport tally() {

@@ -33,7 +33,6 @@ final class LoadedShards implements AutoCloseable {
     private final Scheduler scheduler;
     private final Workers workers;
     private final Grouping grouping;
-    private final PageReader pages;
     private final RewriteRule rule;
     private final long looseEntries;
     private final Permits lock;
@@ -44,21 +43,22 @@ final class LoadedShards implements AutoCloseable {
 
     private final List<Changes> staged = new ArrayList<>();
     /** One for each strand, so that they can run side by side; or one for all. */
-    private List<PageCache> caches;
+    private final List<PageCache> caches;
 
     private long cacheBudgetBytes = LEAST_CACHE_BYTES;
+    private long halfPageBytes;
 
     LoadedShards(Platform platform, Grouping grouping, PageReader pages, RewriteRule rule) {
         this.scheduler = platform.scheduler();
         this.workers = platform.workers();
         this.grouping = grouping;
         this.looseEntries = platform.tuning().store().looseEntries;
-        this.pages = pages;
         this.rule = rule;
         this.lock = new Permits(scheduler, 1);
         this.rewriteDue = new Signal(scheduler);
-        this.caches = newCaches(
-                platform.memoryBytes() < SPLIT_CACHES_FROM_BYTES ? 1 : grouping.mostStrands(), cacheBudgetBytes);
+        this.caches = Stream.generate(() -> new PageCache(pages, LEAST_CACHE_BYTES))
+                .limit(platform.memoryBytes() < SPLIT_CACHES_FROM_BYTES ? 1 : grouping.mostStrands())
+                .toList();
     }
 
     <T> T locked(Supplier<T> work) {
@@ -109,6 +109,14 @@ final class LoadedShards implements AutoCloseable {
 
     long cacheBytes() {
         return cacheBudgetBytes;
+    }
+
+    boolean hasHalfPages() {
+        return halfPageBytes > 0;
+    }
+
+    long pagesRead() {
+        return caches.stream().mapToLong(PageCache::reads).sum();
     }
 
     /** Of all entries. Needs the lock. */
@@ -233,18 +241,19 @@ final class LoadedShards implements AutoCloseable {
         return rewriteDue;
     }
 
-    /** The new cache starts empty. */
-    void resizeCache(long budgetBytes) {
+    /** @param halfBytes the most of the budget that half pages may take. Whole pages get what they leave. */
+    void resizeCache(long budgetBytes, long halfBytes) {
         locked(() -> {
-            closeAbandoned();
-            // A shard that is still being rewritten gives its frames back to the old cache when it closes.
-            if (abandoned.isEmpty()) {
-                List<PageCache> old = caches;
-                caches = newCaches(old.size(), budgetBytes);
-                cacheBudgetBytes = budgetBytes;
-                shards.values().forEach(loaded -> loaded.shard.useCache(cacheOf(loaded.number)));
-                old.forEach(PageCache::close);
-            }
+            List<LoadedShard> all = List.copyOf(shards.values());
+            halfPageBytes = scheduler.offload(() -> {
+                long taken = all.stream()
+                        .mapToLong(loaded -> loaded.shard.resizeHalfPages(halfBytes / all.size()))
+                        .sum();
+                caches.forEach(
+                        cache -> cache.resize(Math.max(LEAST_CACHE_BYTES, (budgetBytes - taken) / caches.size())));
+                return taken;
+            });
+            cacheBudgetBytes = budgetBytes;
         });
     }
 
@@ -254,12 +263,6 @@ final class LoadedShards implements AutoCloseable {
         shards.values().forEach(loaded -> loaded.shard.close());
         abandoned.forEach(loaded -> loaded.shard.close());
         caches.forEach(PageCache::close);
-    }
-
-    private List<PageCache> newCaches(int count, long budgetBytes) {
-        return Stream.generate(() -> new PageCache(pages, Math.max(LEAST_CACHE_BYTES, budgetBytes / count)))
-                .limit(count)
-                .toList();
     }
 
     private PageCache cacheOf(int shard) {

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  * memory only gets slower. Replicas that compute come first for the caches.
  */
 final class MemoryShares {
-    /** A cache wants twice the size of its files, and takes nine tenths of what it is allowed. */
+    /** A cache wants twice the size of its files, and takes nine tenths or more of what it is allowed. */
     private static final double AMPLE_CACHE_PER_FILE_BYTE = 2 / 0.9;
 
     private final Scheduler scheduler;
@@ -24,8 +24,14 @@ final class MemoryShares {
     private final LongSupplier tallyBytes;
     private final Supplier<Collection<Replica>> replicas;
     private final Signal freed;
-    private final Signal rewound;
-    private long rewinds;
+    private final Signal squeezed;
+    private long squeezes;
+    /** What is added to both of the deltas' shares. */
+    private double extraShare;
+
+    private long adjustedMillis;
+    /** What the caches left for the deltas when one of them was last sized. */
+    private double reservedBytes = Double.MAX_VALUE;
 
     MemoryShares(Platform platform, LongSupplier tallyBytes, Supplier<Collection<Replica>> replicas) {
         this.scheduler = platform.scheduler();
@@ -34,7 +40,7 @@ final class MemoryShares {
         this.pollMillis = platform.tuning().deadlines().pollMillis;
         this.tallyBytes = tallyBytes;
         this.replicas = replicas;
-        this.rewound = new Signal(platform.scheduler());
+        this.squeezed = new Signal(platform.scheduler());
         this.freed = new Signal(platform.scheduler());
     }
 
@@ -45,9 +51,12 @@ final class MemoryShares {
      * @return false if there is no room because the disk is full
      */
     boolean awaitRoom() {
-        while (deltaBytes() > tuning.rewriteShare * graphBytes()) {
+        if (deltaBytes() > reservedBytes && deltaReserveBytes() > reservedBytes) {
+            squeeze();
+        }
+        while (deltaBytes() > rewriteBytes()) {
             wantLargest();
-            if (deltaBytes() <= tuning.deltaShare * graphBytes()) {
+            if (deltaBytes() <= mostDeltaBytes()) {
                 break;
             }
             if (replicas.get().stream().noneMatch(replica -> replica.rewriter.isAtWork())) {
@@ -63,18 +72,17 @@ final class MemoryShares {
         freed.fire();
     }
 
-    /** A rewind takes memory from the caches of all replicas, and cannot wait for their next upkeep. */
-    void rewound() {
-        rewinds++;
-        rewound.fire();
+    /** Has the caches of all replicas sized at once. A rewind or a burst of changes cannot wait for their next upkeep. */
+    void squeeze() {
+        squeezes++;
+        squeezed.fire();
     }
 
-    void sleepUnlessRewound(long millis) {
-        long seen = rewinds;
-        rewound.await(() -> rewinds > seen, millis);
+    void sleepUnlessSqueezed(long millis) {
+        long seen = squeezes;
+        squeezed.await(() -> squeezes > seen, millis);
     }
 
-    /** Resizing empties a cache, so its size changes only in large steps. */
     void resizeCache(Replica replica) {
         long computingFileBytes = 0;
         long followingFileBytes = 0;
@@ -87,7 +95,9 @@ final class MemoryShares {
             heldBytes += other.shards.indexBytes() + other.log.memoryBytes();
         }
         long fileBytes = replica.files.bytes();
-        double allCacheBytes = (1 - tuning.deltaShare) * graphBytes() - heldBytes;
+        reservedBytes = deltaReserveBytes();
+        double allCacheBytes = graphBytes() - reservedBytes - heldBytes;
+        adjustExtraShare(computingFileBytes > allCacheBytes, heldBytes);
         // A follower looks nothing up, so it gets what the others leave, and at least a little for the listings.
         double followingShare = tuning.followerCacheWeight
                 * followingFileBytes
@@ -100,14 +110,51 @@ final class MemoryShares {
                 ? followingBytes * fileBytes / Math.max(1, followingFileBytes)
                 : (allCacheBytes - followingBytes) * fileBytes / Math.max(1, computingFileBytes);
         long allowed = Math.max(LoadedShards.LEAST_CACHE_BYTES, (long) shareBytes);
-        long wanted = Math.max(LoadedShards.LEAST_CACHE_BYTES, Math.min(2 * fileBytes, allowed - allowed / 10));
+        // A resize empties a small cache, which therefore changes only in large steps.
+        long margin = Math.clamp(tuning.wholePageBytes, allowed / 50, allowed / 10);
+        long wanted = Math.max(LoadedShards.LEAST_CACHE_BYTES, Math.min(2 * fileBytes, allowed - margin));
         long size = replica.shards.cacheBytes();
         boolean isOutgrown = size < fileBytes + fileBytes / 10
-                && wanted > size + size / 4
+                && wanted > size + Math.min(size / 4, margin * 2)
                 && wanted + otherCacheBytes <= allCacheBytes;
-        if (size > allowed || isOutgrown) {
-            replica.shards.resizeCache(wanted);
+        long next = size > allowed || isOutgrown ? wanted : size;
+        boolean mayHalve = !follows(replica) && next < tuning.halvedBelowShare * fileBytes;
+        long halfBytes = mayHalve ? next - Math.min(next / 2, tuning.wholePageBytes) : 0;
+        if (next != size || halfBytes > 0 || replica.shards.hasHalfPages()) {
+            replica.shards.resizeCache(next, halfBytes);
         }
+    }
+
+    /** The caches borrow what the deltas will not need soon. */
+    private double deltaReserveBytes() {
+        return Math.min(
+                mostDeltaBytes(),
+                deltaBytes() + Math.max(tuning.deltaSlackBytes, tuning.deltaSlackShare * graphBytes()));
+    }
+
+    private double rewriteBytes() {
+        return (tuning.rewriteShare + extraShare) * graphBytes();
+    }
+
+    private double mostDeltaBytes() {
+        return (tuning.deltaShare + extraShare) * graphBytes();
+    }
+
+    /**
+     * Twice the room halves the rewriting. So deltas get more while rewrites take much of the time, and otherwise less.
+     *
+     * @param cachesLack whether anything would be gained by less than the usual share
+     */
+    private void adjustExtraShare(boolean cachesLack, long heldBytes) {
+        long now = scheduler.monotonicMillis();
+        double step = (double) Math.min(now - adjustedMillis, tuning.syncMillis) / tuning.extraDeltaMillis;
+        double excess = (deltaBytes() > rewriteBytes() ? 1 : 0) - tuning.rewritingShare;
+        // A small node keeps the usual shares, since one epoch could carry it past its budget while the caches give
+        // way.
+        double room = Math.max(0, 1 - tuning.deltaShare - (heldBytes + 2 * tuning.wholePageBytes) / graphBytes());
+        double least = cachesLack ? -Math.min(room, tuning.spareDeltaShare) : 0;
+        extraShare = Math.clamp(extraShare + step * excess, least, Math.min(room, tuning.extraDeltaShare));
+        adjustedMillis = now;
     }
 
     private boolean follows(Replica replica) {
@@ -131,7 +178,7 @@ final class MemoryShares {
                     }
                 }
             }
-            if (owner == null || largest == null || unclaimedBytes <= tuning.rewriteShare * graphBytes()) {
+            if (owner == null || largest == null || unclaimedBytes <= rewriteBytes()) {
                 return;
             }
             owner.shards.want(largest);

@@ -116,6 +116,15 @@ public final class PartStore implements AutoCloseable {
         return opened == null ? 0 : Math.min(opened.shards.cacheBytes(), opened.files.bytes());
     }
 
+    public boolean lacksCache() {
+        return opened != null && opened.shards.cacheBytes() < opened.files.bytes();
+    }
+
+    /** By the cache, since the store was opened. */
+    public long pagesRead() {
+        return opened == null ? 0 : opened.shards.pagesRead();
+    }
+
     public long diskBytes() {
         return opened == null ? 0 : opened.files.bytes() + opened.log.diskBytes();
     }

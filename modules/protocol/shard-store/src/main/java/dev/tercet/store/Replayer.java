@@ -71,7 +71,7 @@ final class Replayer {
                         .toList()));
                 shards.all().forEach(loaded -> loaded.epoch = after);
             });
-            memory.rewound();
+            memory.squeeze();
             memory.resizeCache(replica);
         }
     }

@@ -171,7 +171,7 @@ final class Replica {
 
     private void keepUp() {
         while (true) {
-            node.memory.sleepUnlessRewound(node.tuning.syncMillis);
+            node.memory.sleepUnlessSqueezed(node.tuning.syncMillis);
             mender.wake();
             files.closeUnused();
             node.memory.resizeCache(this);

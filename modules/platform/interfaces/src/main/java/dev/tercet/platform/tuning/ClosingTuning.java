@@ -17,6 +17,24 @@ public final class ClosingTuning extends DerivedSection {
     /** That time doubles up to this, since every change of role makes the whole team start again. */
     public final long maxComputingAnywayMillis = 4 * deadlines.freshMillis;
 
+    /** A leader that lacks cache is disk-bound from this many reads a second. A node has several, and one disk. */
+    public final int diskBoundReadsPerS = shrink(2_000, 5);
+
+    /** But only after so many seconds in a row, since a cache that has room to grow does so sooner. */
+    public final int diskBoundSeconds = 3;
+
+    /** It then counts as disk-bound for this long, since the memory that it gains by that may end its reads. */
+    public final long diskBoundMillis = shrink(60_000, 20_000);
+
+    /** That time doubles up to this while the reads keep coming back. */
+    public final long maxDiskBoundMillis = 10 * diskBoundMillis;
+
+    /** A site that stands by computes once its duty has not advanced for this long, which outlasts a lane's failover. */
+    public final long stalledMillis = deadlines.freshMillis / 3;
+
+    /** It goes on for this long, and then for twice as long if the home site is stuck again. */
+    public final long helpMillis = deadlines.freshMillis;
+
     /** Status shows where about this much of a leader's latest time has gone. */
     public final long recentStagesMillis = 10_000;
 

@@ -38,8 +38,32 @@ public final class StoreTuning extends DerivedSection {
     /** Rewrites begin at this share, so that epochs seldom have to wait. */
     public final double rewriteShare = 0.35;
 
+    /** The caches may take what the deltas do not use of their share, except this much, which outlasts a few epochs. */
+    public final double deltaSlackShare = 0.025;
+
+    /** They leave at least this much, since an epoch's changes are no fewer on a small node. */
+    public final long deltaSlackBytes = shrink(32 << 20, 32 << 10);
+
+    /** Both shares may grow by this much, as long as the caches keep enough to read ahead. */
+    public final double extraDeltaShare = 0.3;
+
+    /** They may shrink by this much while the caches are too small. */
+    public final double spareDeltaShare = 0.15;
+
+    /** They grow while rewrites for lack of memory go on for more than this much of the time, and otherwise shrink. */
+    public final double rewritingShare = 0.3;
+
+    /** At their fastest, they would grow by all of the memory in about this long. */
+    public final long extraDeltaMillis = 30_000;
+
+    /** A cache with room for less than this much of its files may hold half pages. */
+    public final double halvedBelowShare = 0.9;
+
+    /** It keeps this much for whole pages, or half of itself, so that every strand can read ahead. */
+    public final long wholePageBytes = shrink(16 << 20, 16 << 10);
+
     /** When memory is short, a follower's files get this fraction of the cache that a leader's do. */
-    public final double followerCacheWeight = 0.05;
+    public final double followerCacheWeight = 0.005;
 
     /** A replica gives up its cache only once it has followed for this long, which outlasts a team's new start. */
     public final long settledFollowerMillis = deadlines.refusalMillis;

@@ -1,0 +1,127 @@
+package dev.tercet.graph;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class HalfPagesTest {
+    private final Random random = new Random(1);
+    private final MemoryDisk disk = new MemoryDisk();
+    private final Map<Long, long[]> rows = Samples.carrierRows(random, 2_000, 200);
+    private final PageCache cache = new PageCache(disk, 16 * Page.BYTES);
+    private final Shard shard = new Shard(writeFile(), cache);
+    private final ShardGroup group = new ShardGroup(
+            Grouping.ofParts(Samples.ONE_SHARD, 1),
+            0,
+            new Duty(Samples.HOMES, Samples.plan(random, 1), 0),
+            List.of(shard));
+    private final long fileBytes = (long) shard.file().pages() * Page.BYTES;
+
+    @AfterEach
+    void close() {
+        shard.close();
+        cache.close();
+    }
+
+    @Test
+    void twoThirdsOfAFilesSizeAnswerAllLookups() {
+        fill(2 * fileBytes / 3);
+        long reads = cache.reads();
+
+        lookUp(true);
+
+        assertThat(cache.reads()).isEqualTo(reads);
+    }
+
+    /** A hub's edges are looked up at their larger ends. */
+    @Test
+    void smallerNeighboursAreStillFound() {
+        fill(fileBytes);
+
+        lookUp(false);
+    }
+
+    @Test
+    void theyShrinkWithoutLosingWhatFits() {
+        lookUp(true);
+        long readsWithNone = cache.reads();
+        fill(fileBytes);
+        assertThat(shard.resizeHalfPages(fileBytes / 3)).isBetween(fileBytes / 4, fileBytes / 3);
+        long reads = cache.reads();
+
+        lookUp(true);
+
+        assertThat(cache.reads() - reads).isBetween(1L, 2 * readsWithNone / 3);
+    }
+
+    @Test
+    void theyGiveWayWhenMostRowsAreReadWhole() {
+        fill(fileBytes);
+        Entries all = Samples.entries(rows);
+        Rows batch = new Rows();
+        for (int start = 0; start < all.size(); batch.fetch()) {
+            start = batch.take(group, all, start);
+        }
+
+        assertThat(shard.resizeHalfPages(fileBytes)).isZero();
+    }
+
+    private ShardFile writeFile() {
+        List<byte[]> pages = new ArrayList<>();
+        ShardWriter writer = new ShardWriter(Samples.IDENTITY, pages::add);
+        Entries all = Samples.entries(rows);
+        for (int i = 0; i < all.size(); i++) {
+            writer.add(all.key(i), all.neighbour(i), ageOf(all, i));
+        }
+        writer.finish();
+        return disk.open(disk.add(pages), Samples.ONE_SHARD, 0);
+    }
+
+    /** Only an edge's smaller end has its age, and here some pages have none. */
+    private static int ageOf(Entries entries, int index) {
+        boolean hasAge = entries.neighbour(index) > Samples.ONE_SHARD.number(entries.key(index))
+                && entries.key(index) < Sharding.KEY_MASK / 2;
+        return hasAge ? (int) (entries.neighbour(index) % 200) : Ages.NONE;
+    }
+
+    private void fill(long bytes) {
+        for (int step = 0; step < 8; step++) {
+            lookUp(true);
+            assertThat(shard.resizeHalfPages(bytes)).isBetween(1L, bytes);
+        }
+    }
+
+    /** Asks every row for its neighbours, and for the numbers next to them. */
+    private void lookUp(boolean largerOnly) {
+        Map<Long, long[]> wanted = new TreeMap<>();
+        rows.forEach((subscriber, row) -> wanted.put(
+                subscriber,
+                Arrays.stream(row)
+                        .filter(neighbour -> !largerOnly || neighbour > subscriber)
+                        .flatMap(neighbour -> Arrays.stream(new long[] {neighbour, neighbour + 1}))
+                        .toArray()));
+        Entries asked = Samples.entries(wanted);
+        Rows batch = new Rows();
+        byte[] ages = new byte[asked.size()];
+        int wrong = 0;
+        for (int start = 0, end; start < asked.size(); start = end) {
+            end = batch.takeForLookup(group, asked, start);
+            batch.readAges(asked, ages);
+            batch.markPresent(asked);
+            for (int i = start; i < end; i++) {
+                long[] row = rows.get(Samples.ONE_SHARD.number(asked.key(i)));
+                boolean isPresent = Arrays.binarySearch(row, asked.neighbour(i)) >= 0;
+                wrong += batch.probe.mark(i - start) ^ (isPresent ? 1 : 0);
+                wrong += (ages[i] & Ages.MASK) == (isPresent ? ageOf(asked, i) : Ages.NONE) ? 0 : 1;
+            }
+        }
+        assertThat(wrong).isZero();
+    }
+}
