@@ -131,10 +131,10 @@ final class Cluster implements AutoCloseable {
         entrance = node;
     }
 
-    /** Saves batches one after another, by default at site a. */
+    /** Saves batches one after another, by default at site a. A lane with coarse stamps may date a later one earlier. */
     void grow(int batches) {
         for (int batch = 0; batch < batches; batch++) {
-            lastStamp = world.await(saveBatch());
+            lastStamp = Math.max(lastStamp, world.await(saveBatch()));
             truth.put(lastStamp, List.of(triangles, edges, (long)
                     neighbours.get(1).cardinality()));
             world.runFor(100);
@@ -143,7 +143,7 @@ final class Cluster implements AutoCloseable {
 
     /** Returns at the moment of the acknowledgement, when only the lane has the batch. */
     void saveOneBatch() {
-        lastStamp = world.await(saveBatch());
+        lastStamp = Math.max(lastStamp, world.await(saveBatch()));
     }
 
     /** Saves batches, and waits until the lanes have dropped them, so that only the replicas have their edges. */
