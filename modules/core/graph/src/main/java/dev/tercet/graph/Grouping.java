@@ -62,7 +62,7 @@ public record Grouping(Sharding sharding, int groups, int longRow, int hubRow, i
         return Math.ceilDiv(roundBytes, Long.BYTES);
     }
 
-    /** A group with more records than this, which is usually 131,072, takes its half-epoch in several passes. */
+    /** A group with more records than this, which is usually 131,072, takes its half-epoch in several passes if heaps are small. */
     public int passRecords() {
         return Math.ceilDiv(roundBytes, 8 * Long.BYTES);
     }

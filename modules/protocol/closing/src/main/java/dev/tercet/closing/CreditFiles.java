@@ -4,6 +4,7 @@ import dev.tercet.feed.Chunk;
 import dev.tercet.feed.EpochLog;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Mutex;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scope;
 import dev.tercet.platform.Signal;
@@ -18,6 +19,11 @@ final class CreditFiles {
     private final int salt;
     private final Signal useEnded;
     private @Nullable EpochLog log;
+    /** Reads take turns, and the last is kept. So all who need one epoch's credits share them, however large they are. */
+    private final Mutex reading;
+
+    private @Nullable Chunk lastRead;
+    private long lastReadAfter;
     private int reads;
     private boolean isSyncDue;
     private boolean isSyncing;
@@ -28,6 +34,7 @@ final class CreditFiles {
         this.scope = scope;
         this.folder = folder;
         this.salt = salt;
+        this.reading = new Mutex(platform.scheduler());
         this.useEnded = new Signal(platform.scheduler());
     }
 
@@ -68,6 +75,7 @@ final class CreditFiles {
     }
 
     void dropThrough(long epoch) {
+        lastRead = epoch > lastReadAfter ? null : lastRead;
         if (log != null && log.through() <= epoch) {
             log = null;
             if (!isSyncing) {
@@ -79,6 +87,17 @@ final class CreditFiles {
     }
 
     Chunk read(long after) {
+        return reading.get(() -> {
+            if (lastRead == null || lastReadAfter != after || log == null) {
+                lastRead = null;
+                lastRead = readFiles(after);
+                lastReadAfter = after;
+            }
+            return lastRead;
+        });
+    }
+
+    private Chunk readFiles(long after) {
         if (log == null) {
             throw new TercetException(ErrorCode.TRIMMED, "the credits after epoch " + after + " are gone");
         }

@@ -9,6 +9,7 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.PackedReader;
 import dev.tercet.model.PackedWriter;
+import dev.tercet.model.SmallHeap;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import java.util.ArrayList;
@@ -25,7 +26,8 @@ import java.util.concurrent.CompletableFuture;
  * on the epochs in which they exchange messages.
  *
  * <pre>
- * share  = varint: count | erasure* | varint: records in the largest part's share | varint: count | record*
+ * share  = varint: count | erasure* | varint: load | varint: count | record*
+ * load   = records in the largest part's share; a fraction of that unless some node has a {@link SmallHeap}
  * erasure = varint: number | varint: steps
  * record = their lengths (4 bits each) | change of the smaller number, zigzag | larger number - smaller number
  * </pre>
@@ -38,6 +40,9 @@ final class Dealer implements Share.Dealer {
 
     /** What the heap needs for an array, besides its content. */
     private static final int ARRAY_BYTES = 32;
+
+    /** Where the heaps allow it, passes are this many times as large, since that makes each record cheaper. */
+    private static final int LARGE_PASS_FACTOR = 4;
 
     private final Platform platform;
     private final Scheduler scheduler;
@@ -156,7 +161,8 @@ final class Dealer implements Share.Dealer {
         EdgeCodec.forEach(
                 payload, classes, (smaller, larger) -> shares[grouping.groupOf(smaller)].add(smaller, larger));
         int largest = Arrays.stream(shares).mapToInt(share -> share.count).max().orElseThrow();
-        return Arrays.stream(shares).map(share -> share.pack(erasures, largest)).toList();
+        int load = SmallHeap.isIn(payload) ? largest : Math.ceilDiv(largest, LARGE_PASS_FACTOR);
+        return Arrays.stream(shares).map(share -> share.pack(erasures, load)).toList();
     }
 
     /** Writes one share. */
@@ -179,10 +185,10 @@ final class Dealer implements Share.Dealer {
             count++;
         }
 
-        byte[] pack(List<Erasure> erasures, int largestShare) {
+        byte[] pack(List<Erasure> erasures, int load) {
             PackedWriter out = new PackedWriter(32 + records.size()).varint(erasures.size());
             erasures.forEach(erasure -> out.varint(erasure.number()).varint(erasure.steps()));
-            return out.varint(largestShare).varint(count).append(records).toArray();
+            return out.varint(load).varint(count).append(records).toArray();
         }
     }
 }

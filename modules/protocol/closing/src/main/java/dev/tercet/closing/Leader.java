@@ -18,6 +18,7 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Part;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Settings;
+import dev.tercet.model.SmallHeap;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Network;
@@ -262,7 +263,7 @@ final class Leader {
     private Merge readLanes(List<Long> heldByDuty, int sites) {
         ClusterRecord record = state.record();
         Share share = new Share(heldByDuty.get(part.duty()), part.index());
-        long classes = share.classes() | classesOfSite(record, heldByDuty) | 1L << Erasure.TAG;
+        long classes = share.classes() | classesOfSite(record, heldByDuty) | 1L << Erasure.TAG | 1L << SmallHeap.TAG;
         Merge merge = feeds.merge(scope, store.position());
         for (int site = 0; site < sites; site++) {
             for (int lane = 0; lane < record.settings().lanesPerSite(); lane++) {

@@ -15,6 +15,8 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Regions;
+import dev.tercet.model.Sections;
+import dev.tercet.model.SmallHeap;
 import dev.tercet.model.Topology;
 import java.util.List;
 import java.util.Random;
@@ -66,8 +68,8 @@ class DealerTest {
 
         for (int part = 0; part < PARTS; part++) {
             List<byte[]> shares = List.of(
-                    deal(0, 5, codec.encode(lanes.get(0)), WITHIN_A, part).getFirst(),
-                    deal(1, 5, codec.encode(lanes.get(1)), WITHIN_A, part).getFirst());
+                    deal(0, 5, fromSmallHeap(lanes.get(0)), WITHIN_A, part).getFirst(),
+                    deal(1, 5, fromSmallHeap(lanes.get(1)), WITHIN_A, part).getFirst());
             int passes = Dealer.passes(shares, cramped);
             assertThat(passes).isEqualTo(Math.ceilDiv(500, cramped.passRecords()));
             for (int pass = 0; pass < passes; pass++) {
@@ -76,6 +78,9 @@ class DealerTest {
                 taken.addAll(records);
             }
         }
+        assertThat(Dealer.passes(deal(0, 6, codec.encode(lanes.get(1)), WITHIN_A, 0), cramped))
+                .as("with large heaps")
+                .isEqualTo(Math.ceilDiv(370, 4 * cramped.passRecords()));
         assertThat(pairs(taken))
                 .isEqualTo(lanes.stream().flatMap(lane -> pairs(lane).stream()).toList());
     }
@@ -102,6 +107,10 @@ class DealerTest {
             assertThat(pairs(Dealer.unpack(deal(i % 2, 5 + i / 2, payload, WITHIN_A, part), 0, 1)))
                     .containsExactly(List.of(1_000_001L, 1_000_002L + i));
         }
+    }
+
+    private byte[] fromSmallHeap(Edges records) {
+        return Sections.select(List.of(codec.encode(records), SmallHeap.section()), Sections.ALL);
     }
 
     private List<byte[]> deal(int site, long epoch, byte[] payload, long classes, int part) {

@@ -43,7 +43,7 @@ public final class Feeds {
                 for (long sent = 0; sent < pull.burstBytes(); ) {
                     long after = local.cursor;
                     Chunk chunk = local.next(Scheduler.FOREVER).upTo(pull.burstBytes() - sent);
-                    Pieces.split(chunk, after, pull.pieceBytes()).forEach(out);
+                    Pieces.split(chunk, after, pull.pieceBytes(), out);
                     sent += chunk.bytes();
                 }
             }

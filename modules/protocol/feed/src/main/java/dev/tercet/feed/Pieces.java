@@ -4,6 +4,7 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Cuts chunks into small messages, and joins them again. On a narrow link a large message looks like silence, and a
@@ -12,9 +13,12 @@ import java.util.List;
 final class Pieces {
     private ByteArrayOutputStream unfinished = new ByteArrayOutputStream();
 
-    /** @param after the epoch that the reader has reached */
-    static List<Chunk> split(Chunk chunk, long after, int pieceBytes) {
-        List<Chunk> pieces = new ArrayList<>();
+    /**
+     * Makes each piece only when the one before has been taken, since a chunk may be large.
+     *
+     * @param after the epoch that the reader has reached
+     */
+    static void split(Chunk chunk, long after, int pieceBytes, Consumer<Chunk> out) {
         List<Chunk.Item> items = new ArrayList<>();
         long finished = after;
         int room = pieceBytes;
@@ -25,7 +29,7 @@ final class Pieces {
                 if (room > 0) {
                     items.add(new Chunk.Item(item.epoch(), Arrays.copyOfRange(payload, from, from + room)));
                 }
-                pieces.add(new Chunk(finished, items));
+                out.accept(new Chunk(finished, items));
                 items = new ArrayList<>();
             }
             items.add(
@@ -33,8 +37,7 @@ final class Pieces {
             room -= payload.length - from;
             finished = item.epoch();
         }
-        pieces.add(new Chunk(chunk.through(), items));
-        return pieces;
+        out.accept(new Chunk(chunk.through(), items));
     }
 
     /** Returns the whole epochs that this piece completes. */

@@ -23,7 +23,9 @@ class PiecesTest {
             Pieces reader = new Pieces();
             List<Chunk.Item> joined = new ArrayList<>();
             long through = 10;
-            for (Chunk piece : Pieces.split(new Chunk(30, items), through, pieceBytes)) {
+            List<Chunk> pieces = new ArrayList<>();
+            Pieces.split(new Chunk(30, items), through, pieceBytes, pieces::add);
+            for (Chunk piece : pieces) {
                 assertThat(piece.bytes()).isLessThanOrEqualTo(pieceBytes);
                 assertThat(piece.through()).isGreaterThanOrEqualTo(through);
                 through = piece.through();

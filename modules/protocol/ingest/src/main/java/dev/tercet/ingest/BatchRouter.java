@@ -119,8 +119,12 @@ final class BatchRouter {
 
     private StoredBatch encode(Ingest.Batch batch, Deadline deadline) {
         long seed = state.record().seed();
-        CompletableFuture<StoredBatch> encoded =
-                platform.scope().async(() -> scheduler.offload(() -> StoredBatch.encode(batch, codec, seed)));
+        boolean hasSmallHeap = health.hasSmallHeap();
+        CompletableFuture<StoredBatch> encoded = platform.scope()
+                .async(() -> scheduler.offload(() -> {
+                    StoredBatch stored = StoredBatch.encode(batch, codec, seed);
+                    return hasSmallHeap ? stored.withSmallHeap() : stored;
+                }));
         try {
             return scheduler.await(encoded, deadline.remainingMillis());
         } catch (TercetException tooSlow) {

@@ -99,6 +99,10 @@ final class ClusterHealth {
         return epochBudget;
     }
 
+    boolean hasSmallHeap() {
+        return epochBudget.records() < tuning.largePassesFromRecords;
+    }
+
     long lagMillis() {
         return diagnosis.lagMillis();
     }

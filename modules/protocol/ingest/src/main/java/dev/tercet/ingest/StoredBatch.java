@@ -7,6 +7,8 @@ import dev.tercet.model.Edges;
 import dev.tercet.model.Erasure;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Numbers;
+import dev.tercet.model.Sections;
+import dev.tercet.model.SmallHeap;
 import dev.tercet.model.TercetException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -49,6 +51,10 @@ record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] b
         Edges content = new Edges(erasures.size());
         erasures.forEach(erasure -> content.add(erasure.number(), -erasure.steps()));
         return of(id, hash(content, seed), 0, section);
+    }
+
+    StoredBatch withSmallHeap() {
+        return of(id, contentHash, records, Sections.select(List.of(edges(), SmallHeap.section()), Sections.ALL));
     }
 
     static StoredBatch decode(byte[] bytes) {

@@ -1,7 +1,6 @@
 package dev.tercet.ingest;
 
 import dev.tercet.model.EdgeCodec;
-import dev.tercet.model.Erasure;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Sections;
 import dev.tercet.platform.Scheduler;
@@ -30,7 +29,9 @@ final class TrafficMix {
             sinceMillis += ageMillis / 2;
         }
         Sections.forEach(
-                edges, ~(1L << Erasure.TAG), (tag, _, _, _) -> edgesByClass[tag] += EdgeCodec.count(edges, 1L << tag));
+                edges,
+                (1L << edgesByClass.length) - 1,
+                (tag, _, _, _) -> edgesByClass[tag] += EdgeCodec.count(edges, 1L << tag));
     }
 
     /** It is a rate, because lanes have been with their leaders for different times. */

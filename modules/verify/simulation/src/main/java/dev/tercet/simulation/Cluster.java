@@ -208,6 +208,9 @@ final class Cluster {
         }
         LOG.info("Booting {}", machine.name());
         machine.setMemoryBytes(scenario.memoryBytes());
+        if (scenario.seed() % 2 == 1) {
+            machine.setHeapBytes(512 << 20);
+        }
         Platform platform = machine.boot(scenario.tuning());
         counters.add(platform.counters());
         Engine engine = new Engine(plantedBug.apply(platform), configurationOf(machine), machine.name());

@@ -81,6 +81,9 @@ public final class AdmissionTuning extends DerivedSection {
     /** What one new edge takes at a replica, until its epoch is logged and copied. See journal/bounded-heap.md. */
     public final long heapBytesPerRecord = 64;
 
+    /** Heaps that fit this many records in an epoch, which is about 2 GB, have room for large passes too. */
+    public final long largePassesFromRecords = 13_000_000;
+
     /** However small the heaps are, an epoch has room for one lane's largest batch, and a little for the other lanes. */
     public final long minEpochRecords = 1_250_000;
 
