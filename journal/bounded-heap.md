@@ -6,7 +6,11 @@ Two small inputs did that to nodes with a heap of 512 MB: [57,600 records](bugs/
 
 | What | Before | Now |
 |---|---|---|
-| An epoch's records | Whatever was admitted | A million from each lane, or 125,000 for each part |
+| An epoch's records | Whatever was admitted | What the smallest heap can count |
+| A pass | All records of a half-epoch | 131,072 for each part, or four times as many arrivals with large heaps |
+| An epoch's changes | 16 bytes an entry | Packed, beyond 524,288 entries |
+| Dealing a lane's records | Unpacked twice, for all lanes at once | Never unpacked |
+| A large hub that is restored | Sliced by a node, in one pass | Sliced by the restore |
 | A leader's messages | Every round of two epochs | Two rounds sent, and two from each team mate |
 | A hub that is copied or dropped | Its whole row, in one part and one epoch | Its share of each step |
 | A hub's slice that is compared, erased or swept | Read whole | Read in pieces of 65,536 contacts |
@@ -18,13 +22,28 @@ Two small inputs did that to nodes with a heap of 512 MB: [57,600 records](bugs/
 ## An epoch's records
 
 [Eleven batches of a million](bugs/epoch-without-a-limit.md) once went into one epoch. Now a lane holds a batch back when the open epoch is full (`EpochLimit`).
-We wanted a limit whose worst case fits 512 MB, and which never holds back 10 million records/s on 8 parts, or 6 million on 4, with ten lanes and epochs of 500 ms. Only the second holds.
+At first each lane had a million, so ten lanes could bring 10 million, and nodes with 512 MB died of 3 or 4.
 
-- Those rates put 500,000 and 300,000 records into each lane's epoch, if the lanes are even. The limit is a million, so they have room to spare.
-- A batch has one stamp, and may have a million records. So no lower limit would make the worst case smaller, and ten lanes can always bring 10 million.
-- Lanes could take turns with their large batches. But the rate itself brings 5 million in an epoch, so that would at best halve the worst case, and would delay such batches by seconds.
+| Option | Why not, or why |
+|---|---|
+| A lower limit for each lane | A batch has one stamp, and may have a million records |
+| Log an epoch's changes in several records | It would need no limit at all, but logs, feeds, followers and tallies all take an epoch as a whole. It was not built |
+| Lanes agree on their shares by gossip | Gossip is only a guess, and the bound must hold in an outage too |
+| **Shares of the smallest heap, and a rota for the largest batches** | Chosen. The rota follows from the epoch's number. Only clusters with small heaps wait for it |
 
-A strict bound needs a leader that takes an epoch in pieces, which we have not built.
+The 64 bytes for each record and duty are an estimate, of about three copies of its packed changes. They were tried only with 512 MB, and at up to 1.4 million records in an epoch.
+By that estimate, heaps of 4 GB allow 31 million records in an epoch, or 62 million a second with coarse stamps. That rate was not run.
+
+## Passes
+
+A pass holds about 150 bytes for each new edge. So a large half-epoch takes several, and each sees the changes of those before it. The parts need the same number of them:
+each share of a lane says how large the largest share is, and each part's first message of departures says how many it has.
+
+Passes cost time, since a row is read again in each. On one thread, epochs of 393,216 records in dense circles, half of them new, took 0.34 to 0.37 µs a record in one pass and 0.44 µs in three (two runs each, on a busy machine).
+With 262,144 records a pass, a node with 512 MB that led eight parts ran out of heap. So no one size suits all heaps, and yet replicas must agree on it.
+A batch therefore carries a mark if some node has a small heap (`SmallHeap`), and only marked records are taken in small passes.
+
+**A wrong guess.** Passes alone did not help: a node still died of 3 million records. Its heap dump showed 260 MB in the `Dealer`, which unpacked every lane's records for every duty at the same time.
 
 ## A hub that is copied
 
@@ -37,6 +56,8 @@ A transfer's place follows from the epoch, and nobody reports progress. So the s
 | Copy each edge from both ends, and skip the hubs' rows | It doubles the traffic, and still misses an edge whose ends turn in opposite directions |
 | Forbid turns during a transfer | An erased hub must leave the list of hubs in time, and a transfer can pause for long |
 | **Copy a hub's edge with its other end, and the whole row of a subscriber that has just turned** | Chosen. A row is near the limit when it turns |
+
+A paused transfer takes empty steps, or a row that turned in the pause would grow until its end. The price is that the gaining duty keeps waiting for the source's epochs.
 
 The source notes a turn as a range of keys, and not as a number, because the note outlives a transfer that is called off. Without those notes, six cases of `HubTransferTest` lose edges.
 
@@ -65,25 +86,24 @@ The simulation holds each run to a bound on the bytes of rounds, waiting credits
 
 ## With a heap of 512 MB
 
-Three sites of two nodes, with 4 parts, on four cores, one run each. On so small a machine, nodes use the serial collector and only the quick compiler.
-For the records, one site was stopped while 16 batches of a million new edges of one class went to the other two, with epochs of a second.
+Three sites of two nodes, with 4 parts, on five busy cores, one run each. The records were new edges among random numbers, of one class.
 
-| Run | Result |
-|---|---|
-| Two lanes, without the limit | 11 million in one epoch. Nodes died seven times in a minute, and T did not move |
-| Two lanes | 2 million in each epoch. No node died, and all were counted 70 s after the site came back |
-| Four lanes | 4 million in each epoch. Two nodes died |
-| Retention of 10 s is turned on, with one hub of 1 or 2 million contacts | All edges left, and no node died |
-| The same with 4 million | Two nodes died |
-| One part, and two subscribers with nearly 16 million common contacts | All their edges were counted. Then one edge between the two killed three nodes |
+| Run | Before | Now |
+|---|---|---|
+| Batches of a million to all lanes at once | A node died with 3 million in an epoch | With one site stopped, 12 were spread over 12 epochs, and counted after its return |
+| 8 such batches, among others of 100,000 | | At most 1.1 million in an epoch. All were counted |
+| The same with one node to a site, which leads eight parts | | 8 such batches were counted. With the smaller ones too, a node died while it caught up |
+| Retention of 10 s is turned on, with one hub of 4 million contacts | Two nodes died | All edges left |
+| One part, and an edge between two subscribers with 16 million common contacts | A node died | It was counted |
+| A subscriber gains 14 million contacts while a change of plan is paused | Four nodes died. 6 million were copied | The change ended |
+
+A duty of one part now has hubs too, so that it reads them in pieces. That alone did not save the fifth run: a node died of several copies of the 30 MB of credits, which its readers now share.
 
 Spreading a hub's expiry over more epochs would change the [moment at which an edge leaves](../docs/forgetting.md#the-exact-moment), so it was left as it is.
 
 ## What is still not bounded
 
-- An epoch's records are limited by the number of lanes, and not by the heap.
+- The buffers of each leader, tally and gateway have fixed sizes, so a small heap holds only so many parts.
 - The packed credits, at a few bytes for each subscriber, and the rows of one shard of a tally.
-- A hub's edges expire in as many steps as a sweep has laps: 32 with a window of 16 hours or more, but only one with a window under an hour.
-- A duty of one part has no hubs, so it reads and copies whole rows.
-- A subscriber that becomes a hub while a transfer is paused is copied in one step, however far it has grown by then.
+- The packed changes of the edges that expire in one epoch. A hub's edges expire in as many steps as a sweep has laps: 32 with a window of 16 hours or more, but only one with a window under an hour.
 - The deltas of a long rewind, when a team's credits were damaged everywhere, or one of its parts computes from far behind.

@@ -47,6 +47,6 @@ That graph had under 3 million edges, so it says nothing about the pace. At 2M r
 
 ## What is left
 
-- A subscriber that becomes a hub during a copy has its row copied in the next step. That row is near the limit, unless the copy was paused meanwhile ([hubs](bounded-heap.md#a-hub-that-is-copied)).
+- A subscriber that becomes a hub during a copy has its row copied in the next step. That row has grown for one step at most, since a paused copy still takes empty steps ([hubs](bounded-heap.md#a-hub-that-is-copied)).
 - The whole source is read, even for a small class, because rows mix their classes.
 - A class moves whole. A duty without room for the largest class cannot take it, however many waves there are.
