@@ -1,0 +1,33 @@
+# Several threads in a part
+
+## The problem
+
+A part computed on one thread. On the reference, the plan gave one duty 44.5% of the records and another none, so half of a site's leaders could be idle while the others set the pace.
+More parts would have used the cores, but each part costs messages to all its team mates, feeds and tallies, and their number is fixed at founding.
+
+## The options
+
+| Option | What it changes | Verdict |
+|---|---|---|
+| More parts | Nothing in the code | Messages grow with the square of the parts. It cannot help a cluster that has grown |
+| Several *groups* in a part, each of which is a party to the rounds | The slices of hubs, and so the files, the listings, the backups and the rule by which edges expire. It needs a setting that is fixed at founding | Only reasoned about |
+| **Strands: one pass, split by shard** | Nothing outside a pass | Built |
+
+Every step of a pass reads only the row under an entry's key. So a pass can be cut into ranges of a part's shards, the *strands*, which need nothing from each other. Their items go into the same messages, and their changes into the same log, in the order that one thread would have given.
+Two steps need several rows, and run alone: choosing the shorter slice for an edge between hubs, and turning a row into a hub. Shards also apply their changes side by side, at followers too.
+
+The number of strands decides which rows wait for a later round, and so shapes the messages. Two leaders of one part must send the same bytes. So that number follows from the pass's records alone, one for every 4,096 and at most eight, and never from the machine.
+How many *threads* run them is free, and a small epoch wakes none. `PassTest` holds four threads against one, byte for byte, with eight parts. In the simulation, a small round makes nearly every pass split, though on one thread.
+
+Sweeps for expired edges, and the steps of a transfer, still take one thread in each part.
+
+## What went wrong
+
+A page cache is for one thread, so each strand has its own. At first their number followed the cache's size, and strands that shared a cache took turns. A young graph has almost no files, so it had one tiny cache, and **all strands ran one after another**.
+Every test passed, and a profile of processor time looked right. We had lowered the parts from four to two, and the peak fell from 3.4M records/s to 2.5M. Status showed leaders computing for two thirds of their time beside idle cores, and a profile by the wall clock showed the lock.
+The number of caches now follows the node's memory.
+
+## Credits, sorted once
+
+A part's credits went through a hash table, were copied to three arrays, and were sorted with an index, twice: once for each team mate, and once when the shares were summed. That was 17% of all processor time late in a run of `carrier`.
+A credit is now one word, and the sort that the tallies need anyway adds them up. A small table in front catches the subscribers who are credited again and again. The same profile now gives these steps 9%.
