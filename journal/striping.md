@@ -13,7 +13,7 @@ needs 2.5 MB/s to its partner. Each loss also holds up everything behind it for 
 | Option | |
 |---|---|
 | BBR, for the whole machine or for each socket | Good at 0.1%, and now shipped. But a stock kernel lets an ordinary user choose only Reno and CUBIC, so we cannot rely on it. |
-| Spread one producer over several lanes | Not built. It gives two connections where eight or more are needed, and retries would have to be found in any lane. Eight producers a site had reached only 1.04M/s. |
+| Spread one producer over several lanes | Not built for this ([it was later](admission.md#which-lane)). It gives two connections where eight or more are needed, and retries would have to be found in any lane. Eight producers a site had reached only 1.04M/s. |
 | QUIC or Aeron, with congestion control in the process | Not built. BookKeeper would need a tunnel all the same, the link emulator would need UDP, and one BBR stream still stalls at each loss. |
 | Several connections inside gRPC, and again inside the ledger client | Not built. It is two mechanisms, and entries would reach a bookie out of order, which recovery does not expect. |
 | A tunnel that stripes one byte stream over many connections | Built. It carries the load, but waits for the unluckiest stripe. |

@@ -20,9 +20,12 @@ record BatchId(long producer, long batch) {
         return new BatchId(digest.getLong(), digest.getLong() + Long.reverse(sequence * ODD));
     }
 
-    /** All of a producer's batches at one site go through one lane, so only that lane has to deduplicate them. */
-    static int laneOf(String producer, int lanes) {
-        return Math.floorMod(of(producer, 0).producer, lanes);
+    /**
+     * A producer's batches go to a site's lanes in turn, so a few producers load them evenly. A resend goes to the same
+     * lane as the first attempt, so only that lane has to recognise it.
+     */
+    static int laneOf(String producer, long sequence, int lanes) {
+        return (Math.floorMod(of(producer, 0).producer, lanes) + Math.floorMod(sequence, lanes)) % lanes;
     }
 
     private static byte[] sha256(byte[] bytes) {

@@ -48,7 +48,7 @@ final class BatchLookup {
         ClusterRecord record = state.record();
         LaneId id = new LaneId(
                 record.topology().site(site),
-                BatchId.laneOf(producer, record.settings().lanesPerSite()));
+                BatchId.laneOf(producer, sequence, record.settings().lanesPerSite()));
         Long stamp = ask(new Question(id, BatchId.of(producer, sequence))).stamp;
         if (stamp == null) {
             throw new TercetException(

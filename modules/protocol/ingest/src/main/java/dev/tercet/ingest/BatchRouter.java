@@ -75,19 +75,19 @@ final class BatchRouter {
     Ingest.Receipt save(Ingest.Batch batch, CostLimit costs) {
         Deadline deadline = Deadline.after(scheduler, tuning.replyMillis);
         costs.check(batch, deadline.minus(tuning.confirmMillis));
-        return save(encode(batch, deadline.minus(tuning.confirmMillis)), batch.producer(), deadline);
+        return save(encode(batch, deadline.minus(tuning.confirmMillis)), batch.producer(), batch.sequence(), deadline);
     }
 
     Ingest.Receipt erase(String producer, long sequence, List<Erasure> erasures) {
         StoredBatch stored = StoredBatch.of(
                 BatchId.of(producer, sequence), erasures, state.record().seed());
-        return save(stored, producer, Deadline.after(scheduler, tuning.replyMillis));
+        return save(stored, producer, sequence, Deadline.after(scheduler, tuning.replyMillis));
     }
 
-    private Ingest.Receipt save(StoredBatch stored, @Nullable String producer, Deadline deadline) {
+    private Ingest.Receipt save(StoredBatch stored, @Nullable String producer, long sequence, Deadline deadline) {
         TercetException doubt = null;
         while (true) {
-            LaneId lane = laneFor(producer);
+            LaneId lane = laneFor(producer, sequence);
             try {
                 return new Ingest.Receipt(deliver(lane, stored, deadline), stored.records());
             } catch (TercetException failure) {
@@ -112,7 +112,7 @@ final class BatchRouter {
     /** Checks only while batches are being refused. The leader must be asked, since a resend still gets its stamp. */
     void checkRoom(@Nullable String producer, long sequence) {
         if (health.controller.isRefusing()
-                && wouldRefuse(laneFor(producer), producer == null ? null : BatchId.of(producer, sequence))) {
+                && wouldRefuse(laneFor(producer, sequence), producer == null ? null : BatchId.of(producer, sequence))) {
             throw noted(health.controller.refusal());
         }
     }
@@ -133,10 +133,10 @@ final class BatchRouter {
     }
 
     /** A batch without a producer may use any lane, so it avoids those that have no leader or have stopped sealing. */
-    private LaneId laneFor(@Nullable String producer) {
+    private LaneId laneFor(@Nullable String producer, long sequence) {
         List<LaneId> lanes = LaneId.at(state.record(), state.site());
         if (producer != null) {
-            return lanes.get(BatchId.laneOf(producer, lanes.size()));
+            return lanes.get(BatchId.laneOf(producer, sequence, lanes.size()));
         }
         List<LaneId> led =
                 lanes.stream().filter(id -> localLeader(id).isPresent()).toList();

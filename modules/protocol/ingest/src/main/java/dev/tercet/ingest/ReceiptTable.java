@@ -116,7 +116,6 @@ final class ReceiptTable {
         }
     }
 
-    /** The low bits choose the lane, so they are much the same for all producers here. */
     private static int slot(long producer) {
         return (int) (producer >>> (Long.SIZE - Character.SIZE));
     }

@@ -147,8 +147,10 @@ final class Cluster implements AutoCloseable {
         }
     }
 
+    /** Of the lane that takes the producer's batch 0. With two lanes, that takes all its even batches. */
     String leaderOf(int site, String producer) {
-        LaneId id = new LaneId(site, BatchId.laneOf(producer, record.settings().lanesPerSite()));
+        LaneId id =
+                new LaneId(site, BatchId.laneOf(producer, 0, record.settings().lanesPerSite()));
         return id.leader(witness().peers()).orElseThrow();
     }
 

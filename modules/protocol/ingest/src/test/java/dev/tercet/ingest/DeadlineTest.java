@@ -19,7 +19,7 @@ class DeadlineTest {
     @Test
     void aLaneThatNeedsAnAbsentMachineRefusesAtOnceAndNamesIt() {
         try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
-            Ingest.Batch saved = Cluster.batch("p", 1, 10);
+            Ingest.Batch saved = Cluster.batch("p", 2, 10);
             long stamp = cluster.save("a-1", saved);
             Machine absent = cluster.world.machine(cluster.leaderOf(0, "p"));
             String other = otherThan(absent);
@@ -27,10 +27,10 @@ class DeadlineTest {
             cluster.world.machines().stream()
                     .filter(machine -> machine != absent)
                     .forEach(cluster::boot);
-            assertThat(send(cluster, other, Cluster.batch("p", 2, 10)).code).isEqualTo(ErrorCode.NOT_READY);
+            assertThat(send(cluster, other, Cluster.batch("p", 6, 10)).code).isEqualTo(ErrorCode.NOT_READY);
             cluster.world.runFor(10_000);
 
-            Reply refusal = send(cluster, other, Cluster.batch("p", 3, 10));
+            Reply refusal = send(cluster, other, Cluster.batch("p", 8, 10));
             assertThat(refusal.code).isEqualTo(ErrorCode.NOT_READY);
             assertThat(refusal.detail).contains("waits for " + absent.name());
             assertThat(refusal.tookMillis).isLessThan(100);
@@ -42,7 +42,7 @@ class DeadlineTest {
             cluster.boot(absent);
             cluster.awaitFresh();
             assertThat(send(cluster, other, saved).stamp).isEqualTo(stamp);
-            assertThat(cluster.readers.get("b-1").batches).containsOnlyKeys(1L, 4L);
+            assertThat(cluster.readers.get("b-1").batches).containsOnlyKeys(2L, 4L);
             cluster.world.runFor(2_000);
             assertThat(cluster.nodes.get(other).membership().peers().liveReports())
                     .allMatch(report -> report.laneWaits().isEmpty());
@@ -54,14 +54,14 @@ class DeadlineTest {
         try (Cluster cluster = new Cluster(2, Topologies.of(3, 2))) {
             Machine leader = cluster.world.machine(cluster.leaderOf(0, "p"));
             leader.pause();
-            Ingest.Batch batch = Cluster.batch("p", 1, 10);
+            Ingest.Batch batch = Cluster.batch("p", 2, 10);
             Long stamp = send(cluster, otherThan(leader), batch).stamp;
             assertThat(stamp).isNotNull();
 
             leader.resume();
             cluster.awaitRedundant();
             assertThat(send(cluster, leader.name(), batch).stamp).isEqualTo(stamp);
-            assertThat(cluster.readers.get("b-1").batches.get(1L)).containsExactly(new Cluster.Sighting(stamp, 10));
+            assertThat(cluster.readers.get("b-1").batches.get(2L)).containsExactly(new Cluster.Sighting(stamp, 10));
         }
     }
 
@@ -77,23 +77,23 @@ class DeadlineTest {
             cluster.world.machine("a-1").pause();
             cluster.world.machine("c-1").pause();
 
-            Reply first = send(cluster, "a-2", Cluster.batch(producer, 1, 10));
+            Reply first = send(cluster, "a-2", Cluster.batch(producer, 2, 10));
             assertThat(first.code).isEqualTo(ErrorCode.IN_DOUBT);
             assertThat(first.detail).contains("a-1");
-            Reply second = send(cluster, "a-2", Cluster.batch(producer, 2, 10));
+            Reply second = send(cluster, "a-2", Cluster.batch(producer, 4, 10));
             assertThat(second.code).isEqualTo(ErrorCode.NOT_READY);
             assertThat(second.detail).contains("a-1");
 
             cluster.world.machines().forEach(Machine::resume);
             cluster.awaitRedundant();
-            assertThat(cluster.readers.get("b-1").batches).doesNotContainKey(2L);
+            assertThat(cluster.readers.get("b-1").batches).doesNotContainKey(4L);
         }
     }
 
     @Test
     void aBatchThatNoOtherSiteConfirmsIsInDoubtAtEitherNode() {
         try (Cluster cluster = new Cluster(4, Topologies.of(3, 2))) {
-            Ingest.Batch batch = Cluster.batch("p", 1, 10);
+            Ingest.Batch batch = Cluster.batch("p", 2, 10);
             cluster.world.cutSite(0);
             assertThat(send(cluster, "a-1", batch).code).isEqualTo(ErrorCode.IN_DOUBT);
             assertThat(send(cluster, "a-2", batch).code).isEqualTo(ErrorCode.IN_DOUBT);

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class EpochLimitTest {
     private static final AdmissionTuning TUNING = Tuning.from(Draw.SHIPPED).admission();
 
-    /** A lane admits at any rate in the first seconds of an outage. */
+    /** A lane admits at any rate in the first seconds of an outage. Even batches go to the same lane. */
     @Test
     void largeBatchesThatComeTogetherAreSpreadOverEpochs() {
         try (Cluster cluster = new Cluster(1, Topologies.of(3, 2))) {
@@ -30,7 +30,7 @@ class EpochLimitTest {
             cluster.world.cutSite(2);
             cluster.world.runFor(8_000);
             List<CompletableFuture<Ingest.Receipt>> sent = LongStream.rangeClosed(1, 6)
-                    .mapToObj(number -> cluster.send("a-1", batch(number, 400_000)))
+                    .mapToObj(number -> cluster.send("a-1", batch(2 * number, 400_000)))
                     .toList();
             assertThat(sent.stream()
                             .collect(Collectors.groupingBy(

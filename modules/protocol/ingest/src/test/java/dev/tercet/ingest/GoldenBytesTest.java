@@ -50,8 +50,9 @@ class GoldenBytesTest {
     }
 
     @Test
-    void aProducersLaneAndItsKeys() {
-        assertThat(List.of(BatchId.laneOf("p0", 2), BatchId.laneOf("p5", 2))).containsExactly(1, 0);
+    void aBatchsLaneAndItsKeys() {
+        assertThat(List.of(BatchId.laneOf("p0", 0, 2), BatchId.laneOf("p5", 0, 2), BatchId.laneOf("p5", 7, 2)))
+                .containsExactly(1, 0, 1);
         assertThat(List.of(LANE.logKey(), LANE.receiptsKey())).containsExactly("lane-2-1", "receipts-2-1");
     }
 

@@ -16,6 +16,7 @@ import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +64,27 @@ class LanesTest {
             assertThat(cluster.world.nowMillis() - startMillis)
                     .as("virtual milliseconds")
                     .isLessThan(5_000);
+        }
+    }
+
+    @Test
+    void oneProducerLoadsTheLanesEvenlyAndItsResendsAreStillRecognised() {
+        try (Cluster cluster = new Cluster(9, Topologies.of(3, 2))) {
+            List<Ingest.Batch> batches = IntStream.rangeClosed(1, 8)
+                    .mapToObj(number -> Cluster.batch("p", number, 10))
+                    .toList();
+            List<Long> stamps =
+                    batches.stream().map(batch -> cluster.save("a-1", batch)).toList();
+            cluster.awaitFresh();
+
+            assertThat(batches.stream().map(batch -> cluster.save("a-2", batch)))
+                    .isEqualTo(stamps);
+            assertThat(batches.stream().map(batch -> cluster.stampOf("c-1", "a", batch)))
+                    .isEqualTo(stamps);
+            cluster.awaitFresh();
+            assertThat(cluster.lanes().stream().filter(lane -> lane.site() == 0))
+                    .extracting(LaneReport::records)
+                    .containsExactly(40L, 40L);
         }
     }
 
@@ -118,7 +140,7 @@ class LanesTest {
             Machine leader = cluster.world.machine(cluster.leaderOf(1, "p"));
             String other = leader.name().equals("b-1") ? "b-2" : "b-1";
             leader.losePower();
-            cluster.save(other, Cluster.batch("p", 1, 10));
+            cluster.save(other, Cluster.batch("p", 2, 10));
             assertThat(cluster.leaderOf(1, "p")).isEqualTo(other);
 
             cluster.boot(leader);
