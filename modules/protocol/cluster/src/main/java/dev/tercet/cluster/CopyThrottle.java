@@ -67,6 +67,20 @@ public final class CopyThrottle {
         }
     }
 
+    /**
+     * Whether the cluster has gone past the epoch by more than the margin, so that T waits for nobody who still needs it.
+     * While T is frozen the tallies go on, and a site that returns must not flood its links before T has moved.
+     */
+    public boolean isLeftBehind(long epoch, long marginMillis) {
+        ClusterRecord record = state.record();
+        long beyond = epoch + record.epochs(marginMillis);
+        // T waits for a home site's tally until that trails the best by twice as much as makes T late.
+        long waitedFor = beyond + record.epochs(lateMillis);
+        return beyond < state.progress().watermark()
+                || (record.settings().stampOf(waitedFor) < clock.nowMillis()
+                        && waitedFor < new Frontier(state, peers).tallied());
+    }
+
     /** A burst that never ends, for a copy that is not held up. */
     public Burst unlimited() {
         return new Burst(Long.MAX_VALUE, Double.POSITIVE_INFINITY);
@@ -74,6 +88,18 @@ public final class CopyThrottle {
 
     /** Waits for this node's next turn at the link from the site, unless that is its own. */
     public Burst awaitBurst(int site, Part part) {
+        return awaitBurst(site, part, false);
+    }
+
+    /**
+     * The same for epochs that are {@link #isLeftBehind left behind}. Serving them takes processors from the site that
+     * counts meanwhile, so they give way to a late T, unless that stands still and may be waiting for them after all.
+     */
+    public Burst awaitOldEpochs(int site, Part part) {
+        return awaitBurst(site, part, !isFillingHere(part) && state.watermarkStillMillis() < lateMillis);
+    }
+
+    private Burst awaitBurst(int site, Part part, boolean givesWay) {
         if (site == state.site()) {
             return unlimited();
         }
@@ -81,7 +107,7 @@ public final class CopyThrottle {
         for (double wait; (wait = linkBusyUntilMillis - scheduler.monotonicMillis()) >= 1; ) {
             scheduler.sleep(Math.min((long) wait, tuning.copyBurstMillis));
         }
-        double rate = linkBytesPerMilli(site, part);
+        double rate = linkBytesPerMilli(site, part) * (givesWay ? yielded() : 1);
         Burst burst = new Burst((long) Math.ceil(rate * tuning.copyBurstMillis), rate);
         linkBusyUntilMillis = (double) scheduler.monotonicMillis() + tuning.copyBurstMillis;
         return burst;

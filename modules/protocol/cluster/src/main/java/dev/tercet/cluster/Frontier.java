@@ -80,6 +80,14 @@ public record Frontier(ClusterState state, Peers peers) {
         return ranked(closed, 1);
     }
 
+    /** Every part has a tally, at whichever site, that has passed this epoch. */
+    long tallied() {
+        return state.record().layout().allParts().stream()
+                .mapToLong(part -> ranked(bySite(peers.tallies(part), TallyReport::applied), 1))
+                .min()
+                .orElse(0);
+    }
+
     /** Both {@link #finished} and every duty's {@link #closed} have reached this epoch. */
     public long counted(long lateMillis) {
         return IntStream.range(0, state.record().layout().duties())

@@ -11,6 +11,7 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
+import dev.tercet.platform.tuning.Tuning;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -40,9 +41,10 @@ public final class Feeds {
         this.gateway = new Gateway(platform, state, this);
         network.serveStream(Pull.RPC, (pull, out) -> {
             try (LocalStream local = new LocalStream(pull)) {
-                for (long sent = 0; sent < pull.burstBytes(); ) {
+                long burstBytes = burstBytes(pull);
+                for (long sent = 0; sent < burstBytes; ) {
                     long after = local.cursor;
-                    Chunk chunk = local.next(Scheduler.FOREVER).upTo(pull.burstBytes() - sent);
+                    Chunk chunk = local.next(Scheduler.FOREVER).upTo(burstBytes - sent);
                     Pieces.split(chunk, after, pull.pieceBytes(), out);
                     sent += chunk.bytes();
                 }
@@ -76,12 +78,23 @@ public final class Feeds {
     }
 
     Subscription subscribe(Want want, long after, Consumer<Chunk> sink) {
-        Routes routes = new Routes(platform, state, peers, links, want);
+        Routes routes = new Routes(platform, state, peers, links, want, after);
         return new Subscription(platform, state, this, routes, want, after, sink);
     }
 
     CopyThrottle throttle() {
         return throttle;
+    }
+
+    /**
+     * Whether the epochs after the cursor are too old to matter to T, as for a replica that is being filled or has been
+     * away. Those cross links only in bursts. A leader may trail further than a follower or a tally.
+     */
+    boolean isLeftBehind(FeedId feed, long cursor) {
+        Tuning tuning = platform.tuning();
+        return throttle.isLeftBehind(
+                cursor,
+                feed.kind() == FeedId.Kind.LANE ? tuning.closing().fallenBehindMillis : tuning.deadlines().lateMillis);
     }
 
     References references() {
@@ -90,6 +103,14 @@ public final class Feeds {
 
     Network.Inbound<Chunk> connect(String node, Pull pull) {
         return node.equals(state.self()) ? new LocalStream(pull) : network.open(node, Pull.RPC, pull);
+    }
+
+    /** A site that has just returned may not know yet how far behind it is. It gets one epoch, and has to ask again. */
+    private long burstBytes(Pull pull) {
+        boolean isFromAfar = pull.pieceBytes() != Integer.MAX_VALUE;
+        boolean wouldFlood =
+                isFromAfar && pull.burstBytes() == Long.MAX_VALUE && isLeftBehind(pull.feed(), pull.after());
+        return wouldFlood ? 1 : pull.burstBytes();
     }
 
     private static TercetException notHere(FeedId feed) {

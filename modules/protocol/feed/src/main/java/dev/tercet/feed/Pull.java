@@ -3,7 +3,7 @@ package dev.tercet.feed;
 import dev.tercet.platform.Rpc;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a node to stream a feed. {@link Want} explains {@code share}, {@code fromSite} and {@code forAMove}.
+/** Asks a node to stream a feed. {@link Want} explains {@code share} and {@code fromSite}.
  *
  * @param burstBytes the stream ends with the epoch that takes it to this size
  */
@@ -16,7 +16,6 @@ record Pull(
         int fromSite,
         int referencesFor,
         int pieceBytes,
-        boolean forAMove,
         long burstBytes) {
     static final Rpc<Pull, Chunk> RPC = new Rpc<>("pull", Pull.class, Chunk.class);
 

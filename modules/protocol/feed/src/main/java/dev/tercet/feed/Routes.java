@@ -41,13 +41,16 @@ final class Routes {
     /** A reader starts with its own site, if that has a source. */
     private int siteInUse;
 
-    Routes(Platform platform, ClusterState state, Peers peers, LinkHealth links, Want want) {
+    private long cursor;
+
+    Routes(Platform platform, ClusterState state, Peers peers, LinkHealth links, Want want, long cursor) {
         this.scheduler = platform.scheduler();
         this.state = state;
         this.peers = peers;
         this.links = links;
         this.want = want;
-        this.sources = new Sources(state, peers, want, platform.tuning().feed().behindMillis);
+        this.sources = new Sources(platform, state, peers, want);
+        this.cursor = cursor;
         this.siteInUse = state.site();
     }
 
@@ -78,18 +81,19 @@ final class Routes {
     }
 
     /** To be called whenever the route has moved the cursor. */
-    void advanced(Route route) {
+    void advanced(Route route, long newCursor) {
+        cursor = newCursor;
         siteInUse = route.fromSite;
         sources.advanced();
     }
 
     /** Whether a source at the site in use is known to be well ahead of the cursor. */
-    boolean isBehind(Route route, long cursor) {
+    boolean isBehind(Route route) {
         return sources.isBehind(cursor, Sources.head(at(route.fromSite, sources.all())));
     }
 
     /** Whether the route leads to a replica that has nothing after the cursor, while another replica has. */
-    boolean leadsToStalledReplica(Route route, long cursor) {
+    boolean leadsToStalledReplica(Route route) {
         List<Source> all = sources.all();
         List<Source> behindRoute =
                 all.stream().filter(source -> leadsTo(route, source)).toList();
@@ -97,7 +101,7 @@ final class Routes {
     }
 
     /** Notes that the route's sources no longer have what follows the cursor, and returns whether another may. */
-    boolean hasOthersAfterTrim(Route route, long cursor) {
+    boolean hasOthersAfterTrim(Route route) {
         return sources.dropTrimmed(source -> leadsTo(route, source), cursor);
     }
 
@@ -121,7 +125,7 @@ final class Routes {
     /** In order of preference. Any site's own link comes before a way round through a third site. */
     private Stream<Candidate> candidates() {
         List<Source> all = sources.all();
-        return sources.currentSites(all, siteInUse).stream()
+        return sources.currentSites(all, siteInUse, cursor).stream()
                 .flatMap(site -> waysFrom(site, at(site, all)))
                 .sorted(Comparator.comparing(candidate -> candidate.route.role == Pull.Role.RELAY));
     }

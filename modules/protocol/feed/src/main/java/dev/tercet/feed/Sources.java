@@ -5,11 +5,17 @@ import dev.tercet.cluster.From;
 import dev.tercet.cluster.GraphReport;
 import dev.tercet.cluster.Peers;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.FeedTuning;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -19,6 +25,8 @@ final class Sources {
     /** @param head the newest epoch that it has reported */
     record Source(String node, int site, long head) {}
 
+    private final Scheduler scheduler;
+    private final FeedTuning tuning;
     private final ClusterState state;
     private final Peers peers;
     private final Want want;
@@ -27,11 +35,15 @@ final class Sources {
     /** Those that no longer have what follows the reader's cursor. */
     private final Set<String> trimmed = new HashSet<>();
 
-    Sources(ClusterState state, Peers peers, Want want, long behindMillis) {
+    private final Map<Integer, Long> shunnedUntilMillis = new HashMap<>();
+
+    Sources(Platform platform, ClusterState state, Peers peers, Want want) {
+        this.scheduler = platform.scheduler();
+        this.tuning = platform.tuning().feed();
         this.state = state;
         this.peers = peers;
         this.want = want;
-        this.behindEpochs = state.record().epochs(behindMillis);
+        this.behindEpochs = state.record().epochs(tuning.behindMillis);
     }
 
     /** Those that the reader may use, with each site's leader before its followers. */
@@ -50,19 +62,33 @@ final class Sources {
     }
 
     /**
-     * The sites whose sources are not behind, nearest first. The site in use is allowed to trail twice as far as
-     * another, so that a reader does not switch back and forth.
+     * The sites whose sources are not behind, nearest first. So that a reader does not switch back and forth, the site
+     * in use may trail twice as far as another, or any distance while it is ahead of the reader, and one that has lately
+     * trailed comes last.
+     *
+     * @param siteInUse {@link FeedSource#NO_SITE} for whichever other site a gateway has chosen
      */
-    List<Integer> currentSites(List<Source> sources, int siteInUse) {
+    List<Integer> currentSites(List<Source> sources, int siteInUse, long cursor) {
         Topology topology = state.record().topology();
+        long now = scheduler.monotonicMillis();
         long head = head(sources);
         Optional<String> leader = leaderToFollow();
-        return sources.stream()
+        IntPredicate isInUse = site -> site == siteInUse || (siteInUse == FeedSource.NO_SITE && site != state.site());
+        List<Integer> current = sources.stream()
                 .filter(source -> leader.filter(source.node::equals).isPresent()
-                        || head - source.head <= (source.site == siteInUse ? behindEpochs : behindEpochs / 2))
+                        || (isInUse.test(source.site) && source.head > cursor)
+                        || head - source.head <= (isInUse.test(source.site) ? behindEpochs : behindEpochs / 2))
                 .map(Source::site)
                 .distinct()
-                .sorted(Comparator.comparingDouble(site -> topology.roundTripMs(state.site(), site)))
+                .toList();
+        sources.stream()
+                .filter(source -> !current.contains(source.site))
+                .forEach(source -> shunnedUntilMillis.put(source.site, now + tuning.keepUpMillis));
+        return current.stream()
+                .sorted(Comparator.comparing((Integer site) -> leader.isEmpty()
+                                && !isInUse.test(site)
+                                && now < shunnedUntilMillis.getOrDefault(site, now))
+                        .thenComparingDouble(site -> topology.roundTripMs(state.site(), site)))
                 .toList();
     }
 

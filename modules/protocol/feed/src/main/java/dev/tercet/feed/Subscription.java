@@ -36,7 +36,6 @@ final class Subscription {
     private final Deadlines deadlines;
     private final FeedTuning tuning;
     private final Counters counters;
-    private final ClusterState state;
     private final int site;
     private final FeedId feed;
     private final Want want;
@@ -61,7 +60,6 @@ final class Subscription {
         this.deadlines = platform.tuning().deadlines();
         this.tuning = platform.tuning().feed();
         this.counters = platform.counters();
-        this.state = state;
         this.site = state.site();
         this.feed = want.feed();
         this.want = want;
@@ -89,7 +87,7 @@ final class Subscription {
             try {
                 follow(last);
             } catch (TercetException e) {
-                if (e.code() == ErrorCode.TRIMMED && !routes.hasOthersAfterTrim(last, cursor)) {
+                if (e.code() == ErrorCode.TRIMMED && !routes.hasOthersAfterTrim(last)) {
                     return e;
                 }
                 LOG.debug("Lost {} from {}: {}", feed, last.node(), e.getMessage());
@@ -101,15 +99,14 @@ final class Subscription {
         }
     }
 
-    /** Returns when there is a better way to get the feed, or a move's burst is over. */
+    /** Returns when there is a better way to get the feed, or a burst is over. */
     private void follow(Routes.Route route) {
         CopyThrottle throttle = feeds.throttle();
-        boolean forAMove = isForAMove();
-        CopyThrottle.Burst burst = forAMove && routes.crossesWan(route)
-                ? throttle.awaitBurst(route.site(), readingPart())
-                : throttle.unlimited();
+        boolean inBackground = routes.crossesWan(route) && isInBackground();
+        CopyThrottle.Burst burst =
+                inBackground ? throttle.awaitOldEpochs(route.site(), readingPart()) : throttle.unlimited();
         try {
-            follow(route, burst, forAMove);
+            follow(route, burst, inBackground);
         } catch (TercetException ended) {
             if (!burst.isSpent() || ended.code() != ErrorCode.NO_REPLY) {
                 throw ended;
@@ -119,11 +116,8 @@ final class Subscription {
         }
     }
 
-    /** Whether only a move needs the next epochs, which are too old to matter to T. */
-    private boolean isForAMove() {
-        return feed.kind() != FeedId.Kind.LANE
-                && cursor < state.progress().watermark() - state.record().epochs(deadlines.lateMillis)
-                && (want.servesAs() == null ? state.record().isFilling(readingPart(), state.self()) : want.forAMove());
+    private boolean isInBackground() {
+        return feeds.isLeftBehind(feed, cursor);
     }
 
     /** A replica reads all sections of its own part's changes and credits, and a tally its region's section of any duty's. */
@@ -133,7 +127,7 @@ final class Subscription {
                 : new Part(Long.numberOfTrailingZeros(want.tags()), feed.index());
     }
 
-    private void follow(Routes.Route route, CopyThrottle.Burst burst, boolean forAMove) {
+    private void follow(Routes.Route route, CopyThrottle.Burst burst, boolean inBackground) {
         boolean byReference = mayUseReferences(route);
         Pull pull = new Pull(
                 feed,
@@ -144,7 +138,6 @@ final class Subscription {
                 route.role() == Pull.Role.RELAY ? route.fromSite() : FeedSource.NO_SITE,
                 byReference ? site : FeedSource.NO_SITE,
                 routes.crossesWan(route) ? tuning.pieceBytes : Integer.MAX_VALUE,
-                forAMove,
                 burst.bytes());
         long reviewedMillis = scheduler.monotonicMillis();
         long advancedMillis = reviewedMillis;
@@ -160,19 +153,19 @@ final class Subscription {
                 if (advances) {
                     sink.accept(byReference ? resolve(chunk) : chunk);
                     cursor = chunk.through();
-                    routes.advanced(route);
+                    routes.advanced(route, cursor);
                     advancedMillis = scheduler.monotonicMillis();
                 }
                 long now = scheduler.monotonicMillis();
                 if (!pieces.isMidEpoch()
                         && now - advancedMillis > deadlines.nodeSilenceMillis
-                        && routes.leadsToStalledReplica(route, cursor)) {
+                        && routes.leadsToStalledReplica(route)) {
                     // The other replicas may never get far ahead, if they have stopped too.
                     routes.avoidNode(route, tuning.avoidSilentNodeMillis);
                 }
                 if (routes.crossesWan(route)
-                        && !forAMove
-                        && throughput.isTooSlow(cursor, waitedMillis, () -> routes.isBehind(route, cursor))) {
+                        && !inBackground
+                        && throughput.isTooSlow(cursor, waitedMillis, () -> routes.isBehind(route))) {
                     reportSlow(route, "too slow");
                 }
                 // Leaving now would mean fetching a large epoch all over again, by a route that may be no wider.
@@ -181,7 +174,7 @@ final class Subscription {
                 if (now - reviewedMillis >= tuning.reviewMillis && !finishesEpoch) {
                     reviewedMillis = now;
                     if (byReference != mayUseReferences(route)
-                            || forAMove != isForAMove()
+                            || (routes.crossesWan(route) && inBackground != isInBackground())
                             || routes.hasBetterThan(route)) {
                         return;
                     }

@@ -9,22 +9,15 @@ import org.jspecify.annotations.Nullable;
  * @param servesAs what the reader is to others; null if it consumes the feed itself
  * @param fromSite the site whose replicas a relay should read, if it has any; else {@link FeedSource#NO_SITE}
  * @param fromOthers whether the reader is itself a replica of the feed, and so must not read from its own node
- * @param forAMove whether it serves a replica that is being filled, which may know that before this node does
  */
 record Want(
-        FeedId feed,
-        long tags,
-        @Nullable Share share,
-        Pull.@Nullable Role servesAs,
-        int fromSite,
-        boolean fromOthers,
-        boolean forAMove) {
+        FeedId feed, long tags, @Nullable Share share, Pull.@Nullable Role servesAs, int fromSite, boolean fromOthers) {
     static Want toConsume(FeedId feed, long tags, @Nullable Share share, boolean fromOthers) {
-        return new Want(feed, tags, share, null, FeedSource.NO_SITE, fromOthers, false);
+        return new Want(feed, tags, share, null, FeedSource.NO_SITE, fromOthers);
     }
 
     /** A gateway or relay fetches whole sections, since its readers want different shares of them. */
     static Want toServe(Pull pull) {
-        return new Want(pull.feed(), pull.tags(), null, pull.role(), pull.fromSite(), false, pull.forAMove());
+        return new Want(pull.feed(), pull.tags(), null, pull.role(), pull.fromSite(), false);
     }
 }

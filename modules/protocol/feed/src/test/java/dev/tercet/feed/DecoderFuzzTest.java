@@ -52,7 +52,7 @@ class DecoderFuzzTest {
     void messagesAreDecodedOrCorrupt() {
         Part part = new Part(2, 3);
         List<Object> messages = List.of(
-                new Pull(FeedId.credits(part), 5, new Share(5, 1), 1L << 34, Pull.Role.RELAY, 2, 2, 1_000, true, 5_000),
+                new Pull(FeedId.credits(part), 5, new Share(5, 1), 1L << 34, Pull.Role.RELAY, 2, 2, 1_000, 5_000),
                 new Chunk(9, List.of(new Chunk.Item(8, section(3)), new Chunk.Item(9, section(4)))),
                 new Progress(3, 1L << 34, 77, false, Schedule.FIRST),
                 new Report(

@@ -12,21 +12,11 @@ class GoldenBytesTest {
     @Test
     void aRequest() {
         assertGolden(
-                new Pull(
-                        new FeedId(FeedId.Kind.CREDITS, 2, 3),
-                        4,
-                        new Share(1, 8),
-                        5,
-                        Pull.Role.RELAY,
-                        9,
-                        6,
-                        7,
-                        true,
-                        8),
+                new Pull(new FeedId(FeedId.Kind.CREDITS, 2, 3), 4, new Share(1, 8), 5, Pull.Role.RELAY, 9, 6, 7, 8),
                 Pull.class,
                 "bf64666565649f67435245444954530203ff6474616773046573686172659f0108ff"
                         + "6561667465720564726f6c656552454c41596866726f6d53697465096d"
-                        + "7265666572656e636573466f72066a706965636542797465730768666f72414d6f7665f56a6275727374427974657308ff");
+                        + "7265666572656e636573466f72066a70696563654279746573076a6275727374427974657308ff");
     }
 
     @Test

@@ -24,6 +24,7 @@ final class OtherReplicas {
     private final Membership membership;
     private final ClusterState state;
     private final Part part;
+    private final long lateMillis;
     private long patchMillis;
 
     OtherReplicas(Platform platform, Membership membership, Part part) {
@@ -32,6 +33,7 @@ final class OtherReplicas {
         this.membership = membership;
         this.state = membership.state();
         this.part = part;
+        this.lateMillis = platform.tuning().deadlines().lateMillis;
         this.patchMillis = tuning.silenceMillis;
     }
 
@@ -79,9 +81,10 @@ final class OtherReplicas {
 
     private Patch patch(String node, Gap gap) {
         CopyThrottle throttle = membership.copyThrottle();
-        CopyThrottle.Burst burst = state.record().isFilling(part, state.self())
-                ? throttle.awaitBurst(throttle.siteOf(node), part)
-                : throttle.unlimited();
+        CopyThrottle.Burst burst =
+                state.record().isFilling(part, state.self()) || throttle.isLeftBehind(gap.after(), lateMillis)
+                        ? throttle.awaitOldEpochs(throttle.siteOf(node), part)
+                        : throttle.unlimited();
         Patch patch = patch(node, new Calls.Epochs(part, gap, burst.bytes()));
         burst.add(patch.chunk().bytes());
         burst.end();

@@ -11,6 +11,9 @@ public final class FeedTuning extends DerivedSection {
     /** A replica or a reader that trails the newest epoch by more than this is behind. */
     public final long behindMillis = 1_000;
 
+    /** A reader returns to a nearer site only once that has kept up for this long. In an overload, sites take the lead in turn. */
+    public final long keepUpMillis = deadlines.freshMillis / 3;
+
     /** The silence after which a reader leaves a link that is already known to be slow. */
     public final long slowLinkSilenceMillis = 1_000;
 
