@@ -65,6 +65,12 @@ final class CreditFiles {
         log.append(chunk);
     }
 
+    void endFileBegunBefore(long epoch) {
+        if (log != null) {
+            log.endFileBegunBefore(epoch);
+        }
+    }
+
     /** Does not wait, so that a slow disk holds up no epoch. */
     void syncSoon() {
         isSyncDue = true;

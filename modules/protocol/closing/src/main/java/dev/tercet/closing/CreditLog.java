@@ -13,8 +13,8 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.ClosingTuning;
 
 /**
- * A part's credits, until every tally has them on disk at two sites. They are normally all in memory. While a site is
- * away, they pile up in {@link CreditFiles}.
+ * A part's credits, until every tally has them on disk at two sites. Under a light load they are all in memory.
+ * Under a heavy one, and while a site is away, all but the newest are in {@link CreditFiles}.
  *
  * <p>The lanes keep the same epochs, so lost credits can be computed again. But that rewinds the shards of a whole team,
  * and a rewind takes memory for all the changes that it undoes. So the files are synced, and a power loss costs only the
@@ -23,6 +23,7 @@ import dev.tercet.platform.tuning.ClosingTuning;
 final class CreditLog implements FeedSource {
     private final ClusterState state;
     private final ClosingTuning tuning;
+    private final long lateMillis;
     private final Counters counters;
     private final EpochBuffer recent;
     private final CreditFiles older;
@@ -30,6 +31,7 @@ final class CreditLog implements FeedSource {
     CreditLog(Platform platform, ClusterState state, CreditFiles older) {
         this.state = state;
         this.tuning = platform.tuning().closing();
+        this.lateMillis = platform.tuning().deadlines().lateMillis;
         this.counters = platform.counters();
         this.recent = new EpochBuffer(platform, state.record().firstEpoch());
         this.older = older;
@@ -47,7 +49,8 @@ final class CreditLog implements FeedSource {
     /** Skips the epochs that the log already has. After DISK_FULL nothing has changed. */
     void append(Chunk chunk) {
         dropThrough(state.progress().archived());
-        boolean haveWaited = through() - recent.start() > state.record().epochs(tuning.creditMemoryMillis);
+        long waitMillis = recent.bytes() > tuning.costlyCreditBytes ? lateMillis : tuning.creditMemoryMillis;
+        boolean haveWaited = through() - recent.start() > state.record().epochs(waitMillis);
         if (recent.bytes() > tuning.creditMemoryBytes || haveWaited) {
             spill();
         }
@@ -79,6 +82,9 @@ final class CreditLog implements FeedSource {
 
     private void spill() {
         try {
+            // Under a steady load the files are never all dropped, and an erased number must not stay in them.
+            older.endFileBegunBefore(
+                    state.progress().archived() - state.record().epochs(tuning.creditMemoryMillis));
             while (recent.start() < through()) {
                 Chunk chunk = recent.read(recent.start(), Sections.ALL, NO_SITE);
                 older.append(recent.start(), chunk);

@@ -18,6 +18,8 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.Tuning;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -44,6 +46,22 @@ class CreditLogTest {
             world.runFor(1_000);
             machine.losePower();
             assertThat(open(machine, record).through()).isBetween(last - inMemory, last);
+        }
+    }
+
+    @Test
+    void underAHeavyLoadThatIsOnlyAFewSeconds() {
+        ClusterRecord record = record();
+        long last = FIRST + record.epochs(12_000);
+        try (World world = new World(1, TOPOLOGY)) {
+            Machine machine = world.machine("a-1");
+            CreditLog before = open(machine, record);
+            byte[] credits = Sections.of(0, new byte[100_000], 100_000);
+            machine.run(() -> LongStream.rangeClosed(FIRST + 1, last)
+                    .forEach(epoch -> before.append(new Chunk(epoch, List.of(new Chunk.Item(epoch, credits))))));
+            world.runFor(1_000);
+            machine.losePower();
+            assertThat(open(machine, record).through()).isBetween(last - record.epochs(3_500), last);
         }
     }
 

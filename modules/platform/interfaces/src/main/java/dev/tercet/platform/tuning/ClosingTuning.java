@@ -59,6 +59,9 @@ public final class ClosingTuning extends DerivedSection {
     /** So do credits that have waited this long, which happens only while a copy is missing, so that a restart finds them. */
     public final long creditMemoryMillis = shrink(2 * deadlines.freshMillis, 6_000);
 
+    /** This much waits only until it is late, since a power loss makes a team rewind and compute it again while it is cold. */
+    public final long costlyCreditBytes = shrink(256L << 10, 2_000L);
+
     ClosingTuning(Draw draw, Deadlines deadlines) {
         super(draw, deadlines);
         requireOrder(
