@@ -46,6 +46,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [alert-ranking](alert-ranking.md): ranking groups by surprise, and how many rings that finds.
 - [alert-store](alert-store.md): keeping alerts at two sites with no leader, and knowing a backfill.
 - [console](console.md): a console built round the inbox, and how forty analysts share it.
+- [capacity](capacity.md): what an overload, a restart and a site's return cost, and why.
 - [catching-up](catching-up.md): what the other sites do while one is down, and how it replays.
 - [moves](moves.md): adding, removing and replacing nodes without a recount; shadow sites; and the generations that came before.
 - [new-triples](new-triples.md): copying classes between duties inside the epochs, so that a new plan needs no recount and races with nothing.

@@ -11,17 +11,20 @@ A batch waits in its lane's queue (`LaneGate`), without a stamp, until counting,
 **Counting has room while the lane's records above T are fewer than T passes in 3.5 s** (`BacklogLimit`). The speed is
 measured from the arrival of the newest counted batch up to now, so it fades while T stands still and is not overstated
 when T jumps. A lane may always hold 10,000 records. An idle lane has no measured speed, so for 4 s it may hold 300,000
-records for each thread beyond two (50,000 at least, 2 million at most), [unless its node is refusing](bugs/moved-lane-taken-for-idle.md). Quieter lanes may hold up to 5 s of work, so they
-grow at the busier lanes' cost until the shares are even.
+records for each thread beyond two (50,000 at least, 2 million at most), [unless its node is refusing](bugs/moved-lane-taken-for-idle.md). Quieter lanes may hold up to 7.5 s of work, so they
+grow at the busier lanes' cost until the shares are even, and a site that keeps to its usual rate is not refused for another's backlog.
 
-**A batch may overdraw that limit. But in an overload, one that is larger than the whole limit waits for its lane's turn** (`Turns`). A turn comes when all lanes together hold less than 5 s of work,
+**A lane that has been full for 2 s admits evenly** (`Pace`): at T's speed, and faster or slower so as to reach its limit in another 2 s. After 10 s it counts as *overloaded*.
+[Capacity](capacity.md) has the reasons and the measurements.
+
+**A batch may overdraw that limit. But in an overload, a large one waits for its lane's turn** (`Turns`). It is large if one in every lane would take over 5 s to count. A turn comes when all lanes together hold less than 5 s of work,
 and goes first to the lane that has lately had least ([the bug](bugs/flood-that-was-absorbed.md)).
 
 **The log has room while less is in flight than it confirms in 1 s.** A stamped batch holds T back until it is saved,
 and a longer queue makes a narrow link look dead ([the bug](bugs/starved-links.md)).
 
 A pause and an overload begin alike, so a batch is held for as long as [its deadline](bugs/batches-that-hung.md) allows, about 4.5 s.
-Once one has been refused, those over the limit are refused at once for 5 s, and large ones before they are parsed.
+Once one has been refused, those that would not come in within 2 s are refused at once for 5 s, and large ones before they are parsed.
 
 ## The controller
 
@@ -40,7 +43,8 @@ comes from gossip, so the lane's next leader knows it too.
 
 The cap is twice the usual rate, or 1.25 times the lane's share of the site's `records_per_s` if that is more. It spreads
 out the backlog that producers bring back from an outage ([why](catching-up.md#the-cap)). Without `records_per_s` there is a cap
-only while T loses ground. However low the rate, the bucket lets a batch through every 5 s ([why](bugs/ingest-stopped-while-catching-up.md)).
+only while T loses ground. A lane that was overloaded when the trouble began is capped at its usual rate, which is then what can be counted.
+A node that has just started, or whose site was cut off, has a rate of zero until T has caught up, for a minute at most, unless another site is missing. However low the rate, the bucket lets a batch through every 5 s ([why](bugs/ingest-stopped-while-catching-up.md)).
 
 ## What it replaced
 
@@ -71,4 +75,10 @@ The rule's earlier mistakes are in [narrow-everywhere](bugs/narrow-everywhere.md
 
 - About a second of traffic is in before anything shows. So a sudden drop in capacity to much under a twelfth can put T
   over 15 s behind once, and so can a first batch in every lane, if together they take that long to count.
+- A site's outage is known only after 4.5 s, and a node that is already refusing goes on refusing until T is 15 s old.
 - After an outage, a cluster that cannot count even one batch from each lane in 5 s does not catch up until its producers send less.
+
+## Which lane
+
+A producer's name used to choose its lane, and eight producers once fell seven to one on a site's two lanes. The sequence is now added to the name's hash, so a producer's batches go to the lanes in turn.
+A resend has the same name and sequence, and so still meets its receipt. Sequences that all leave the same remainder use one lane, as before. The price is that a lane's failover delays some batches of every producer, and not all batches of some.

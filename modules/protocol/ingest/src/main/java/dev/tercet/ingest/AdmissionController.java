@@ -87,6 +87,8 @@ final class AdmissionController {
     private State state = State.NORMAL;
     private long lagMillis;
     private long refusingUntilMillis = Long.MIN_VALUE;
+    private long returningUntilMillis = Long.MIN_VALUE;
+    private boolean isSiteMissing;
     private long periodStartMillis;
     private long periodStartLagMillis = Long.MAX_VALUE;
     private boolean losesGround;
@@ -103,11 +105,13 @@ final class AdmissionController {
     /** To be called several times a second, with T's age and the reason why it is standing still, if it is. */
     void observe(long newLagMillis, Stall stall) {
         lagMillis = newLagMillis;
+        isSiteMissing = stall == Stall.SITE;
         boolean stale = lagMillis >= staleMillis;
         boolean young = lagMillis < tuning.failoverMillis;
         boolean outage = stall == Stall.SITE || (stall == Stall.ROLE && stale);
         boolean failover = stall != Stall.NONE && young;
         boolean caughtUp = stall == Stall.NONE && lagMillis < tuning.caughtUpMillis;
+        returningUntilMillis = caughtUp ? Long.MIN_VALUE : returningUntilMillis;
         boolean losing = isLosingGround(outage || failover || caughtUp);
         Predicate<Condition> holds = condition -> switch (condition) {
             case SITE_OUT -> outage;
@@ -139,10 +143,17 @@ final class AdmissionController {
      *
      * @param usualPerS how fast T passed the lane's records before the trouble
      * @param configuredPerS the lane's share of its site's rate, or 0 if that is not known
+     * @param isCapacity whether the lane was overloaded then, so that the usual rate is all that can be counted
      */
-    double allowancePerS(double usualPerS, double configuredPerS) {
+    double allowancePerS(double usualPerS, double configuredPerS, boolean isCapacity) {
         if (state == State.FAILOVER) {
             return 1.25 * usualPerS;
+        }
+        if (scheduler.monotonicMillis() < returningUntilMillis && !isSiteMissing) {
+            return 0;
+        }
+        if (isCapacity) {
+            return usualPerS / Math.pow(2, halvings);
         }
         boolean uncapped = state == State.OUTAGE && lagMillis < staleMillis;
         if (uncapped || (configuredPerS == 0 && halvings == 0)) {
@@ -150,6 +161,14 @@ final class AdmissionController {
         }
         // The cap spreads out the producers' own backlog, which would fill a few epochs so full that T lost ground.
         return Math.max(1.25 * configuredPerS, 2 * usualPerS) / Math.pow(2, halvings);
+    }
+
+    /**
+     * Notes that this site is cut off, or that this node is starting. What its producers have kept meanwhile is no usual
+     * traffic, and would only keep T stale for longer. So it gets no allowance until T has caught up, or a minute has passed.
+     */
+    void noteAbsence() {
+        returningUntilMillis = scheduler.monotonicMillis() + tuning.catchUpMillis;
     }
 
     boolean hasAllowance() {

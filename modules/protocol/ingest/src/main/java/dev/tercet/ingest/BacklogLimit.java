@@ -9,6 +9,7 @@ import java.util.TreeMap;
  *
  * <p>The speed is measured from the arrival of the newest counted batch up to now, so it is not overstated when T
  * jumps, and it fades while T stands still. An idle lane has no measured speed, so it gets an initial allowance.
+ * A lane that stays full keeps to a {@link Pace}.
  */
 final class BacklogLimit {
     /** Compiling cold code and running the protocol keep about this many threads from counting. */
@@ -22,6 +23,7 @@ final class BacklogLimit {
 
     private final AdmissionTuning tuning;
     private final long startRecords;
+    private final Pace pace;
     private final TreeMap<Long, Totals> totalsByStamp = new TreeMap<>();
     private Totals newestCounted;
     private long admitted;
@@ -36,6 +38,7 @@ final class BacklogLimit {
                 (threads - BUSY_THREADS) * tuning.startRecordsPerThread,
                 tuning.minStartRecords,
                 tuning.maxStartRecords);
+        pace = new Pace(tuning);
         newestCounted = new Totals(nowMillis, 0, 0);
         busyMillis = nowMillis - tuning.idleMillis;
     }
@@ -44,25 +47,46 @@ final class BacklogLimit {
      * @param watermark T, as a stamp
      * @param share this lane's recent rate, as a share of the busiest lane's
      * @param overdueMillis how much longer than usual T has stood still, which makes the speed fade sooner
+     * @param isWanted whether batches are waiting or being refused
      */
-    void observe(long nowMillis, long watermark, double share, long overdueMillis) {
+    void observe(long nowMillis, long watermark, double share, long overdueMillis, boolean isWanted) {
         if (backlog() > 0) {
             busyMillis = nowMillis;
         }
+        boolean wasFull = isWanted && !hasRoom(nowMillis);
         while (!totalsByStamp.isEmpty() && totalsByStamp.firstKey() <= watermark) {
+            if (wasFull) {
+                pace.noteFull(nowMillis);
+            }
             newestCounted = totalsByStamp.pollFirstEntry().getValue();
         }
         double backlogMillis = share * tuning.busiestBacklogMillis + (1 - share) * tuning.quietestBacklogMillis;
         long measuredMillis = Math.max(tuning.minMeasureMillis, nowMillis - newestCounted.atMillis + overdueMillis);
-        limit = (long) ((newestCounted.admitted - newestCounted.counted) * backlogMillis / measuredMillis);
+        double perMilli = (double) (newestCounted.admitted - newestCounted.counted) / measuredMillis;
+        limit = (long) (perMilli * backlogMillis);
+        pace.observe(nowMillis, limit(nowMillis) - backlog() + (long) (perMilli * tuning.paceMillis));
     }
 
     /** Whether one more batch may come in. It may overdraw the limit. */
     boolean hasRoom(long nowMillis) {
-        return backlog() < limit(nowMillis);
+        return pace.applies(nowMillis) && backlog() > 0 ? pace.isDue() : backlog() < limit(nowMillis);
     }
 
-    long limit(long nowMillis) {
+    /** Whether a batch that waits behind this many records will soon come in, if T keeps its speed. */
+    boolean hasRoomSoon(long nowMillis, long queuedRecords) {
+        return hasRoom(nowMillis) || (pace.applies(nowMillis) && queuedRecords < pace.room());
+    }
+
+    boolean isPaced(long nowMillis) {
+        return pace.applies(nowMillis);
+    }
+
+    /** Whether the lane has been full for so long that it is not just working off a pause. */
+    boolean isOverloaded(long nowMillis) {
+        return pace.fullMillis(nowMillis) >= tuning.overloadMillis;
+    }
+
+    private long limit(long nowMillis) {
         return Math.max(limit, nowMillis < startingUntilMillis ? startRecords : tuning.minBacklogRecords);
     }
 
@@ -71,6 +95,7 @@ final class BacklogLimit {
         if (!overloaded && backlog() == 0 && nowMillis - busyMillis >= tuning.idleMillis) {
             startingUntilMillis = nowMillis + tuning.startMillis;
         }
+        pace.take(records);
         admitted += records;
         if (totalsByStamp.size() >= MAX_STAMPS) {
             totalsByStamp.pollLastEntry();

@@ -62,6 +62,9 @@ final class ClusterHealth {
     void refresh() {
         long nowMillis = scheduler.monotonicMillis();
         List<Report> reports = peers.liveReports();
+        if (!peers.isSettled() || !hasSecondSite()) {
+            controller.noteAbsence();
+        }
         shortage = hasSecondSite()
                 ? reports.stream()
                         .flatMap(report -> shortageAt(report).stream())

@@ -18,7 +18,7 @@ import java.util.Deque;
  *
  * <ul>
  *   <li>counting has room: the lane is under its {@link BacklogLimit}, and has its {@link Turns turn} if the batch is
- *       larger than that; or the controller's allowance has tokens;
+ *       large; or the controller's allowance has tokens;
  *   <li>the log has room: less is in flight than it can confirm promptly. This is the in-flight window;
  *   <li>an epoch has room for the batch, under the {@link EpochLimit}.
  * </ul>
@@ -40,8 +40,12 @@ final class LaneGate {
 
     private final Deque<Signal> queue = new ArrayDeque<>();
     private long queuedBytes;
+    private long queuedRecords;
     private long windowBytes;
     private long epochWithRoom;
+
+    /** Whether the lane was overloaded when T last moved as usual. */
+    private boolean wasOverloaded;
 
     private boolean closed;
 
@@ -84,6 +88,7 @@ final class LaneGate {
         Signal turn = new Signal(scheduler);
         queue.add(turn);
         queuedBytes += bytes;
+        queuedRecords += records;
         try {
             if (!turn.await(
                     () -> closed
@@ -100,6 +105,7 @@ final class LaneGate {
             return epochWithRoom;
         } finally {
             queuedBytes -= bytes;
+            queuedRecords -= records;
             queue.remove(turn);
             wakeFirst();
         }
@@ -107,7 +113,10 @@ final class LaneGate {
 
     /** @param records 0 if the batch has not been read yet */
     boolean refusesAtOnce(int records) {
-        return controller.isRefusing() && !closed && !countingHasRoom(records);
+        return controller.isRefusing()
+                && !closed
+                && !hasTokens()
+                && (awaitsTurn(records) || !backlog.hasRoomSoon(scheduler.monotonicMillis(), queuedRecords));
     }
 
     void stamped(long epoch, int records) {
@@ -115,7 +124,7 @@ final class LaneGate {
         backlog.add(scheduler.monotonicMillis(), settings.stampOf(epoch), records, controller.isRefusing());
 
         if (controller.hasAllowance()) {
-            double perS = controller.allowancePerS(throughput.perS(id), (double) configuredPerS);
+            double perS = controller.allowancePerS(throughput.perS(id), (double) configuredPerS, wasOverloaded);
             allowance.take(scheduler.monotonicMillis(), records, perS);
         }
     }
@@ -130,10 +139,16 @@ final class LaneGate {
 
     /** To be called several times a second, with T as a stamp, and how long it has stood still. */
     void observe(long watermark, long stillMillis) {
+        long nowMillis = scheduler.monotonicMillis();
         // In an overload, T moves in large steps anyway.
-        long overdueMillis = controller.isRefusing() ? 0 : Math.max(0, stillMillis - tuning.usualStillMillis);
-        backlog.observe(scheduler.monotonicMillis(), watermark, throughput.shareOfBusiest(id), overdueMillis);
-        turns.observe(scheduler.monotonicMillis());
+        boolean isFull = controller.isRefusing() || backlog.isPaced(nowMillis);
+        long overdueMillis = isFull ? 0 : Math.max(0, stillMillis - tuning.usualStillMillis);
+        boolean isWanted = controller.isRefusing() || !queue.isEmpty();
+        backlog.observe(nowMillis, watermark, throughput.shareOfBusiest(id), overdueMillis, isWanted);
+        if (!controller.hasAllowance() && stillMillis < tuning.stalledMillis) {
+            wasOverloaded = backlog.isOverloaded(nowMillis);
+        }
+        turns.observe(nowMillis);
         wakeFirst();
     }
 
@@ -143,10 +158,15 @@ final class LaneGate {
     }
 
     private boolean countingHasRoom(int records) {
-        long nowMillis = scheduler.monotonicMillis();
-        boolean awaitsTurn = controller.isRefusing() && records > backlog.limit(nowMillis) && !turns.isOurs();
-        return (backlog.hasRoom(nowMillis) && !awaitsTurn)
-                || (controller.hasAllowance() && allowance.hasTokens(nowMillis));
+        return (backlog.hasRoom(scheduler.monotonicMillis()) && !awaitsTurn(records)) || hasTokens();
+    }
+
+    private boolean awaitsTurn(int records) {
+        return controller.isRefusing() && turns.keepOut(records);
+    }
+
+    private boolean hasTokens() {
+        return controller.hasAllowance() && allowance.hasTokens(scheduler.monotonicMillis());
     }
 
     /** Coarse stamps leave epochs unused, which a lane whose share is small cannot afford. */

@@ -83,6 +83,10 @@ final class Throughput {
         return rate == null ? 0 : rate.perS;
     }
 
+    double meanPerS() {
+        return lanes.values().stream().mapToDouble(rate -> rate.perS).average().orElse(0);
+    }
+
     double shareOfBusiest(LaneId id) {
         double busiestPerS =
                 lanes.values().stream().mapToDouble(rate -> rate.perS).max().orElse(0);

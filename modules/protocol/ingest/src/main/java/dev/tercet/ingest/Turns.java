@@ -3,7 +3,7 @@ package dev.tercet.ingest;
 import dev.tercet.platform.tuning.AdmissionTuning;
 
 /**
- * <b>In an overload, lanes take turns with batches that are larger than their whole {@link BacklogLimit}.</b> Otherwise
+ * <b>In an overload, lanes take turns with batches so large that there is no room for one in every lane.</b> Otherwise
  * each would take one whenever T moves, and T would wait for all of them together.
  *
  * <p>A turn needs room in the cluster as a whole. The lane that has lately had least goes first, and each of the others
@@ -15,6 +15,7 @@ final class Turns {
     private final LaneId id;
     private long fullMillis;
     private boolean isOurs;
+    private double largeRecords;
 
     Turns(AdmissionTuning tuning, Throughput throughput, LaneId id, long nowMillis) {
         this.tuning = tuning;
@@ -25,13 +26,15 @@ final class Turns {
 
     /** To be called several times a second. */
     void observe(long nowMillis) {
-        boolean hasRoom = throughput.passesAllWithin(tuning.quietestBacklogMillis);
+        boolean hasRoom = throughput.passesAllWithin(tuning.turnBacklogMillis);
         fullMillis = hasRoom ? fullMillis : nowMillis;
+        largeRecords = Math.max(tuning.minBacklogRecords, throughput.meanPerS() * tuning.turnBacklogMillis / 1_000);
         int place = throughput.emptyLanes().indexOf(id);
         isOurs = hasRoom && place >= 0 && nowMillis - fullMillis >= place * tuning.turnMillis;
     }
 
-    boolean isOurs() {
-        return isOurs;
+    /** Whether such a batch needs a turn, and it is not this lane's. */
+    boolean keepOut(int records) {
+        return !isOurs && records > largeRecords;
     }
 }

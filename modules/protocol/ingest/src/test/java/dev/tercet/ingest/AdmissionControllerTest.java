@@ -26,7 +26,7 @@ class AdmissionControllerTest {
     void aFailoverKeepsTheUsualRateUntilTCatchesUpOrLosesGround() {
         assertThat(after(0, 1_000, Stall.NONE)).isEqualTo(State.NORMAL);
         assertThat(after(1, 2_000, Stall.NODE)).isEqualTo(State.FAILOVER);
-        assertThat(controller.allowancePerS(1_000, 400_000)).isEqualTo(1_250);
+        assertThat(controller.allowancePerS(1_000, 400_000, false)).isEqualTo(1_250);
         assertThat(after(5, 1_000, Stall.NONE)).isEqualTo(State.NORMAL);
         assertThat(after(3, 4_000, Stall.ROLE)).isEqualTo(State.FAILOVER);
         assertThat(after(5, 3_000, Stall.NONE)).isEqualTo(State.FAILOVER);
@@ -55,18 +55,35 @@ class AdmissionControllerTest {
     @Test
     void anOutageIsCappedOnceTIsStaleAndTheCapIsHalvedWhileTLosesGround() {
         assertThat(after(5, 5_000, Stall.SITE)).isEqualTo(State.OUTAGE);
-        assertThat(controller.allowancePerS(0, 400_000)).isInfinite();
+        assertThat(controller.allowancePerS(0, 400_000, false)).isInfinite();
         assertThat(after(55, 60_000, Stall.SITE)).isEqualTo(State.OUTAGE);
-        assertThat(controller.allowancePerS(0, 400_000)).isEqualTo(500_000);
-        assertThat(controller.allowancePerS(3_000_000, 400_000)).isEqualTo(6_000_000);
+        assertThat(controller.allowancePerS(0, 400_000, false)).isEqualTo(500_000);
+        assertThat(controller.allowancePerS(3_000_000, 400_000, false)).isEqualTo(6_000_000);
 
         assertThat(after(5, 61_000, Stall.NONE)).isEqualTo(State.CATCHING_UP);
         assertThat(after(5, 62_000, Stall.NONE)).isEqualTo(State.CATCHING_UP);
-        assertThat(controller.allowancePerS(0, 400_000)).isEqualTo(125_000);
+        assertThat(controller.allowancePerS(0, 400_000, false)).isEqualTo(125_000);
         assertThat(after(1, 63_000, Stall.ROLE)).isEqualTo(State.OUTAGE);
         assertThat(after(5, 5_000, Stall.NONE)).isEqualTo(State.CATCHING_UP);
-        assertThat(controller.allowancePerS(0, 400_000)).isEqualTo(500_000);
+        assertThat(controller.allowancePerS(0, 400_000, false)).isEqualTo(500_000);
         assertThat(after(1, 1_000, Stall.NONE)).isEqualTo(State.NORMAL);
+    }
+
+    @Test
+    void aLaneThatWasOverloadedGetsNoMoreInAnOutageThanWasCounted() {
+        assertThat(after(60, 60_000, Stall.SITE)).isEqualTo(State.OUTAGE);
+        assertThat(controller.allowancePerS(100_000, 400_000, true)).isEqualTo(100_000);
+    }
+
+    @Test
+    void aSiteThatReturnsWaitsForTUnlessAnotherIsMissingOrItTakesAMinute() {
+        controller.noteAbsence();
+        assertThat(after(1, 60_000, Stall.ROLE)).isEqualTo(State.OUTAGE);
+        assertThat(controller.allowancePerS(100_000, 400_000, false)).isZero();
+        assertThat(after(1, 61_000, Stall.SITE)).isEqualTo(State.OUTAGE);
+        assertThat(controller.allowancePerS(100_000, 400_000, false)).isEqualTo(500_000);
+        assertThat(after(60, 121_000, Stall.ROLE)).isEqualTo(State.OUTAGE);
+        assertThat(controller.allowancePerS(100_000, 400_000, false)).isEqualTo(500_000);
     }
 
     @Test

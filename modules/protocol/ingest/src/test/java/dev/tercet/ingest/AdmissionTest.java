@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -230,6 +231,52 @@ class AdmissionTest {
             senders.offer(20, "a-1", 100, "b-1", 100);
             assertThat(senders.saved("b-1")).isGreaterThan(senders.saved("a-1") * 2 / 3);
             assertThat(cluster.worstLagMillis).isLessThan(15_000);
+        }
+    }
+
+    /** Huge epochs would go through one stage at a time. */
+    @Test
+    void anOverloadIsSpreadEvenlyOverEpochs() {
+        try (Cluster cluster = new Cluster(15, Topologies.of(3, 2))) {
+            cluster.millisPerBatch = 20;
+            Senders senders = new Senders(cluster, 5_000, 1);
+            senders.offer(30, "a-1", 100, "b-1", 100);
+            long fromMillis = cluster.world.nowMillis();
+            senders.offer(30, "a-1", 100, "b-1", 100);
+
+            Map<Long, Long> batchesByStamp = cluster.readers.get("c-1").batches.values().stream()
+                    .map(sightings -> sightings.getFirst().stamp())
+                    .filter(stamp -> stamp > fromMillis)
+                    .collect(Collectors.groupingBy(stamp -> stamp, Collectors.counting()));
+            assertThat(batchesByStamp.values()).as("at most a second's work").allMatch(batches -> batches <= 50);
+            assertThat(senders.saved("a-1") + senders.saved("b-1"))
+                    .as("all that can be counted")
+                    .isGreaterThan(1_400);
+        }
+    }
+
+    @Test
+    void theBacklogOfASiteThatReturnsCausesNoRefusalsElsewhere() {
+        try (Cluster cluster = new Cluster(16, Topologies.of(3, 2))) {
+            cluster.millisPerBatch = 20;
+            Senders usual = new Senders(cluster, 5_000, 1);
+            Senders returning = new Senders(cluster, 5_000, 1, 1_000_000);
+            usual.offer(15, "a-1", 10, "b-1", 10);
+            cluster.world.machines(2).forEach(Machine::losePower);
+            usual.offer(30, "a-1", 10, "b-1", 10);
+            cluster.world.machines(2).forEach(cluster::boot);
+
+            cluster.world.scope().spawn("backlog", () -> {
+                while (true) {
+                    returning.send("c-1");
+                    cluster.world.scheduler().sleep(10);
+                }
+            });
+            usual.offer(90, "a-1", 10, "b-1", 10);
+
+            assertThat(usual.refused()).isZero();
+            assertThat(returning.saved("c-1")).as("most of the reserve").isGreaterThan(1_000);
+            assertThat(cluster.lagMillis()).isLessThan(6_000);
         }
     }
 

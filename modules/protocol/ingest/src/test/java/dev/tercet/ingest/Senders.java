@@ -18,6 +18,12 @@ final class Senders {
 
     /** @param distinct how many of a batch's records are edges; the rest are loops, which cost no bytes */
     Senders(Cluster cluster, int records, int distinct) {
+        this(cluster, records, distinct, 0);
+    }
+
+    /** @param batches numbers up to this one are left to other senders */
+    Senders(Cluster cluster, int records, int distinct, long batches) {
+        this.batches = batches;
         this.cluster = cluster;
         this.records = records;
         this.distinct = distinct;
@@ -46,7 +52,7 @@ final class Senders {
         return refused;
     }
 
-    private void send(String node) {
+    void send(String node) {
         Edges batch = Cluster.batch(null, ++batches, distinct).records();
         while (batch.size() < records) {
             batch.add(1, 1);

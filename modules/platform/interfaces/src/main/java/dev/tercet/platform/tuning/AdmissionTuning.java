@@ -6,7 +6,16 @@ public final class AdmissionTuning extends DerivedSection {
     public final long busiestBacklogMillis = deadlines.freshMillis * 7 / 30;
 
     /** The quietest lane may hold more. All lanes wait for the same T, so it grows at the others' cost. */
-    public final long quietestBacklogMillis = deadlines.freshMillis / 3;
+    public final long quietestBacklogMillis = deadlines.freshMillis / 2;
+
+    /** A large batch gets a turn only while all lanes together hold less than this. */
+    public final long turnBacklogMillis = deadlines.freshMillis / 3;
+
+    /** A paced lane takes this long to make up the difference between its backlog and its limit. */
+    public final long paceMillis = 2_000;
+
+    /** It may make up for this much unused time at once, since it is looked at only once in each poll. */
+    public final long paceBurstMillis = 3 * deadlines.pollMillis;
 
     /** When lanes take turns with large batches, each waits this long for news of the one before. */
     public final long turnMillis = 750;
@@ -34,6 +43,9 @@ public final class AdmissionTuning extends DerivedSection {
 
     /** The controller's one period: how long it remembers a refusal or a rate, and how often it checks T's progress. */
     public final long periodMillis = deadlines.freshMillis / 3;
+
+    /** A lane that has been full for this long was not just working off a pause, and its rate is what can be counted. */
+    public final long overloadMillis = 2 * periodMillis;
 
     /** T usually moves at least this often. */
     public final long usualStillMillis = 500;
@@ -106,6 +118,7 @@ public final class AdmissionTuning extends DerivedSection {
                 stalledMillis,
                 caughtUpMillis,
                 busiestBacklogMillis,
+                turnBacklogMillis,
                 quietestBacklogMillis,
                 failoverMillis,
                 deadlines.freshMillis - periodMillis);
