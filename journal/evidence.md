@@ -182,7 +182,7 @@ The later changes to tests, from `a4d15e8` to `6ea57a0`, were compared in the sa
 **`PlannerTest` no longer has its old limits**, which were 0.38 for the largest share of the graph, and 2.5 for the copies of traffic without locality. [Shadow sites](moves.md) are the cause.
 [Integer programs](../experiments/planner-bounds/README.md) show that no plan has a largest share under 0.39, and that no plan for carrier traffic which spreads the graph as well as ours makes under 3.06 copies.
 A plan for traffic without locality could make under 2.5 by keeping the graph at fewer sites. With our shadow sites and our spread, 2.528 is the least. The test now holds the copies to those optima.
-Its limit on the share stays at 0.45, since the planner gives up some evenness for cheaper traffic.
+Its limit on the share is 0.41, since the planner gives up some evenness for cheaper traffic.
 
 `ArchitectureTest` had left out the three new modules, and now covers them.
 

@@ -19,7 +19,7 @@ These are the cost model's predictions, as copies and the fullest site's share o
 
 The hedge costs `carrier` a tenth more memory at its fullest site, and none in all. The planner's test of balance demanded
 that the fullest site hold under 1.3 times the emptiest, which this plan fails; it was changed to demand under 38% of the graph.
-When shadow sites came ([moves](moves.md)), that limit was raised to 50%, and the limit on copies without locality from 2.5 to 2.7, or 3.2 for a plan made for `carrier`. They are now 45%, and [at or near the least that any plan can reach](../experiments/planner-bounds/README.md).
+When shadow sites came ([moves](moves.md)), that limit was raised to 50%, and the limit on copies without locality from 2.5 to 2.7, or 3.2 for a plan made for `carrier`. They are now 41%, and [the least that any plan can reach](../experiments/planner-bounds/README.md).
 The hedge does not cure the crowding without locality. The rows that do cost `carrier` a quarter more memory in all, or more.
 `tercet replan` is the cure, predicted by the last row; its gain has not been measured on the links.
 

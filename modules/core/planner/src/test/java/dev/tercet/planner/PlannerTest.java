@@ -108,7 +108,7 @@ class PlannerTest {
     void carrierTrafficCrossesLittleMoreThanOnceAndSitesShareTheWork() {
         Forecast forecast = forecast(HALVARD, 1);
         assertThat(forecast.copies()).isBetween(1.0, 1.35);
-        assertThat(Collections.max(forecast.shares())).isLessThan(0.45);
+        assertThat(Collections.max(forecast.shares())).isLessThan(0.41);
         assertThat(Collections.max(forecast.work())).isLessThan(0.54);
         assertThat(plan(HALVARD).shadows()).doesNotHaveDuplicates();
         assertThat(forecast.excesses()).isEmpty();
@@ -125,7 +125,7 @@ class PlannerTest {
     @Test
     void thePlanForCarrierTrafficCopesWithoutLocalityToo() {
         Forecast surprised = Forecast.of(HALVARD, Set.of(), Traffic.expected(HALVARD, 0), plan(HALVARD));
-        assertThat(surprised.copies()).isLessThan(1.02 * FEWEST_COPIES_OF_A_CARRIERS_PLAN);
+        assertThat(surprised.copies()).isLessThanOrEqualTo(FEWEST_COPIES_OF_A_CARRIERS_PLAN);
     }
 
     @Test

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class LabelledDiskTest {
     private static final Owner OWNER = new Owner(0xc1, "a-1");
-    private static final String GOLDEN = "tercet 4 00000000000000c1 a-1 parts/0/log 798010ec\n";
+    private static final String GOLDEN = "tercet 5 00000000000000c1 a-1 parts/0/log 07749b3d\n";
 
     private final World world = new World(1, Topologies.of(2, 1));
     private final Machine machine = world.machine("a-1");
