@@ -24,6 +24,7 @@ import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
 import dev.tercet.model.Sections;
+import dev.tercet.model.SmallHeap;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Platform;
@@ -42,6 +43,7 @@ import java.util.stream.IntStream;
  */
 final class Cluster implements AutoCloseable {
     private static final long FAR_END = 1_000_000_000L;
+    private static final long EDGES = Sections.ALL & ~(1L << SmallHeap.TAG);
 
     record Node(Membership membership, Feeds feeds, Lanes lanes) {}
 
@@ -235,7 +237,7 @@ final class Cluster implements AutoCloseable {
             Merge.Step step = merge.next(1, 1_000);
             for (Merge.Epoch epoch : step.epochs()) {
                 Edges edges = new Edges(0);
-                epoch.payloads().forEach(payload -> EdgeCodec.decode(payload, Sections.ALL, edges));
+                epoch.payloads().forEach(payload -> EdgeCodec.decode(payload, EDGES, edges));
                 Map<Long, Integer> sizes = new TreeMap<>();
                 for (int i = 0; i < edges.size(); i++) {
                     sizes.merge(edges.first(i), 1, Integer::sum);
