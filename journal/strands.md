@@ -27,6 +27,8 @@ A page cache is for one thread, so each strand has its own. At first their numbe
 Every test passed, and a profile of processor time looked right. We had lowered the parts from four to two, and the peak fell from 3.4M records/s to 2.5M. Status showed leaders computing for two thirds of their time beside idle cores, and a profile by the wall clock showed the lock.
 The number of caches now follows the node's memory.
 
+At first each strand had an equal share of a round's bytes, so one strand with a hub's rows needed many more rounds than one thread had. In the simulation, T then fell 12 s behind during a change of plan. Strands that have nothing to ship now leave their share to the others.
+
 ## Credits, sorted once
 
 A part's credits went through a hash table, were copied to three arrays, and were sorted with an index, twice: once for each team mate, and once when the shares were summed. That was 17% of all processor time late in a run of `carrier`.

@@ -8,7 +8,6 @@ final class Outbox {
     private static final int MAX_WEIGHT = 1 << 30;
 
     private final ShardGroup group;
-    private final int roundBytes;
     private final Wire.Writer[] items;
     private final Wire.Writer[] rows;
     /** The row that is being shipped, packed once however many groups get it. */
@@ -16,13 +15,14 @@ final class Outbox {
 
     private final int[] rowOffsets;
     private final int[] rowSerials;
+    private int roundBytes;
     private int serial;
     private boolean full;
     private boolean needsRound;
 
-    Outbox(ShardGroup group, int roundBytes) {
-        this.roundBytes = roundBytes;
+    Outbox(ShardGroup group, int strands) {
         this.group = group;
+        shareRoundAmong(strands);
         int groups = group.grouping.groups();
         items = new Wire.Writer[groups];
         rows = new Wire.Writer[groups];
@@ -32,6 +32,11 @@ final class Outbox {
             items[receiver] = new Wire.Writer(0);
             rows[receiver] = new Wire.Writer(0);
         }
+    }
+
+    /** From now on, it has the room of one of so many strands. */
+    void shareRoundAmong(int strands) {
+        roundBytes = Math.ceilDiv(group.grouping.roundBytes(), strands);
     }
 
     /** Whether further rows should wait for the next round. */

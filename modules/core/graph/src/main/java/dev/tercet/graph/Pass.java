@@ -87,6 +87,12 @@ public final class Pass {
             due = Due.FINISH;
             return List.of();
         }
+        int shipping = (int) strands.all().stream()
+                .filter(strand -> strand.shipper.owesAny())
+                .count();
+        if (shipping > 0) {
+            strands.run(strand -> strand.ship(shipping));
+        }
         for (Strand strand : strands.all()) {
             hubs.turn(strand.inbox.turns, strand.changing, strand.outbox);
         }

@@ -79,6 +79,10 @@ final class Shipper {
         owedSlices.add(key, otherHub);
     }
 
+    boolean owesAny() {
+        return owed.size() > 0 || slicesShipped < owedSlices.size();
+    }
+
     /** @param changing all of the group's changing entries, in both directions */
     void shipOwed(Entries changing) {
         if (owed.size() > leftOver) {

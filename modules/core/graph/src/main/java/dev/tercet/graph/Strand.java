@@ -30,7 +30,7 @@ final class Strand {
         this.group = group;
         this.half = half;
         this.hubs = hubs;
-        outbox = new Outbox(group, Math.ceilDiv(group.grouping.roundBytes(), strands));
+        outbox = new Outbox(group, strands);
         shipper = new Shipper(group, half, hubs, rows, outbox);
         deduplicator = new Deduplicator(group, half, hubs, rows, outbox, shipper);
         sums = new CreditSums(group.sharding.multiplier(), group.grouping.looseCredits() / strands);
@@ -57,8 +57,13 @@ final class Strand {
         new Intersector(group, half, hubs, rows, changing, sums).run(inbox);
         if (needsRound) {
             shipper.answer(inbox, changing, hasOffers);
-            shipper.shipOwed(changing);
         }
+    }
+
+    /** @param shipping how many strands have rows to ship */
+    void ship(int shipping) {
+        outbox.shareRoundAmong(shipping);
+        shipper.shipOwed(changing);
     }
 
     void finish() {
