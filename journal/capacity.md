@@ -51,7 +51,14 @@ We tried to stop that by letting an overloaded lane wait for both sites. One clu
 
 **Waiting for both sites lost, and was taken out.** It is calm, but it holds the whole cluster to its slowest site. In a later run that was Oslo, at about 1M/s, while the duty's other site was idle for half of the time.
 So a slow site still falls behind in a lasting overload, and its leaders start again. **We could not show that the pace makes real machines faster,** since they varied more than any gain.
+A lane's new leader in an overload starts from one batch, and one site took almost nothing for 16 s that way. Letting it count on half of the lanes' mean speed helped a little, but T then reached 15.5 s
+when counting suddenly became twelve times slower in `AdmissionTest`, so that was not kept either.
 In the simulated cluster of `AdmissionTest`, it gives every epoch 20 to 29 batches where 25 can be counted.
+
+## An outage during an overload
+
+A lane that was overloaded when T stopped now admits no more than its measured rate, where it took twice that. It is not enough: T says nothing about capacity while it is frozen, and a duty that has lost one of its sites may be slower than before.
+So a retirement [still took 74 s](../docs/performance.md#faults-and-overload). Lanes could measure against the graphs' progress instead, which goes on during an outage. That was not built.
 
 ## A machine's death is no faster
 
