@@ -103,6 +103,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [A change of plan ran out of heap on one quiet hub](bugs/hub-copied-in-one-step.md)
 - [A node halted when another site lost a node](bugs/index-into-a-shrunk-site.md)
 - [Ingest stopped while T was catching up](bugs/ingest-stopped-while-catching-up.md)
+- [A site's return made every site refuse batches](bugs/return-flooded-the-links.md)
 - [Four seconds without a file descriptor deleted the graph](bugs/io-error-taken-for-damage.md)
 - [A node took a lane whose receipts it could not reach](bugs/lane-taken-from-a-relayed-leader.md)
 - [A lane waited for ever for a node of a retired site](bugs/lane-waited-for-a-retired-node.md)
