@@ -18,6 +18,7 @@ import dev.tercet.model.CreditCodec;
 import dev.tercet.model.EdgeCodec;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Settings;
+import dev.tercet.model.SmallHeap;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
@@ -184,6 +185,9 @@ final class Rig implements AutoCloseable {
                 .reporter()
                 .lanes(() -> List.of(new LaneReport(site, 0, 1, sealed(site), 0, 0, LANE_NODES.get(1 - site), true)));
         feeds.offer(platform.scope(), FeedId.lane(site, 0), (after, tags, _) -> {
+            assertThat(tags >>> SmallHeap.TAG & 1)
+                    .as("a reader asks for the mark that decides its passes")
+                    .isOne();
             if (after >= sealed(site)) {
                 platform.scheduler().sleep(record.settings().epochMs());
             }

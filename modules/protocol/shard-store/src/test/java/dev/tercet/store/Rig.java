@@ -11,6 +11,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.feed.Feeds;
+import dev.tercet.graph.Changes;
 import dev.tercet.graph.HalfEpoch;
 import dev.tercet.graph.Message;
 import dev.tercet.graph.Pass;
@@ -38,6 +39,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /**
@@ -55,6 +57,8 @@ final class Rig implements AutoCloseable {
     final Set<String> leaders = new HashSet<>(Set.of("a-1", "b-1"));
     /** This node computes one edge more than the others, from now on. */
     String miscounting = "";
+    /** Changes the platform of each node that boots from now on. */
+    UnaryOperator<Platform> adapt = UnaryOperator.identity();
 
     private final Set<String> paused = new HashSet<>();
     private final ClusterRecord record;
@@ -90,7 +94,7 @@ final class Rig implements AutoCloseable {
 
     void boot(String name) {
         Machine machine = world.machine(name);
-        Platform raw = machine.boot(tuning);
+        Platform raw = adapt.apply(machine.boot(tuning));
         Platform retrying = raw.withDisk(new RetryingDisk(raw));
         Platform platform = retrying.withDisk(new LabelledDisk(retrying, new Owner(1, name)));
         PartStore old = stores.remove(name);
@@ -233,16 +237,21 @@ final class Rig implements AutoCloseable {
 
     /** Computes and commits the epoch after the position. */
     static void close(PartStore store, Edges records) {
+        store.stage(changesOf(store, records));
+        store.commit(store.position() + 1);
+    }
+
+    /** For the epoch after the position. */
+    static List<Changes> changesOf(PartStore store, Edges records) {
         long epoch = store.position() + 1;
-        store.stage(store.compute(group -> {
+        return store.compute(group -> {
             Pass pass = group.begin(HalfEpoch.arrivalsOf(epoch));
             List<Message> messages = pass.deduplicate(records);
             while (!messages.isEmpty()) {
                 messages = pass.exchange(messages);
             }
             return pass.finish().changes();
-        }));
-        store.commit(epoch);
+        });
     }
 
     /** Every fifth epoch is empty. The numbers are far apart, so that a few thousand edges fill several pages. */
@@ -262,7 +271,7 @@ final class Rig implements AutoCloseable {
         stores.values().forEach(PartStore::close);
     }
 
-    private static long number(int person) {
+    static long number(int person) {
         return 100_000_000_000L + 200_000_033L * person;
     }
 
