@@ -82,7 +82,7 @@ class AdmissionTest {
             long[] loops = new long[2 * Ingest.MAX_RECORDS];
             Arrays.fill(loops, 1);
             for (int sequence = 0; sequence < 4; sequence++) {
-                Ingest.Batch batch = new Ingest.Batch("p", sequence, Edges.wrap(loops));
+                Ingest.Batch batch = new Ingest.Batch("p", 2L * sequence, Edges.wrap(loops));
                 assertThat(Cluster.failureOf(() -> cluster.save("a-1", batch))).isNull();
             }
         }
@@ -289,7 +289,7 @@ class AdmissionTest {
             for (String node : List.of("a-1", "a-2")) {
                 Lanes lanes = cluster.nodes.get(node).lanes();
                 Machine machine = cluster.world.machine(node);
-                assertThat(Cluster.failureOf(() -> machine.run(() -> lanes.checkRoom("p", 1_000_001))))
+                assertThat(Cluster.failureOf(() -> machine.run(() -> lanes.checkRoom("p", 1_000_002))))
                         .isEqualTo(ErrorCode.FALLING_BEHIND);
                 assertThat(Cluster.failureOf(() -> machine.run(() -> lanes.checkRoom("p", 1_000_000))))
                         .isNull();

@@ -107,12 +107,12 @@ class CatchingUpTest {
         }
     }
 
-    /** One edge, and loops that cost no bytes. */
+    /** One edge, and loops that cost no bytes. All go to one lane, so that the other cannot hide its gaps. */
     private Ingest.Batch nextBatch() {
         Edges records = Cluster.batch(null, ++batches, 1).records();
         while (records.size() < 1_000) {
             records.add(1, 1);
         }
-        return new Ingest.Batch("p", batches, records);
+        return new Ingest.Batch("p", 2 * batches, records);
     }
 }

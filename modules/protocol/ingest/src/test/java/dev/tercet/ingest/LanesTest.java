@@ -162,7 +162,7 @@ class LanesTest {
             cluster.world.cutSite(2);
             assertThat(Cluster.failureOf(() -> cluster.save("c-1", batch))).isEqualTo(ErrorCode.IN_DOUBT);
             assertThat(Cluster.failureOf(() -> cluster.save("c-2", batch))).isEqualTo(ErrorCode.IN_DOUBT);
-            assertThat(Cluster.failureOf(() -> cluster.save("c-1", Cluster.batch("p", 2, 10))))
+            assertThat(Cluster.failureOf(() -> cluster.save("c-1", Cluster.batch("p", 3, 10))))
                     .isEqualTo(ErrorCode.NO_SECOND_SITE);
             assertThat(Cluster.failureOf(() -> cluster.stampOf("c-1", "c", batch)))
                     .isEqualTo(ErrorCode.SITE_UNREACHABLE);
@@ -176,7 +176,7 @@ class LanesTest {
     void aRetiredSitesLanesAreSettledBySurvivorsAndGoBackWhenItIsRestored() {
         try (Cluster cluster = new Cluster(6, Topologies.of(3, 2))) {
             Ingest.Batch saved = Cluster.batch("p", 1, 10);
-            Ingest.Batch lost = Cluster.batch("p", 2, 10);
+            Ingest.Batch lost = Cluster.batch("p", 3, 10);
             long stamp = cluster.save("c-1", saved);
             cluster.world.cutSite(2);
             assertThat(Cluster.failureOf(() -> cluster.save("c-1", lost))).isEqualTo(ErrorCode.IN_DOUBT);

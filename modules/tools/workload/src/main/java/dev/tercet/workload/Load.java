@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * @param fromRecord a position in the stream of all sites, as is {@code untilRecord}
  * @param recordsPerS over all sites, driven here or not; 0 for as fast as the cluster takes them
  * @param patience how long a batch is retried, and the last answer is waited for
- * @param producers how many names each site sends under; one producer uses one lane
+ * @param producers how many names each site sends under
  */
 public record Load(
         Spec spec,

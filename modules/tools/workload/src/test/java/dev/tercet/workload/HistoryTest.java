@@ -116,6 +116,12 @@ class HistoryTest {
         assertThat(whole.wanBytesPerRecord()).isEqualTo(4);
         assertThat(whole.repeats()).isEqualTo(0.9);
 
+        List<History> twoDrivers = List.of(
+                history(wholeStream().subList(0, 2)), history(wholeStream().subList(2, 5)));
+        assertThat(new Report(twoDrivers).figures(0).wanBytesPerRecord())
+                .as("both drivers saw the same bytes")
+                .isEqualTo(4);
+
         Figures oneSite = figures(wholeStream().subList(0, 1), 1_000);
         assertThat(oneSite.wanCopiesAtMost()).isNull();
         assertThat(oneSite.repeats()).isNull();
