@@ -149,12 +149,18 @@ final class LivenessChecks {
         });
     }
 
+    /** Even and odd sequences go to different lanes, and one that works must not hide one that does not. */
     private void checkAcknowledgements(Run run, String site, Predicate<Fault> absent) {
-        Stream<Reply> replies = history.attempts().stream()
-                .filter(attempt -> attempt.purpose() == Purpose.SAVE && attempt.acknowledged())
-                .map(Attempt::reply);
+        Span whole = new Span(run.from(), run.until());
         List<Span> excused = excused(absent.or(fault -> fault.kind() == Fault.Kind.FULL));
-        long gapMs = checkGaps(Promise.INGEST_GOES_ON, site, new Span(run.from(), run.until()), replies, excused);
+        long gapMs = 0;
+        for (long parity : List.of(0L, 1L)) {
+            Stream<Reply> replies = history.attempts().stream()
+                    .filter(attempt -> attempt.purpose() == Purpose.SAVE && attempt.acknowledged())
+                    .filter(attempt -> attempt.batch().sequence() % 2 == parity)
+                    .map(Attempt::reply);
+            gapMs = Math.max(gapMs, checkGaps(Promise.INGEST_GOES_ON, site, whole, replies, excused));
+        }
         verdict.add("longest gap in acknowledgements at " + site + ", ms", gapMs);
         // Reported, not judged: it includes the upload, the recorder's own delays, and any pause of the node itself.
         verdict.add(

@@ -118,6 +118,9 @@ final class FakeCluster implements AutoCloseable {
         if (bug == Bug.A_SITE_NEVER_SERVES && site.equals("a")) {
             return error(503, "refused");
         }
+        if (bug == Bug.A_LANE_NEVER_SERVES && query.getOrDefault("sequence", "").matches(".*[02468]")) {
+            return error(503, "refused");
+        }
         return switch (path.get(3)) {
             case "edges" -> save(site, site + query.get("sequence"), numbers);
             case "batches" -> lookUp(path.get(4) + path.get(6));
