@@ -47,7 +47,8 @@ Lanes, feeds and gossip are real. Counting is a stand-in that takes two seconds 
 | 2 s | **19.7 s: fails** |
 | **2 s, with turns (the test)** | 12.3 s |
 
-The test supplements the real flood, and does not replace it: it has no HTTP, heap or recount.
+That test has no HTTP, heap or recount. So the old flood is back beside it, as a third case of `OverloadTest`: a million repeats in each batch, 500,000 new records/s, and a node that is dead for 18 s.
+It starts with the old 72 senders, and adds more in every second in which all batches were saved, so that a fast machine is overloaded too.
 
 **The 19.7 s were a bug.** A lane that had room took one more batch of any size, so six lanes brought six million records at once each time that T moved, and a new leader added a seventh.
 Lanes now [take turns](../admission.md#the-rule) with such batches. The 12.3 s that remain are the first six, which an idle cluster takes before anything has been measured.

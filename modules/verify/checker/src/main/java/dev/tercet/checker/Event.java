@@ -35,7 +35,9 @@ sealed interface Event {
         /** The batch has been acknowledged, and other records are sent under its sequence. */
         CONFLICT,
         /** Its last record is invalid. */
-        MALFORMED
+        MALFORMED,
+        /** It has no producer, and holds only records that have been acknowledged before. */
+        REPEATS
     }
 
     record Attempt(Batch batch, Purpose purpose, Reply reply) implements Event {

@@ -1,33 +1,34 @@
 package dev.tercet.checker;
 
+import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
  * A load that overloads a cluster of any speed. A sender waits for each reply, so a fixed number of them would only be
- * slowed down by a fast cluster, and never refused. Here their number rises in every second without a refusal, and each
- * record of {@link Traffic#COSTLY_STREAM} costs more to count than the one before, though no more to send or to save.
+ * slowed down by a fast cluster, and never refused. Here their number rises in every second without a refusal.
  */
 public final class Flood implements AutoCloseable {
-    /** Small enough that no single batch is too costly, so only their rate is. */
-    private static final int BATCH_RECORDS = 20_000;
-
     private static final int FIRST_SENDERS_PER_SITE = 24;
-    /** Keeps within a node's limit on connections. From here on, only the records' cost rises. */
+    /** Keeps within a node's limit on connections. */
     private static final int MAX_SENDERS_PER_SITE = 1_024;
 
     private final Recording recording;
-    private final List<Producer> producers;
+    private final List<Recorder.Task> sends;
+    private final BooleanSupplier mayRise;
     private final Consumer<Recorder.Task> starter;
     private volatile boolean closed;
 
-    Flood(Recording recording, List<Producer> producers, Consumer<Recorder.Task> starter) {
+    /** @param sends for each site, what sends one batch */
+    Flood(Recording recording, List<Recorder.Task> sends, BooleanSupplier mayRise, Consumer<Recorder.Task> starter) {
         this.recording = recording;
-        this.producers = producers;
+        this.sends = sends;
+        this.mayRise = mayRise;
         this.starter = starter;
     }
 
-    /** How often a batch of the flood has been refused with {@code falling_behind}. */
+    /** How often a batch of the flood has been refused because of the overload. */
     public long refusals() {
         return recording.floodRefusals.get();
     }
@@ -37,19 +38,19 @@ public final class Flood implements AutoCloseable {
         int wanted = FIRST_SENDERS_PER_SITE;
         while (!closed) {
             for (; senders < wanted; senders++) {
-                producers.forEach(producer -> starter.accept(() -> keepSending(producer)));
+                sends.forEach(send -> starter.accept(() -> keepSending(send)));
             }
             long before = refusals();
             Thread.sleep(1_000);
-            if (refusals() == before) {
+            if (mayRise.getAsBoolean() && refusals() == before) {
                 wanted = Math.min(MAX_SENDERS_PER_SITE, wanted * 5 / 4);
             }
         }
     }
 
-    private void keepSending(Producer producer) throws InterruptedException {
+    private void keepSending(Recorder.Task send) throws InterruptedException, IOException {
         while (!closed) {
-            producer.sendCostly(BATCH_RECORDS);
+            send.run();
         }
     }
 

@@ -57,6 +57,8 @@ final class IngestChecks {
         Supplier<String> seen = () -> attempt + "; first stamp " + stamps.get(attempt.batch());
         if (attempt.purpose() == Purpose.MALFORMED) {
             verdict.check(Promise.ERRORS_ARE_EXPLICIT, false, seen);
+        } else if (attempt.purpose() == Purpose.REPEATS) {
+            verdict.add("batches of repeats saved", 1);
         } else if (isRemembered(attempt.batch(), reply)) {
             verdict.check(
                     Promise.RESENDS_KEEP_THEIR_STAMP,

@@ -11,6 +11,8 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Sends one site's batches, each in a task of its own, and follows each until its fate is known. */
 final class Producer {
@@ -71,6 +73,23 @@ final class Producer {
         if (!save(new Batch(site, nextSequence(), Traffic.COSTLY_STREAM, turn * size, size))) {
             Thread.sleep(RETRY_MS);
         }
+    }
+
+    /** Returns what sends one batch that repeats the older half of what has been acknowledged. It changes no answer. */
+    Recorder.Task repeats(int size) {
+        List<Batch> all = List.copyOf(acknowledged);
+        long[] old = all.subList(0, Math.ceilDiv(all.size(), 2)).stream()
+                .flatMapToLong(batch -> LongStream.of(numbersOf(batch)))
+                .limit(2L * size)
+                .toArray();
+        byte[] body = Format.BINARY.encode(
+                IntStream.range(0, 2 * size).mapToLong(i -> old[i % old.length]).toArray());
+        return () -> {
+            Reply reply =
+                    recording.endpoints.post(recording.endpoints.pick(site), "/v1/edges", Format.BINARY.type, body);
+            recording.write(new Attempt(new Batch(site, 0, stream, 0, size), Purpose.REPEATS, reply));
+            Thread.sleep(reply.succeeded() ? 0 : RETRY_MS);
+        };
     }
 
     /** Sequences may have gaps. */

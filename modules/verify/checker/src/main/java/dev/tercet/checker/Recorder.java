@@ -12,6 +12,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,6 +21,8 @@ import java.util.stream.Stream;
 public final class Recorder implements AutoCloseable {
     private static final int MAX_BATCH_RECORDS = 1_000_000;
 
+    /** Small enough that no single batch of a flood is too costly, so only their rate is. */
+    private static final int COSTLY_BATCH_RECORDS = 20_000;
     /** Once T is fresh, an erasure that was saved is in the list within this time. */
     private static final long LISTING_MS = 15_000;
 
@@ -84,9 +88,22 @@ public final class Recorder implements AutoCloseable {
         load = other;
     }
 
-    /** Sends more than the cluster can count, on top of the load, until the flood is closed. */
+    /**
+     * Sends more than the cluster can count, on top of the load, until the flood is closed. Each record of
+     * {@link Traffic#COSTLY_STREAM} costs more to count than the one before, though no more to send or to save.
+     */
     public Flood flood() {
-        Flood flood = new Flood(recording, producers, task -> run(sending, task));
+        return flood(producer -> () -> producer.sendCostly(COSTLY_BATCH_RECORDS), () -> true);
+    }
+
+    /** The same with the largest batches. They have only repeats, since the checker could not recount so many edges. */
+    public Flood floodWithLargestBatches() {
+        // Each sender holds a copy of its batch, so none is added while others are failing.
+        return flood(producer -> producer.repeats(MAX_BATCH_RECORDS), recording::absorbsRepeats);
+    }
+
+    private Flood flood(Function<Producer, Task> send, BooleanSupplier mayRise) {
+        Flood flood = new Flood(recording, producers.stream().map(send).toList(), mayRise, task -> run(sending, task));
         run(sending, flood::keepRising);
         return flood;
     }

@@ -28,8 +28,13 @@ final class Recording implements AutoCloseable {
     final AtomicInteger newestVertex = new AtomicInteger(Traffic.HUBS);
 
     final Set<String> refusalCodes = ConcurrentHashMap.newKeySet();
-    /** Attempts of a {@link Flood} that were refused because counting was behind. */
+    /** Attempts of a {@link Flood} that were refused because counting was behind, or, for repeats, the buffers were full. */
     final AtomicLong floodRefusals = new AtomicLong();
+
+    /** The batches of repeats that were saved, and those that were not, since {@link #absorbsRepeats} last asked. */
+    private final AtomicLong repeatsSaved = new AtomicLong();
+
+    private final AtomicLong repeatsNotSaved = new AtomicLong();
 
     private final Writer history;
     private final ExecutorService computing =
@@ -41,11 +46,22 @@ final class Recording implements AutoCloseable {
         this.history = Files.newBufferedWriter(history);
     }
 
+    boolean absorbsRepeats() {
+        long notSaved = repeatsNotSaved.getAndSet(0);
+        return repeatsSaved.getAndSet(0) > 0 && notSaved == 0;
+    }
+
     void write(Event event) {
+        if (event instanceof Event.Attempt attempt && attempt.purpose() == Event.Purpose.REPEATS) {
+            (attempt.acknowledged() ? repeatsSaved : repeatsNotSaved).incrementAndGet();
+        }
         if (event instanceof Event.Attempt attempt && attempt.refused()) {
             String code = attempt.reply().text("code");
             refusalCodes.add(code);
-            if (attempt.batch().isCostly() && code.equals("falling_behind")) {
+            boolean ofRepeats = attempt.purpose() == Event.Purpose.REPEATS;
+            if (code.equals("falling_behind")
+                    ? ofRepeats || attempt.batch().isCostly()
+                    : ofRepeats && code.equals("buffers_full")) {
                 floodRefusals.incrementAndGet();
             }
         }
