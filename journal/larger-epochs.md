@@ -50,7 +50,7 @@ We had expected the copying site to win, because the other sites were idle for h
 
 The page cache now goes to the replicas that compute, and a batch of rows that misses reads up to 512 pages ahead. With `--memory-mb 250`, `carrier` took about 0.75M/s from its 100 millionth record on before, and 0.95M/s from its 110 millionth after.
 That is inside the noise, and far from 2M/s. By arithmetic, an epoch looks up more rows than a part's files have pages, so it reads most of them, twice. The busiest leaders spent two thirds of their time computing or reading, and a sixth waiting for rewrites.
-Only fewer sweeps would help much: epochs of several seconds, which stamps cannot give, but passes over several tagged epochs could.
+Only fewer sweeps would help much: epochs of several seconds, which stamps cannot give, but passes over several tagged epochs could. [Later](beyond-memory.md), making each sweep cheaper helped more than we had expected.
 
 ## Where the limit is now
 

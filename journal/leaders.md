@@ -11,7 +11,7 @@ may die in the middle of an epoch, and all may lose power at once. Reads from di
 | **One leader at each of the two sites; the third replica copies changes** | **2** | A change of leader makes its team compute a few epochs again |
 | One leader in all; the shadow site copies changes too | 1 | On `carrier`, half of the records are new, so the changes would more than double the traffic between sites. A dead node would stop T until its successor had started |
 
-Only the second was built. The third exists as a state of it: a site that falls behind copies instead of computing, and so sheds its load by itself.
+Only the second was built. The third exists as a state of it: a site that falls behind copies instead of computing, and so sheds its load by itself. So does a shadow site [once the disks are the limit](beyond-memory.md).
 Measured on 10 billion edges with almost nothing cached, a record took 2.4 reads: two lookups, in 1.2 duties.
 
 ## Why no lock is needed
