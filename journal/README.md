@@ -27,6 +27,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [leaders](leaders.md): which replicas compute an epoch, and how they agree on where to start without a lock.
 - [larger-epochs](larger-epochs.md): the fixed price of an epoch, coarse stamps, and the cures for an overload that did not work.
 - [beyond-memory](beyond-memory.md): fewer and larger reads, a shadow site that stands by, and three kinds of cache.
+- [strands](strands.md): several threads in a part without changing a stored byte, and why one machine is still slower than it was.
 - [large-sites](large-sites.md): what grows with the square of the machines, and why 150 of them were half idle.
 - [failover](failover.md): where the seconds go when a machine dies, and what did not shorten them.
 - [backup](backup.md): a backup as plain numbers, read while T moves on, and a restore that counts nothing again.

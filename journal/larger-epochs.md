@@ -44,7 +44,7 @@ With the first of these, the cluster took 5M/s for 50 s with no refusal, and a p
 
 We had expected the copying site to win, because the other sites were idle for half of the time. But changes are three times the size of the records, and they share their connections with the lanes.
 
-**Several threads in a part were not built.** A site of the reference already has one leader for each core, and a local cluster now has a part for every eight cores. Passes over many tagged epochs were not built here either.
+[Several threads in a part](strands.md) came later. [Passes over many tagged epochs](../experiments/tagged-passes/README.md) had lost to coarse stamps in an earlier trial.
 
 ## Beyond memory
 

@@ -6,7 +6,7 @@ This page is about `modules/core/graph`. [replicas](replicas.md) and [leaders](l
 
 ## The design
 
-A subscriber's row lies in one of a fixed number of shards. A shard is one immutable file and a delta in memory. One thread takes a *group* of shards, those of one part, through an epoch. An edge is deduplicated at its smaller end, and one of its two rows travels to the other.
+A subscriber's row lies in one of a fixed number of shards. A shard is one immutable file and a delta in memory. A *group* of shards, those of one part, goes through an epoch together, at first on one thread and now on [several](strands.md). An edge is deduplicated at its smaller end, and one of its two rows travels to the other.
 
 | Question | Chosen | Instead of | Why |
 |---|---|---|---|
