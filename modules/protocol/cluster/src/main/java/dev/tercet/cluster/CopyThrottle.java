@@ -92,8 +92,8 @@ public final class CopyThrottle {
     }
 
     /**
-     * The same for epochs that are {@link #isLeftBehind left behind}. Serving them takes processors from the site that
-     * counts meanwhile, so they give way to a late T, unless that stands still and may be waiting for them after all.
+     * The same for epochs that are {@link #isLeftBehind left behind}. They restore redundancy, and get that share of the
+     * link. But serving them takes processors from the site that counts meanwhile, so they give way to a late T, unless that stands still and may be waiting for them after all.
      */
     public Burst awaitOldEpochs(int site, Part part) {
         return awaitBurst(site, part, !isFillingHere(part) && state.watermarkStillMillis() < lateMillis);
@@ -107,7 +107,9 @@ public final class CopyThrottle {
         for (double wait; (wait = linkBusyUntilMillis - scheduler.monotonicMillis()) >= 1; ) {
             scheduler.sleep(Math.min((long) wait, tuning.copyBurstMillis));
         }
-        double rate = linkBytesPerMilli(site, part) * (givesWay ? yielded() : 1);
+        double rate = givesWay
+                ? linkBytesPerMilli(site, tuning.urgentCopyLinkShare * yielded())
+                : linkBytesPerMilli(site, part);
         Burst burst = new Burst((long) Math.ceil(rate * tuning.copyBurstMillis), rate);
         linkBusyUntilMillis = (double) scheduler.monotonicMillis() + tuning.copyBurstMillis;
         return burst;
@@ -126,9 +128,12 @@ public final class CopyThrottle {
 
     /** This node's share of the link from another site. */
     private double linkBytesPerMilli(int site, Part part) {
+        return linkBytesPerMilli(site, isFillingHere(part) ? shareOfAMove(part.duty()) : tuning.copyLinkShare);
+    }
+
+    private double linkBytesPerMilli(int site, double share) {
         Topology topology = state.record().topology();
         double mbitS = topology.link(state.site(), site).mbitS();
-        double share = isFillingHere(part) ? shareOfAMove(part.duty()) : tuning.copyLinkShare;
         return share
                 * mbitS
                 * BYTES_PER_MILLI_IN_MBIT_S
