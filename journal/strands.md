@@ -33,3 +33,33 @@ At first each strand had an equal share of a round's bytes, so one strand with a
 
 A part's credits went through a hash table, were copied to three arrays, and were sorted with an index, twice: once for each team mate, and once when the shares were summed. That was 17% of all processor time late in a run of `carrier`.
 A credit is now one word, and the sort that the tallies need anyway adds them up. A small table in front catches the subscribers who are credited again and again. The same profile now gives these steps 9%.
+
+## Smaller things
+
+| Change | Measured | Kept |
+|---|---|---|
+| A hub's slice is searched for 64 short rows at once, and two hubs' slices meet only where they overlap | Those searches were 7% of the processor time on `storm`, and 8% while `hubs` were joined. We did not profile them again | Yes |
+| Less inlining, which local clusters already had to spare the compiler | The core alone, on twenty machines of four cores in turn with the default: about a tenth less processor time. We had expected it to cost time | Yes |
+| The JDK's internal `Unsafe` in place of memory segments | In the same runs, about 6% less again in the core, which is under half of a node's work | No; it is not a supported interface |
+| One, two or four parts on one machine | The host was too busy to tell them apart | Two, which send fewer messages |
+| Fewer wake-ups in an idle cluster | A profile had no item above 5%: timers, gossip, seals and the tunnels' acknowledgements. Nothing was changed | |
+
+## Where the limit is now
+
+[The figures](../docs/performance.md#with-several-threads-in-a-part) on separate machines are better for uneven traffic: `hubs` had a p99 of 4.9 s just before the caches were split, and has 2.0 s now, though on other machines.
+Strands let a node use all its cores for one duty, but they cannot move work from a slow machine to a fast one. When one virtual machine needed three times as long as its neighbours, they waited for it for half of their time.
+Its site then fell 7.5 s behind and copied the other site's changes, which more than doubled the traffic between sites. Shares that follow a machine's speed have not been tried.
+
+**On one machine, nothing was gained against the version in memory.** The cores are full there, so only the cost of a record counts: 8.7 µs against 6.3. We had hoped to save a third.
+What credits gave back seems to have gone to [a plan that evens out the duties](beyond-memory.md), which holds 7% more. The rest is spread thinly:
+
+| Late in a run of `carrier` | Share of the processor time | Done so many times |
+|---|--:|--:|
+| The pass | 29% | 2 |
+| Tallies and their surge windows | 20% | 3 |
+| Applying changes to the deltas | 11% | 3 |
+| Splitting and summing credits | 6% | 2 |
+| Network threads and turns | 13% | |
+| Compiler and collector | 8% | |
+
+The version in memory had two replicas, and no change log. To pass it by a fifth, some of this must be done fewer times, and not merely faster. For example, a follower could take its leader's tally blocks and files instead of making its own.
