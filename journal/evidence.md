@@ -62,6 +62,29 @@ The minutes of refusals after one node's return did not recur. Their cause was n
 The run with `bin/checker` was repeated too, and all 20 checks held, with 55M records saved and 33,420 comparisons. T was at most 11.0 s old with all sites present, and was fresh 4 s after the cut and 35 s after the power came back.
 The longest wait for a batch's reply, with the upload, was 5.6 s. The retirement and the cut of three minutes were not repeated.
 
+### Two faults at once, on 5 January 2027
+
+The machines, links and load were like those above, after 15 s at a quarter of the rate. The links' caps were shared with another cluster. Each row is one run, whose drivers ended by themselves.
+At each site a script also sent eight tiny batches a second, and resent, altered and looked up the acknowledged ones at random nodes.
+
+**No run lost an acknowledged edge, gave a wrong answer, moved T backward or changed a receipt. But T went stale with all links up in two ways, and neither is cured.**
+
+| Faults | Commit | Result | Counts checked in a full recount, all right |
+|---|---|---|--:|
+| One lane's leader is killed and wiped while another is paused. Singapore is cut off for 40 s, while one node loses power and another is wiped. 80 s after the heal, power fails everywhere and one more disk is emptied | `26aed1b0` | T was at most 7.5 s old through the first two faults, and fresh 5 s after the heal. **After the power loss it was fresh only 88 s after the start**, and batches were refused for 114 s | 142,305 |
+| Singapore is cut off for 40 s. One node at Madrid is killed 56 s after the heal | `26aed1b0` | **T stood still after the kill, and became 60 s old** | 64,905 |
+| The same, with twice the share of a link for catching up | `0e14c899` | **The same: T became 57 s old** | 77,980 |
+| `--memory-mb 500`, heaps of 1 GB and a retention of 150 s, with every shadow standing by. A node is killed while another is paused. Then three are killed, two of them at one site, and one returns empty | `26aed1b0` | T was at most 12.3 s old through the first two faults. **After the three had returned, it was stale for 66 s, and up to 25 s old.** One driver had no acknowledgement for 100 s | 252,638 |
+
+- **A site that has returned is not yet a spare.** Singapore's replicas were all still catching up at the kill, so its duty was counted at its shadow alone, which is Madrid. T then had to wait until they had caught up, and their copies stayed throttled meanwhile.
+  At `8ae86f45`, without the throttle and with the shadow at Oregon behind a link twice as wide, redundancy was whole 48 s after the heal, but T was up to 8 s old and another site refused batches meanwhile. That run was cut short, and not recounted.
+- **Status said `redundant` for some seconds just after the heal,** since it measures replicas against T, which was still frozen.
+- **Beyond memory, expiry crowds out ingest.** That cluster took about 1.4M records/s until edges began to expire. Departures cannot be refused, so intake then swung between almost nothing and 1.3M/s, also long after the faults, with T up to 14.8 s old.
+  The 280 s of load took 885 s to save, with two million refusals. Retention was turned off for the last 30 s of that, so that the drivers could end.
+- In the first run, the tiny batches of one lane were refused for 30 s while T caught up. Each site as a whole kept acknowledging.
+
+These runs did not try retirement, wrong clocks, damaged disks, narrow links, TLS, backups or alerts.
+
 ## The methods
 
 | Method | What it can show | What it cannot |
