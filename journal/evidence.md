@@ -77,11 +77,16 @@ At each site a script also sent eight tiny batches a second, and resent, altered
 | `--memory-mb 500`, heaps of 1 GB and a retention of 150 s, with every shadow standing by. A node is killed while another is paused. Then three are killed, two of them at one site, and one returns empty | `26aed1b0` | T was at most 12.3 s old through the first two faults. **After the three had returned, it was stale for 66 s, and up to 25 s old.** One driver had no acknowledgement for 100 s | 252,638 |
 
 - **A site that has returned is not yet a spare.** Singapore's replicas were all still catching up at the kill, so its duty was counted at its shadow alone, which is Madrid. T then had to wait until they had caught up, and their copies stayed throttled meanwhile.
+  With no kill, at `0e14c899`, **redundancy was whole 159 s after the heal.** T was at most 4.6 s old from 12 s after it, and the other sites refused 855 attempts. That run was not recounted.
   At `8ae86f45`, without the throttle and with the shadow at Oregon behind a link twice as wide, redundancy was whole 48 s after the heal, but T was up to 8 s old and another site refused batches meanwhile. That run was cut short, and not recounted.
 - **Status said `redundant` for some seconds just after the heal,** since it measures replicas against T, which was still frozen.
 - **Beyond memory, expiry crowds out ingest.** That cluster took about 1.4M records/s until edges began to expire. Departures cannot be refused, so intake then swung between almost nothing and 1.3M/s, also long after the faults, with T up to 14.8 s old.
   The 280 s of load took 885 s to save, with two million refusals. Retention was turned off for the last 30 s of that, so that the drivers could end.
 - In the first run, the tiny batches of one lane were refused for 30 s while T caught up. Each site as a whole kept acknowledging.
+
+**One more run used `bin/checker`,** at `0e14c899`, offering 800,000 records/s for three minutes, with heaps of 512 MB, a retention of 60 s and two erasures. Two parts and epochs of 1 s were chosen so that an epoch needs several passes, though no counter shows that it did.
+A node was killed and wiped while another was paused. Madrid was cut off for 25 s while a third was killed, and came back with an old disk. Then power was lost everywhere.
+All 20 checks held, with 20,850 comparisons. Outside the outages and their recovery, T was at most 10.1 s old. It was still about 18 s old when the power failed, 35 s after the heal, and was fresh 60 s after the start.
 
 These runs did not try retirement, wrong clocks, damaged disks, narrow links, TLS, backups or alerts.
 
