@@ -176,7 +176,7 @@ public final class PartStore implements AutoCloseable {
                 node.platform.counters().increment(Counter.SHARD_REWINDS);
                 replayer.undo(position(), epoch);
             } else if (epoch > position()) {
-                replayer.redo(List.copyOf(replica.shards.all()), epoch);
+                redoOrReload(replica, replayer, epoch);
             }
             return whole();
         });
@@ -296,6 +296,15 @@ public final class PartStore implements AutoCloseable {
 
     boolean isClosed() {
         return scope.isClosed();
+    }
+
+    /** The log may have been trimmed while the shards were rewound. Their files stand within it, so they are loaded again. */
+    private void redoOrReload(Replica replica, Replayer replayer, long epoch) {
+        try {
+            replayer.redo(List.copyOf(replica.shards.all()), epoch);
+        } catch (TercetException e) {
+            throw e.code() == ErrorCode.TRIMMED ? incomplete(replica, e) : e;
+        }
     }
 
     /** Applies each epoch before it is logged, so that changes which do not fit these shards never reach the log. */
