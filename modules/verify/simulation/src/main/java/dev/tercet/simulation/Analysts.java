@@ -62,8 +62,17 @@ final class Analysts {
 
     /** Returns the reply, having recorded it if it was an answer. */
     Cluster.Reply<Question.Result> ask(Machine machine, Question question, Moment moment) {
+        return ask(machine, question, moment, 0);
+    }
+
+    /** @param pageMillis how much longer it waits for each page of a listing that has come */
+    Cluster.Reply<Question.Result> ask(Machine machine, Question question, Moment moment, long pageMillis) {
         long askedMillis = cluster.now();
-        Cluster.Reply<Question.Result> reply = cluster.ask(machine, engine -> question.ask(engine.answers(), moment));
+        long[] pages = {0};
+        Cluster.Reply<Question.Result> reply = cluster.ask(
+                machine,
+                engine -> question.ask(engine.answers(), moment, () -> pages[0]++),
+                () -> pages[0] * pageMillis);
         if (reply.isOk()) {
             history.answers.add(new History.Answer(
                     machine.name(), machine.site(), question, moment, askedMillis, cluster.now(), reply.get()));

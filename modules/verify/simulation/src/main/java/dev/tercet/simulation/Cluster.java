@@ -25,6 +25,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
@@ -256,6 +257,11 @@ final class Cluster {
 
     /** One request from a client beside the node, which it can reach whatever the state of the cluster's network. */
     <T> Reply<T> ask(Machine machine, Function<Engine, T> request) {
+        return ask(machine, request, () -> 0);
+    }
+
+    /** @param moreMillis is added to the client's patience, and may grow meanwhile */
+    <T> Reply<T> ask(Machine machine, Function<Engine, T> request, LongSupplier moreMillis) {
         sleep(random.nextLong(MAX_CLIENT_DELAY_MILLIS));
         if (!machine.isUp()) {
             return new Reply<>(null, ErrorCode.NOT_READY, "connection refused");
@@ -268,11 +274,15 @@ final class Cluster {
                 return new Reply<>(null, e.code(), e.getMessage());
             }
         });
-        try {
-            return world.scheduler().await(reply, CLIENT_TIMEOUT_MILLIS);
-        } catch (TercetException silence) {
-            return new Reply<>(null, null, "no reply");
+        for (long waited = 0, patience = CLIENT_TIMEOUT_MILLIS; waited < patience; ) {
+            try {
+                return world.scheduler().await(reply, patience - waited);
+            } catch (TercetException silence) {
+                waited = patience;
+                patience = CLIENT_TIMEOUT_MILLIS + moreMillis.getAsLong();
+            }
         }
+        return new Reply<>(null, null, "no reply");
     }
 
     /** Asks one live node after another until one answers. Not getting an answer breaks the promise. */

@@ -6,6 +6,7 @@ import dev.tercet.fakes.Machine;
 import dev.tercet.model.ErrorCode;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Puts every kind of question, about every region, to nodes that must answer. */
@@ -62,8 +63,14 @@ final class Inquiry {
         return hasExpired ? Optional.empty() : failure(reply);
     }
 
+    /** Each page of a listing may have to go to the farthest site and back, which no system could spare it. */
     private Cluster.Reply<Question.Result> ask(Question question) {
-        return analysts.ask(cluster.pick(machines), question, moment);
+        Machine machine = cluster.pick(machines);
+        double farthestMillis = IntStream.range(0, cluster.topology().sites().size())
+                .mapToDouble(site -> cluster.topology().roundTripMs(machine.site(), site))
+                .max()
+                .orElseThrow();
+        return analysts.ask(machine, question, moment, (long) farthestMillis);
     }
 
     private static Optional<String> failure(Cluster.Reply<?> reply) {

@@ -16,6 +16,11 @@ sealed interface Question {
 
     Result ask(Answers answers, Moment moment);
 
+    /** The same, for an asker that wants to know how many requests a listing takes. */
+    default Result ask(Answers answers, Moment moment, Runnable afterPage) {
+        return ask(answers, moment);
+    }
+
     /** What is wrong with the reply, if anything. */
     Optional<String> fault(Result result, Recount truth);
 
@@ -68,10 +73,16 @@ sealed interface Question {
     record Triangles(long number, int limit) implements Question {
         @Override
         public Result ask(Answers answers, Moment moment) {
+            return ask(answers, moment, () -> {});
+        }
+
+        @Override
+        public Result ask(Answers answers, Moment moment, Runnable afterPage) {
             List<Answers.TrianglePage> pages = new ArrayList<>();
             do {
                 pages.add(answers.triangles(
                         number, limit, pages.isEmpty() ? null : pages.getLast().next(), moment));
+                afterPage.run();
             } while (pages.getLast().next() != null);
             return new Result(pages.getFirst().watermark(), pages.toArray(Answers.TrianglePage[]::new));
         }
