@@ -93,6 +93,7 @@ Why Tercet is as it is: each problem, the options, what was measured, and what w
 - [An erased number waited for a scan that never came](bugs/erased-number-waited-for-a-scan.md)
 - [One small batch ran a duty out of heap, at every replay](bugs/every-round-was-kept.md)
 - [Two damaged replicas could not mend each other](bugs/files-that-could-not-mend-each-other.md)
+- [A replica never caught up after its log was trimmed under a rewind](bugs/trimmed-under-a-rewind.md)
 - [The overload test failed on a machine that was too fast to be overloaded](bugs/flood-that-was-absorbed.md)
 - [A follower stopped copying credits, and never caught up](bugs/follower-without-credits.md)
 - [One wrong data folder destroyed the registry](bugs/foreign-voter-won-the-election.md)

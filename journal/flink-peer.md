@@ -16,6 +16,16 @@ On `kronecker` the core's peak RSS was 9.5 GB against the peer's 5, with neither
 On `warm` the peer drops a repeat with one probe of a hash set of edges, where the core finds a row and bisects it. A cache of edges [brought the core level in those runs](shard-files.md#by-owner-against-by-neighbour), and no further:
 each new edge still ships and intersects a row of 200. The core here keeps its graph in deltas, and writes no log, as the peer takes no checkpoints.
 
+At `26aed1b0` the race was run again in the same way, with [less inlining](strands.md#smaller-things) for Tercet, as its nodes have. The answers agreed in every run.
+
+| Stream | M records/s: Tercet | Flink | Ratio | CPU s: Tercet / Flink |
+|---|--:|--:|--:|--:|
+| `warm`, 200M | 9.8, 10.2, 12.6 | 12.9, 13.0, 14.5 | **0.76, 0.78, 0.87** | 105 to 107 / 72 to 79 |
+| `carrier`, 100M | 4.7, 6.7, 6.5 | 3.0, 2.6, 2.9 | **1.59, 2.63, 2.26** | 99 to 118 / 173 to 190 |
+| `kronecker`, 16M | 0.45, 0.57, 0.55 | 0.76, 0.76, 0.79 | **0.59, 0.75, 0.70** | 132 to 139 / 131 to 134 |
+
+On `kronecker` the core now needs a tenth less processor time, but takes longer, so its parts wait more. We have not found why; the smaller rounds of a strand may need more barriers. The whole cluster is not slower on that stream.
+
 ## The first core, which split by neighbour
 
 The rest of this page was measured at or before `80fd9a5`.

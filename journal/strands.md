@@ -50,8 +50,8 @@ A credit is now one word, and the sort that the tallies need anyway adds them up
 Strands let a node use all its cores for one duty, but they cannot move work from a slow machine to a fast one. When one virtual machine needed three times as long as its neighbours, they waited for it for half of their time.
 Its site then fell 7.5 s behind and copied the other site's changes, which more than doubled the traffic between sites. Shares that follow a machine's speed have not been tried.
 
-**On one machine, nothing was gained against the version in memory.** The cores are nearly full there, so only the cost of a record counts: 8.7 µs against 6.3. We had hoped to save a third.
-What credits gave back seems to have gone to [a plan that evens out the duties](beyond-memory.md), which holds 7% more. The rest is spread thinly:
+**On one machine the peak rose by about a fifth, but its ratio to the version in memory hardly moved**, from 0.76 to between 0.76 and 0.80. Those two comparisons ran on different hosts, and we cannot reconcile them. The cores are nearly full there, so only the cost of a record counts: 8.7 µs against 6.3. We had hoped to save a third.
+Much of what credits gave back seems to have gone to [a plan that evens out the duties](beyond-memory.md), which holds 7% more. The rest is spread thinly:
 
 | Late in a run of `carrier` | Share of the processor time | Done so many times |
 |---|--:|--:|
