@@ -10,4 +10,4 @@ and the shards ended before the start of their log. Every later attempt to move 
 ## A wrong test in the same run
 
 Seed 1000316 found no node that would list a subscriber's triangles within 20 s. The listing came in pages of 7, steadily, but each page needed a round trip to another continent, and the test gave all of them together the time of one request.
-A listing that must be answered now gets one more round trip to the farthest site for each page that has come.
+A listing that must be answered is now excused the time that each full page took, up to one round trip to the farthest site.

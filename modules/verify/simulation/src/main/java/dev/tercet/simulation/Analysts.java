@@ -7,6 +7,7 @@ import dev.tercet.platform.Scope;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -65,14 +66,17 @@ final class Analysts {
         return ask(machine, question, moment, 0);
     }
 
-    /** @param pageMillis how much longer it waits for each page of a listing that has come */
+    /** @param pageMillis so much of the time that each full page of a listing took is not held against it */
     Cluster.Reply<Question.Result> ask(Machine machine, Question question, Moment moment, long pageMillis) {
         long askedMillis = cluster.now();
-        long[] pages = {0};
+        long[] lastPageMillis = {askedMillis};
+        long[] excusedMillis = {0};
+        Consumer<Boolean> afterPage = isFull -> {
+            excusedMillis[0] += isFull ? Math.min(pageMillis, cluster.now() - lastPageMillis[0]) : 0;
+            lastPageMillis[0] = cluster.now();
+        };
         Cluster.Reply<Question.Result> reply = cluster.ask(
-                machine,
-                engine -> question.ask(engine.answers(), moment, () -> pages[0]++),
-                () -> pages[0] * pageMillis);
+                machine, engine -> question.ask(engine.answers(), moment, afterPage), () -> excusedMillis[0]);
         if (reply.isOk()) {
             history.answers.add(new History.Answer(
                     machine.name(), machine.site(), question, moment, askedMillis, cluster.now(), reply.get()));

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** What an analyst can ask. Each kind knows how to ask itself and how to judge the reply by a recount. */
@@ -16,8 +17,8 @@ sealed interface Question {
 
     Result ask(Answers answers, Moment moment);
 
-    /** The same, for an asker that wants to know how many requests a listing takes. */
-    default Result ask(Answers answers, Moment moment, Runnable afterPage) {
+    /** The same, for an asker that wants to hear of each page of a listing, and whether it was full. */
+    default Result ask(Answers answers, Moment moment, Consumer<Boolean> afterPage) {
         return ask(answers, moment);
     }
 
@@ -73,16 +74,16 @@ sealed interface Question {
     record Triangles(long number, int limit) implements Question {
         @Override
         public Result ask(Answers answers, Moment moment) {
-            return ask(answers, moment, () -> {});
+            return ask(answers, moment, _ -> {});
         }
 
         @Override
-        public Result ask(Answers answers, Moment moment, Runnable afterPage) {
+        public Result ask(Answers answers, Moment moment, Consumer<Boolean> afterPage) {
             List<Answers.TrianglePage> pages = new ArrayList<>();
             do {
                 pages.add(answers.triangles(
                         number, limit, pages.isEmpty() ? null : pages.getLast().next(), moment));
-                afterPage.run();
+                afterPage.accept(pages.getLast().triangles().size() == limit);
             } while (pages.getLast().next() != null);
             return new Result(pages.getFirst().watermark(), pages.toArray(Answers.TrianglePage[]::new));
         }
