@@ -22,6 +22,11 @@
       <groupId>dev.tercet</groupId>
       <artifactId>tercet-interfaces</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 
   <build>
