@@ -1,5 +1,9 @@
 package dev.tercet.bookkeeper;
 
+import io.netty.channel.Channel;
+import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.util.concurrent.GlobalEventExecutor;
+import java.lang.reflect.Field;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -13,6 +17,7 @@ import org.apache.bookkeeper.conf.AbstractConfiguration;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieConnectionPeer;
+import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.proto.ClientConnectionPeer;
 
 /**
@@ -37,6 +42,30 @@ public final class BookieGate implements BookieAuthProvider.Factory {
     static void configure(ClientConfiguration client, Credentials credentials) {
         configureBothEnds(client, credentials);
         credentials.password().ifPresent(_ -> client.setClientAuthProviderFactoryClass(Client.class.getName()));
+    }
+
+    /**
+     * Gives each new connection a {@link Greeting}. Call it before the server starts. BookKeeper has no hook for new
+     * connections, but it adds each to a group before it reads from it, and so that group is replaced.
+     */
+    static void guard(BookieServer server, Credentials credentials) throws ReflectiveOperationException {
+        Object listener = field(server, "nettyServer").get(server);
+        field(listener, "allChannels").set(listener, new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true) {
+            @Override
+            public boolean add(Channel channel) {
+                if (credentials.usesTls()) {
+                    Greeting.requestForTls().guard(channel.pipeline());
+                }
+                credentials.password().map(Greeting::password).ifPresent(first -> first.guard(channel.pipeline()));
+                return super.add(channel);
+            }
+        });
+    }
+
+    private static Field field(Object owner, String name) throws NoSuchFieldException {
+        Field field = owner.getClass().getDeclaredField(name);
+        field.setAccessible(true);
+        return field;
     }
 
     private static void configureBothEnds(AbstractConfiguration<?> settings, Credentials credentials) {

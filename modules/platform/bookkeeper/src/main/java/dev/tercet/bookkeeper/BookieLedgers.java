@@ -5,11 +5,9 @@ import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Ledgers;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,9 +22,6 @@ import java.util.function.Supplier;
 import org.apache.bookkeeper.common.util.OrderedExecutor;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.net.BookieId;
-import org.apache.bookkeeper.net.BookieSocketAddress;
-import org.apache.bookkeeper.proto.BookieClientImpl;
-import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.EventLoopUtil;
 
 /**
@@ -43,7 +38,7 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
     private final OrderedExecutor callbacks;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("ledger-timer").daemon().factory());
-    private final BookieClientImpl client;
+    private final BookieClients client;
     private final Map<BookieId, BookieLink> links = new ConcurrentHashMap<>();
     private final Map<String, LongAdder> bytesSent = new ConcurrentHashMap<>();
     /** Nodes that have left are remembered, since old ledgers may still be on them. */
@@ -56,14 +51,7 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
         sockets = EventLoopUtil.getClientEventLoopGroup(settings, new DefaultThreadFactory("ledger-io", true));
         callbacks =
                 OrderedExecutor.newBuilder().name("ledger-reply").numThreads(1).build();
-        client = new BookieClientImpl(
-                settings,
-                sockets,
-                ByteBufAllocator.DEFAULT,
-                callbacks,
-                timer,
-                NullStatsLogger.INSTANCE,
-                BookieSocketAddress.LEGACY_BOOKIEID_RESOLVER);
+        client = new BookieClients(settings, sockets, callbacks, timer);
         learn(topology);
         timer.scheduleWithFixedDelay(
                 () -> links.values().forEach(BookieLink::dropIfSilent), 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
@@ -73,8 +61,7 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
         for (Topology.Site site : topology.sites()) {
             LongAdder sent = bytesSent.computeIfAbsent(site.name(), name -> new LongAdder());
             for (Topology.Node node : site.nodes()) {
-                InetSocketAddress address = addresses.of(site.name(), node, node.bookiePort());
-                BookieId bookie = BookieId.parse(address.getHostString() + ":" + address.getPort());
+                BookieId bookie = client.idOf(node.name(), addresses.of(site.name(), node, node.bookiePort()));
                 linkOfNode.put(
                         node.name(),
                         links.computeIfAbsent(bookie, id -> new BookieLink(client, node.name(), id, sent)));

@@ -70,6 +70,7 @@ final class BookieSettings {
         server.setDiskLowWaterMarkUsageThreshold(full);
         server.setDiskCheckInterval(1000);
 
+        server.setProperty(BookieTls.NODE, self.name());
         BookieGate.configure(server, credentials);
         return server;
     }

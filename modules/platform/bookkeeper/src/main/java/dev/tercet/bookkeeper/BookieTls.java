@@ -9,9 +9,15 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.io.File;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import javax.net.ssl.SNIHostName;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
 import org.apache.bookkeeper.conf.AbstractConfiguration;
 import org.apache.bookkeeper.tls.SecurityHandlerFactory;
 
@@ -22,6 +28,7 @@ import org.apache.bookkeeper.tls.SecurityHandlerFactory;
 public final class BookieTls implements SecurityHandlerFactory {
     private record Contexts(SslContext server, SslContext client) {}
 
+    static final String NODE = "tercet.node";
     private static final String CERTIFICATE = "tercet.certificate";
 
     /**
@@ -35,6 +42,9 @@ public final class BookieTls implements SecurityHandlerFactory {
 
     @SuppressWarnings("NullAway.Init")
     private ByteBufAllocator allocator;
+
+    /** The node at whose bookie the connections must end. */
+    private String node = "";
 
     static void configure(AbstractConfiguration<?> settings, Certificates certificates) {
         String name = certificates.certificate().toString();
@@ -70,6 +80,12 @@ public final class BookieTls implements SecurityHandlerFactory {
         this.allocator = allocator;
         Contexts contexts = requireNonNull(LOADED.get(settings.getString(CERTIFICATE)));
         context = type == NodeType.Server ? contexts.server : contexts.client;
+        node = settings.getString(NODE, node);
+    }
+
+    /** For a client. BookKeeper gives it a factory of its own for each bookie. */
+    void expect(String dialled) {
+        node = dialled;
     }
 
     @Override
@@ -79,6 +95,20 @@ public final class BookieTls implements SecurityHandlerFactory {
 
     @Override
     public SslHandler newTLSHandler() {
-        return context.newHandler(allocator);
+        SslHandler handler = context.newHandler(allocator);
+        SSLParameters parameters = handler.engine().getSSLParameters();
+        // The handshake covers the server's name, so nobody on the way can lead a client to another node's bookie.
+        if (context.isServer()) {
+            parameters.setSNIMatchers(List.of(SNIHostName.createSNIMatcher(Pattern.quote(serverName()))));
+        } else {
+            parameters.setServerNames(List.of(new SNIHostName(serverName())));
+        }
+        handler.engine().setSSLParameters(parameters);
+        return handler;
+    }
+
+    /** Not every name of a node would do as that of a host. */
+    private String serverName() {
+        return UUID.nameUUIDFromBytes(node.getBytes(StandardCharsets.UTF_8)) + ".tercet";
     }
 }

@@ -200,6 +200,7 @@ final class LocalBookie implements AutoCloseable {
             DoubtingBookie bookie = new DoubtingBookie(settings, storage, disk, dirs, allocator, doubt);
             server = new BookieServer(
                     settings, bookie, NullStatsLogger.INSTANCE, allocator, new UncleanShutdownDetectionImpl(dirs));
+            BookieGate.guard(server, credentials);
             replayAndServe(folder, server, storage);
             return server;
         } catch (Exception e) {

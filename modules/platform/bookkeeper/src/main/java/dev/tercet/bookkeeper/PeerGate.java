@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import com.google.common.primitives.Longs;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -14,20 +15,27 @@ import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
 /**
  * Caps the connections on a voter's quorum and election ports, and checks their {@link Password}. ZooKeeper would give
  * each of any number of connections a thread. Thread-safe.
+ *
+ * <p>ZooKeeper takes the votes on a connection that it has made for those of the voter that it dialled. So under TLS the
+ * caller says whom it wants, and any other voter hangs up. On the quorum port, any true leader is a safe one to follow.
  */
 final class PeerGate implements QuorumAuthServer, QuorumAuthLearner {
     /** Each of at most seven other voters needs one, and a few more while its old ones time out. */
     static final int MAX_CONNECTIONS_PER_PORT = 32;
 
     private final Optional<Password> password;
+    private final QuorumPeer peer;
+    private final boolean usesTls;
     private final List<Socket> admitted = new ArrayList<>();
 
-    PeerGate(Optional<Password> password) {
-        this.password = password;
+    PeerGate(QuorumPeer peer, Credentials credentials) {
+        this.peer = peer;
+        this.password = credentials.password();
+        this.usesTls = credentials.usesTls();
     }
 
     /** ZooKeeper calls these two interfaces for every connection, but has no setter for them. */
-    void guard(QuorumPeer peer) {
+    void guard() {
         try {
             for (String name : List.of("authServer", "authLearner")) {
                 Field field = QuorumPeer.class.getDeclaredField(name);
@@ -46,6 +54,12 @@ final class PeerGate implements QuorumAuthServer, QuorumAuthLearner {
         if (password.isPresent() && !password.get().matches(in.readNBytes(Password.TOKEN_BYTES))) {
             throw new IOException("wrong password from " + socket.getRemoteSocketAddress());
         }
+        if (usesTls && peer.getElectionAddress().getAllPorts().contains(socket.getLocalPort())) {
+            long dialled = in.readLong();
+            if (dialled != peer.getMyId()) {
+                throw new IOException(socket.getRemoteSocketAddress() + " wanted to reach voter " + dialled);
+            }
+        }
     }
 
     private synchronized void admit(Socket socket) throws IOException {
@@ -62,6 +76,16 @@ final class PeerGate implements QuorumAuthServer, QuorumAuthLearner {
     public void authenticate(Socket socket, String host) throws IOException {
         if (password.isPresent()) {
             socket.getOutputStream().write(password.get().token());
+        }
+        List<Long> dialled = peer.getView().values().stream()
+                .filter(voter -> voter.electionAddr.getAllAddresses().contains(socket.getRemoteSocketAddress()))
+                .map(voter -> voter.id)
+                .toList();
+        if (usesTls && !dialled.isEmpty()) {
+            if (dialled.size() > 1) {
+                throw new IOException("voters " + dialled + " all seem to be at " + socket.getRemoteSocketAddress());
+            }
+            socket.getOutputStream().write(Longs.toByteArray(dialled.getFirst()));
         }
     }
 

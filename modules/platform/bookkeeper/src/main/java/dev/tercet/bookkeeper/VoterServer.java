@@ -98,7 +98,7 @@ final class VoterServer implements AutoCloseable {
 
     private void configure() {
         peer.setZKDatabase(database);
-        new PeerGate(credentials.password()).guard(peer);
+        new PeerGate(peer, credentials).guard();
         peer.setMyid(id);
         peer.setElectionType(3);
         peer.setTickTime(TICK_MILLIS);

@@ -69,7 +69,7 @@ class TlsTest {
         }
     }
 
-    private static Certificates selfSigned(Path folder) throws Exception {
+    static Certificates selfSigned(Path folder) throws Exception {
         Path store = Files.createDirectories(folder).resolve("store.p12");
         List<String> keytool = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
         keytool.addAll(

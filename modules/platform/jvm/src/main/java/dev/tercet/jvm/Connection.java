@@ -60,6 +60,7 @@ final class Connection {
                 channel().newCall(Protocol.method(name), options.withStreamTracerFactory(exchange.tracer));
         Metadata headers = new Metadata();
         headers.put(Protocol.SITE, ownSite);
+        headers.put(Protocol.CALLEE, peer);
         callsOpen.incrementAndGet();
         call.start(exchange, headers);
         call.sendMessage(request);

@@ -45,6 +45,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
     private final HostScheduler scheduler;
     private final String site;
+    private final String ownName;
     private final Sockets sockets;
     private final Server server;
     private final Future<?> probing;
@@ -55,6 +56,7 @@ public final class GrpcNetwork implements Network, AutoCloseable {
     private GrpcNetwork(HostScheduler scheduler, Topology topology, String node, Sockets sockets) throws IOException {
         this.scheduler = scheduler;
         this.site = topology.siteName(topology.siteOf(node));
+        this.ownName = node;
         this.sockets = sockets;
         learn(topology);
         register(Protocol.PING, (call, _) -> {
@@ -171,7 +173,15 @@ public final class GrpcNetwork implements Network, AutoCloseable {
 
     private void register(String name, ServerCallHandler<byte[], byte[]> handler) {
         var method = Protocol.method(name);
-        methods.put(method.getFullMethodName(), ServerMethodDefinition.create(method, handler));
+        methods.put(method.getFullMethodName(), ServerMethodDefinition.create(method, (call, headers) -> {
+            String callee = headers.get(Protocol.CALLEE);
+            if (ownName.equals(callee)) {
+                return handler.startCall(call, headers);
+            }
+            Protocol.fail(
+                    call, new TercetException(ErrorCode.NOT_READY, "a call to " + callee + " reached " + ownName));
+            return new ServerCall.Listener<>() {};
+        }));
     }
 
     @Override

@@ -24,6 +24,9 @@ final class Protocol {
     static final String PING = "ping";
     static final Metadata.Key<String> SITE = Metadata.Key.of("tercet-site", Metadata.ASCII_STRING_MARSHALLER);
 
+    /** The node that the caller means. A certificate names only hosts, and several nodes may share one. */
+    static final Metadata.Key<String> CALLEE = Metadata.Key.of("tercet-callee", Metadata.ASCII_STRING_MARSHALLER);
+
     private static final String VERSION = "tercet.v" + Build.FORMAT;
     private static final Metadata.Key<String> CODE = Metadata.Key.of("tercet-code", Metadata.ASCII_STRING_MARSHALLER);
 

@@ -143,6 +143,21 @@ class HostRuntimeTest extends RuntimeContract {
         }
     }
 
+    /** Nodes on one host have the same names in their certificates, so TLS would not tell them apart. */
+    @Test
+    void aNodeDoesNotAnswerForAnother() {
+        far.close();
+        Topology.Node place = topology.node("b-1").orElseThrow();
+        Topology.Node other = new Topology.Node("b-2", place.host(), place.port(), 0);
+        List<Topology.Site> sites =
+                List.of(topology.sites().getFirst(), new Topology.Site("b", "1", 1, 1, List.of(other)));
+        far = RealNode.start(new Topology(sites, List.of(), null), "b-2", folder, Optional.empty());
+        far.network().serve(RPC, blob -> blob);
+        String outcome =
+                finish(near.network().call("b-1", RPC, SMALL, LONG_MILLIS).handle((_, failure) -> "" + failure));
+        assertThat(outcome).contains("a call to b-1 reached b-2");
+    }
+
     @Test
     void aTimedOutWaitLeavesNothingOnTheFuture() {
         CompletableFuture<Void> longLived = new CompletableFuture<>();
