@@ -12,12 +12,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers records into batches and keeps a few in flight. When the cluster refuses, {@link #add} blocks. Thread-safe.
  *
- * <p>If a batch is given up on, every later call throws its failure: nothing is dropped silently.
+ * <p>If a batch is not acknowledged, whatever the reason, every later call throws: nothing is dropped silently. The code
+ * is IN_DOUBT if any such batch may have been saved.
  */
 public final class Producer implements AutoCloseable {
     /** @param linger how long a record may wait for its batch to fill */
@@ -38,35 +40,52 @@ public final class Producer implements AutoCloseable {
             long retries,
             @Nullable String lastSetback) {}
 
-    private final TercetClient client;
+    /** Sends one batch, as {@link TercetClient#save} does. */
+    interface Sender {
+        Ingest.Receipt save(String producer, long sequence, Edges records, Consumer<String> onRetry);
+    }
+
+    /** Made beforehand, since the usual cause is a full heap. */
+    private final TercetException died =
+            new TercetException(ErrorCode.IN_DOUBT, "an error, such as a full heap, ended the sending of a batch");
+
+    private final Sender sender;
     private final Options options;
     // A fresh name, because batches are cut by timing and would differ under an old name's sequences.
     private final String name = "producer-" + UUID.randomUUID();
     private final Semaphore slots;
     private final AtomicReference<Progress> progress = new AtomicReference<>(new Progress(0, 0, 0, 0, null));
-    private volatile @Nullable TercetException failure;
+    private volatile @Nullable TercetException refusal;
+    private volatile @Nullable TercetException doubt;
     private Edges pending = new Edges(0);
     private long sequence;
 
     public Producer(TercetClient client, Options options) {
+        this(client::save, options);
+    }
+
+    Producer(Sender sender, Options options) {
         if (options.batchRecords < 1 || options.batchRecords > Ingest.MAX_RECORDS || options.batchesInFlight < 1) {
             throw new TercetException(
                     ErrorCode.BAD_REQUEST,
                     "a batch holds 1 to " + Ingest.MAX_RECORDS + " records, and at least one must be in flight");
         }
-        this.client = client;
+        this.sender = sender;
         this.options = options;
         this.slots = new Semaphore(options.batchesInFlight);
     }
 
     public synchronized void add(long first, long second) {
-        throwIfFailed();
+        if (failure() != null) {
+            // This throws, once it is known what became of the batches that are still in flight.
+            flush();
+        }
         if (!Numbers.isValid(first) || !Numbers.isValid(second)) {
             throw new TercetException(
                     ErrorCode.BAD_RECORD, first + "," + second + " is not two numbers from 1 to " + Numbers.MAX);
         }
         pending.add(first, second);
-        if (pending.size() == options.batchRecords) {
+        if (pending.size() >= options.batchRecords) {
             dispatch();
         } else if (pending.size() == 1) {
             long lingering = sequence;
@@ -81,7 +100,11 @@ public final class Producer implements AutoCloseable {
         dispatchIfStill(sequence);
         slots.acquireUninterruptibly(options.batchesInFlight);
         slots.release(options.batchesInFlight);
-        throwIfFailed();
+        TercetException failure = failure();
+        if (failure != null) {
+            // A copy, because try-with-resources cannot add an exception to itself as suppressed.
+            throw new TercetException(failure.code(), failure.getMessage());
+        }
         return progress();
     }
 
@@ -95,30 +118,50 @@ public final class Producer implements AutoCloseable {
     }
 
     private synchronized void dispatchIfStill(long lingering) {
-        if (sequence == lingering && pending.size() > 0 && failure == null) {
+        if (sequence == lingering && pending.size() > 0 && failure() == null) {
             dispatch();
         }
     }
 
+    /** If this fails, the batch is either still pending or has failed the producer, and no slot is held for it. */
     private void dispatch() {
-        slots.acquireUninterruptibly();
         Edges batch = pending;
-        long batchSequence = sequence++;
-        pending = new Edges(batch.size());
-        Thread.startVirtualThread(() -> deliver(batchSequence, batch));
+        long batchSequence = sequence;
+        Edges next = new Edges(batch.size());
+        Thread delivery = Thread.ofVirtual().name(name).unstarted(() -> deliver(batchSequence, batch));
+        slots.acquireUninterruptibly();
+        pending = next;
+        sequence++;
+        boolean started = false;
+        try {
+            delivery.start();
+            started = true;
+        } finally {
+            if (!started) {
+                doubt = died;
+                slots.release();
+            }
+        }
     }
 
     private void deliver(long batchSequence, Edges batch) {
+        TercetException failure = died;
         try {
             long stamp =
-                    client.save(name, batchSequence, batch, this::countRetry).stamp();
+                    sender.save(name, batchSequence, batch, this::countRetry).stamp();
             progress.updateAndGet(p -> new Progress(
                     p.records + batch.size(), p.batches + 1, Math.max(p.stamp, stamp), p.retries, p.lastSetback));
+            failure = null;
         } catch (TercetException e) {
             failure = e;
         } catch (RuntimeException e) {
             failure = new TercetException(ErrorCode.IN_DOUBT, "the batch may have been saved: " + e);
         } finally {
+            if (failure != null && failure.code() == ErrorCode.IN_DOUBT) {
+                doubt = failure;
+            } else if (failure != null) {
+                refusal = failure;
+            }
             slots.release();
         }
     }
@@ -127,10 +170,7 @@ public final class Producer implements AutoCloseable {
         progress.updateAndGet(p -> new Progress(p.records, p.batches, p.stamp, p.retries + 1, reason));
     }
 
-    private void throwIfFailed() {
-        if (failure != null) {
-            // A copy, because try-with-resources cannot add an exception to itself as suppressed.
-            throw new TercetException(failure.code(), failure.getMessage());
-        }
+    private @Nullable TercetException failure() {
+        return doubt != null ? doubt : refusal;
     }
 }

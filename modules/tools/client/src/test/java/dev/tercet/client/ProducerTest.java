@@ -1,0 +1,63 @@
+package dev.tercet.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ProducerTest {
+    private static final Producer.Options ONE_BY_ONE = new Producer.Options(1, 2, Duration.ofDays(1));
+
+    @Test
+    void aBatchWhoseThreadDiedOfAnErrorFailsTheFlush() {
+        Producer producer = new Producer(
+                (_, sequence, _, _) -> {
+                    if (sequence == 1) {
+                        throw new OutOfMemoryError("planted by the test");
+                    }
+                    return new Ingest.Receipt(700, 1);
+                },
+                ONE_BY_ONE);
+        producer.add(1, 2);
+        producer.add(3, 4);
+
+        assertThat(failureOf(producer::flush)).isEqualTo(ErrorCode.IN_DOUBT);
+        assertThat(failureOf(() -> producer.add(5, 6))).isEqualTo(ErrorCode.IN_DOUBT);
+        assertThat(producer.progress().records()).isEqualTo(1);
+    }
+
+    @Test
+    void aLaterRefusalOfOneBatchDoesNotSettleTheDoubtAboutAnother() {
+        CompletableFuture<Thread> first = new CompletableFuture<>();
+        CompletableFuture<Void> bothSent = new CompletableFuture<>();
+        Producer producer = new Producer(
+                (_, sequence, _, _) -> {
+                    if (sequence == 0) {
+                        first.complete(Thread.currentThread());
+                        bothSent.join();
+                        throw new TercetException(ErrorCode.IN_DOUBT, "no reply");
+                    }
+                    bothSent.complete(null);
+                    while (first.join().isAlive()) {
+                        Thread.yield();
+                    }
+                    throw new TercetException(ErrorCode.FORBIDDEN, "revoked");
+                },
+                ONE_BY_ONE);
+        producer.add(1, 2);
+        producer.add(3, 4);
+
+        assertThat(failureOf(producer::flush)).isEqualTo(ErrorCode.IN_DOUBT);
+    }
+
+    private static ErrorCode failureOf(Runnable call) {
+        TercetException failure = catchThrowableOfType(TercetException.class, call::run);
+        assertThat(failure).as("the call's failure").isNotNull();
+        return failure.code();
+    }
+}
