@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.zip.GZIPInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.input.ProxyInputStream;
 
 /** A file that was named on the command line, gzipped or not. The name {@code -} means standard input. */
@@ -36,7 +37,15 @@ record InputFile(String name) {
     InputStream decompress(InputStream raw, boolean isText) throws IOException {
         InputStream in = new BufferedInputStream(raw, BUFFER_BYTES);
         boolean gzipped = name.endsWith(".gz") || isText && startsLikeGzip(in);
-        return gzipped ? new BufferedInputStream(new GZIPInputStream(in, BUFFER_BYTES), BUFFER_BYTES) : in;
+        return gzipped ? new BufferedInputStream(gunzip(in), BUFFER_BYTES) : in;
+    }
+
+    /** The JDK's reader would take anything after a member that is not a whole header for the end of the file. */
+    private static InputStream gunzip(InputStream in) throws IOException {
+        return GzipCompressorInputStream.builder()
+                .setInputStream(in)
+                .setDecompressConcatenated(true)
+                .get();
     }
 
     /** Fails if writing the output would destroy this file. */

@@ -7,11 +7,13 @@ import dev.tercet.client.NodeClient;
 import dev.tercet.model.Edges;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -57,6 +59,40 @@ class RecordFileTest {
         Path file = Files.write(folder.resolve("oslo.bin"), Arrays.copyOf(NodeClient.pack(Edges.wrap(1, 2, 3, 4)), 31));
         assertThatThrownBy(() -> read(file)).isInstanceOf(TercetException.class).hasMessageContaining("record 2");
         assertThat(read).containsExactly(1L, 2L);
+    }
+
+    @Test
+    void aGzipFileOfSeveralMembersIsReadWholeOrRefused() throws IOException {
+        byte[] first = gzip("1,2\n");
+        byte[] second = gzip("3,4\n");
+        read(joined(first, gzip(""), second));
+        assertThat(read).containsExactly(1L, 2L, 3L, 4L);
+
+        List<byte[]> damaged = new ArrayList<>(List.of(new byte[512], "3,4\n".getBytes(StandardCharsets.US_ASCII)));
+        for (int length = 1; length < second.length; length++) {
+            damaged.add(Arrays.copyOf(second, length));
+        }
+        damaged.add(second.clone());
+        damaged.getLast()[1] ^= 4;
+        for (byte[] rest : damaged) {
+            assertThatThrownBy(() -> read(joined(first, rest))).isInstanceOf(IOException.class);
+        }
+    }
+
+    private static byte[] gzip(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(bytes)) {
+            out.write(text.getBytes(StandardCharsets.US_ASCII));
+        }
+        return bytes.toByteArray();
+    }
+
+    private Path joined(byte[]... pieces) throws IOException {
+        Path file = Files.createTempFile(folder, "calls", ".csv.gz");
+        for (byte[] piece : pieces) {
+            Files.write(file, piece, StandardOpenOption.APPEND);
+        }
+        return file;
     }
 
     private void read(Path file) throws IOException {
