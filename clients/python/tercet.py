@@ -186,11 +186,15 @@ class Client:
             request.add_header("Content-Type", "application/octet-stream")
         try:
             with urllib.request.urlopen(request, timeout=_REQUEST_TIMEOUT_S, context=self._tls) as reply:
-                return json.load(reply)
+                answer = json.load(reply)
         except urllib.error.HTTPError as reply:
             raise _problem(reply) from None
         except (OSError, http.client.HTTPException, ValueError) as error:
             raise TercetError("no_reply", f"{url}: {error}", may_be_saved=True) from None
+        proof = "watermark" if body is None else "stamp"
+        if not isinstance(answer, dict) or not isinstance(answer.get(proof), int):
+            raise TercetError("no_reply", f"{url} replied without a {proof}, so it is not a Tercet node", may_be_saved=True)
+        return answer
 
 
 def _problem(reply):

@@ -19,6 +19,40 @@ NOBODY = "http://127.0.0.1:1"
 PATIENCE_S = 180
 
 
+class StandInTest(unittest.TestCase):
+    """These need no cluster."""
+
+    def serve(self, reply):
+        """Returns the URL of a server that sends the status and the JSON which `reply` gives for each path."""
+
+        class Handler(http.server.BaseHTTPRequestHandler):
+            def do_GET(self):
+                self.rfile.read(int(self.headers.get("Content-Length", 0)))
+                status, body = reply(self.path)
+                self.send_response(status)
+                self.end_headers()
+                self.wfile.write(json.dumps(body).encode())
+
+            do_POST = do_GET
+
+            def log_message(self, *_):
+                pass
+
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return f"http://127.0.0.1:{server.server_port}"
+
+    def healthy(self):
+        return self.serve(lambda _: (200, {"stamp": 700, "watermark": 500}))
+
+    def test_a_server_that_says_yes_to_everything_is_passed_over(self):
+        urls = [self.serve(lambda _: (200, {"status": "ok"})), self.healthy()]
+        self.assertEqual(tercet.Client(urls).count()["watermark"], 500)
+        self.assertEqual(tercet.Client(urls).ingest([(1, 2)]), 700)
+
+
 class ClientTest(unittest.TestCase):
     def setUp(self):
         cluster = json.loads((CLUSTER / "cluster.json").read_text())

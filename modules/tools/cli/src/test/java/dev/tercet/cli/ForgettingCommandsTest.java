@@ -93,6 +93,7 @@ class ForgettingCommandsTest {
     private static Object reply(URI target) {
         return switch (target.getPath()) {
             case "/v1/export/subscribers" -> Map.of("watermark", 900, "rows", List.of(List.of(48, 0, 1)));
+            case "/livez" -> Map.of("live", true);
             case "/v1/lists/allow", "/v1/lists/watch" -> new Alerts.Numbers(List.of());
             case "/v1/alert-feed" ->
                 new Alerts.Feed(target.getQuery().contains("after=0") ? List.of(ALERT) : List.of(), "1");

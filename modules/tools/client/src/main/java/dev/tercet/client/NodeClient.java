@@ -1,5 +1,6 @@
 package dev.tercet.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.api.Moment;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
@@ -97,10 +98,13 @@ public final class NodeClient extends Requests {
         }
     }
 
-    private static Attempt outcome(HttpResponse<byte[]> reply) throws IOException {
+    private Attempt outcome(HttpResponse<byte[]> reply) throws IOException {
         int status = reply.statusCode();
         if (status == 200) {
-            return Json.MAPPER.readValue(reply.body(), Attempt.Acknowledged.class);
+            Attempt.Acknowledged saved = Json.MAPPER.readValue(reply.body(), Attempt.Acknowledged.class);
+            return saved != null && saved.stamp() > 0
+                    ? saved
+                    : new Attempt.Unknown(url + " replied without a stamp, so it is not a Tercet node");
         }
         Problem problem = Problem.parse(status, reply.body());
         if (!"refused".equals(problem.outcome())) {
@@ -140,7 +144,13 @@ public final class NodeClient extends Requests {
                 + (moment.at() != null ? "&at=" + moment.at() : "")
                 + (moment.timeoutMs() != Moment.DEFAULT_TIMEOUT_MS ? "&timeout_ms=" + moment.timeoutMs() : "");
         String whole = target + (target.contains("?") ? parameters : parameters.replaceFirst("&", "?"));
-        return parse(exchange(request(whole, REPLY_TIMEOUT.plusMillis(moment.timeoutMs()))), type);
+        byte[] reply = exchange(request(whole, REPLY_TIMEOUT.plusMillis(moment.timeoutMs())));
+        T answer = parse(reply, type);
+        // A field that is missing reads as 0.
+        if (watermark.applyAsLong(answer) == 0 && !parse(reply, JsonNode.class).has("watermark")) {
+            throw notANode();
+        }
+        return answer;
     }
 
     @Override
@@ -150,9 +160,22 @@ public final class NodeClient extends Requests {
 
     @Override
     byte[] change(String method, String target, byte[] json) {
+        requireLive();
         return exchange(request(target, OPERATION_TIMEOUT)
                 .header("Content-Type", "application/json")
                 .method(method, BodyPublishers.ofByteArray(json)));
+    }
+
+    /** Any server may say 200 to a change, and a paused node would carry it out whenever it woke. */
+    void requireLive() {
+        byte[] reply = exchange(request("/livez", PauseDetector.PROBE_TIMEOUT));
+        if (!parse(reply, JsonNode.class).path("live").asBoolean()) {
+            throw notANode();
+        }
+    }
+
+    private TercetException notANode() {
+        return new TercetException(ErrorCode.NO_REPLY, url + " does not reply as a Tercet node does");
     }
 
     /** @param lastEventId 0 to start at the present */
@@ -191,7 +214,11 @@ public final class NodeClient extends Requests {
 
     private <T> T parse(byte[] json, Class<T> type) {
         try {
-            return Json.MAPPER.readValue(json, type);
+            T value = Json.MAPPER.readValue(json, type);
+            if (value == null) {
+                throw notANode();
+            }
+            return value;
         } catch (IOException e) {
             throw new TercetException(ErrorCode.NO_REPLY, url + " sent a reply that cannot be read: " + e.getMessage());
         }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PauseDetector {
     private static final Duration PROBE_EVERY = Duration.ofSeconds(1);
-    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
+    static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
     private final Transport transport;
     private final URI livez;

@@ -32,6 +32,9 @@ final class ScriptedNode implements AutoCloseable {
     record Request(String target, String lastEventId, byte[] body, long nanos) {}
 
     final List<Request> requests = new CopyOnWriteArrayList<>();
+    /** The reply to every probe. Probes are not among the requests. */
+    volatile String livez = "{\"live\": true}";
+
     private final HttpServer server;
     private final List<Reply> replies;
 
@@ -39,6 +42,12 @@ final class ScriptedNode implements AutoCloseable {
         this.replies = List.of(replies);
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.createContext("/", this::serve);
+        server.createContext("/livez", exchange -> {
+            try (exchange) {
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(livez.getBytes(StandardCharsets.UTF_8));
+            }
+        });
         server.start();
     }
 

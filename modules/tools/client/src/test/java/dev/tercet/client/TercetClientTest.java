@@ -192,6 +192,17 @@ class TercetClientTest {
         assertFails(() -> producer.add(3, 4), ErrorCode.FORBIDDEN);
     }
 
+    @Test
+    void aServerThatSaysYesToEverythingIsNotTakenForANode() throws IOException {
+        ScriptedNode stranger = node(ok("{\"status\": \"ok\"}"));
+        stranger.livez = "{\"status\": \"ok\"}";
+        TercetClient client = client(stranger.at("oslo")).withPatience(Duration.ZERO);
+
+        assertFails(() -> client.save("p", 1, BATCH), ErrorCode.IN_DOUBT);
+        assertFails(() -> client.count(Moment.LATEST), ErrorCode.NO_REPLY);
+        assertFails(() -> client.erase(List.of(1L)), ErrorCode.NO_REPLY);
+    }
+
     private static Stream<Long> firstNumbers(byte[] packed) {
         ByteBuffer in = ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN);
         return IntStream.range(0, packed.length / 16).mapToObj(record -> in.getLong(16 * record));
