@@ -158,6 +158,16 @@ class Client:
             except TercetError as error:
                 if error.code != "no_quorum":
                     raise
+            # It may be only this node that has lost the others.
+            for other in self._urls[1:]:
+                try:
+                    answer = self._request(other + path, query)
+                except TercetError as error:
+                    if not error.temporary:
+                        raise
+                else:
+                    self._urls.sort(key=lambda one: one != other)
+                    return answer
             # The site is cut off. Its own answer is still exact, and min_watermark keeps it from going backward.
             return self._request(url + path, {**query, "consistency": "local"})
 

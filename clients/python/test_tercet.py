@@ -52,6 +52,12 @@ class StandInTest(unittest.TestCase):
         self.assertEqual(tercet.Client(urls).count()["watermark"], 500)
         self.assertEqual(tercet.Client(urls).ingest([(1, 2)]), 700)
 
+    def test_any_node_with_a_quorum_is_preferred_to_a_local_answer(self):
+        no_quorum = (503, {"code": "no_quorum", "detail": "it is alone"})
+        isolated = self.serve(lambda path: (200, {"watermark": 400}) if "consistency=local" in path else no_quorum)
+        self.assertEqual(tercet.Client([isolated, NOBODY, self.healthy()]).count()["watermark"], 500)
+        self.assertEqual(tercet.Client([isolated, NOBODY]).count()["watermark"], 400)
+
 
 class ClientTest(unittest.TestCase):
     def setUp(self):

@@ -1,6 +1,7 @@
 package dev.tercet.cli;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.tercet.client.TercetClient;
 import dev.tercet.client.Watch;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +45,9 @@ final class WatchCommand implements Runnable {
     public void run() {
         WatermarkFile seen = target.seen();
         long floor = after > 0 ? 0 : seen.read();
-        try (Watch watch = target.client(TIMEOUT).watch(numbers, after)) {
+        TercetClient client = target.client(TIMEOUT);
+        client.advanceTo(floor);
+        try (Watch watch = client.watch(numbers, after)) {
             for (long printed = 0; printed < events; ) {
                 Watch.Event event = watch.next();
                 if (event.watermark() >= floor || event instanceof Watch.Frozen) {

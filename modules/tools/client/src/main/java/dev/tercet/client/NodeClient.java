@@ -179,9 +179,11 @@ public final class NodeClient extends Requests {
     }
 
     /** @param lastEventId 0 to start at the present */
-    InputStream events(List<Long> numbers, long lastEventId) throws IOException {
+    InputStream events(List<Long> numbers, long lastEventId, long minWatermark) throws IOException {
+        String parameters = (numbers.isEmpty() ? "" : "&numbers=" + joined(numbers))
+                + (minWatermark > lastEventId ? "&min_watermark=" + minWatermark : "");
         HttpRequest.Builder request = request(
-                        "/v1/watch" + (numbers.isEmpty() ? "" : "?numbers=" + joined(numbers)),
+                        "/v1/watch" + parameters.replaceFirst("&", "?"),
                         REPLY_TIMEOUT.plusMillis(Moment.DEFAULT_TIMEOUT_MS))
                 .header("Accept", "text/event-stream");
         if (lastEventId > 0) {

@@ -29,6 +29,10 @@ final class Rotation {
         return ordered;
     }
 
+    void moveTo(NodeClient node) {
+        current.set(nodes.indexOf(node));
+    }
+
     /** If many callers fail on the same node, only the first of them moves the rotation on. */
     void moveOnFrom(NodeClient failed) {
         int index = nodes.indexOf(failed);

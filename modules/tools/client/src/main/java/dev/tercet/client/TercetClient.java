@@ -9,6 +9,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -173,18 +174,21 @@ public final class TercetClient extends Requests {
         TercetException failure = null;
         do {
             List<NodeClient> cutOff = new ArrayList<>();
-            for (NodeClient node : nodes.fromCurrent()) {
-                if (failure != null && !backoff.hasTimeFor(Duration.ZERO)) {
-                    break;
-                }
+            List<NodeClient> untried = nodes.fromCurrent();
+            while (!untried.isEmpty() && (failure == null || backoff.hasTimeFor(Duration.ZERO))) {
+                NodeClient node = untried.removeFirst();
                 try {
-                    if (cutOff.stream().noneMatch(other -> Objects.equals(other.site(), node.site()))) {
-                        return call.apply(node);
+                    T answer = call.apply(node);
+                    if (failure != null) {
+                        nodes.moveTo(node);
                     }
+                    return answer;
                 } catch (TercetException e) {
                     failure = moreInformative(failure, e);
                     if (e.code() == ErrorCode.NO_QUORUM) {
                         cutOff.add(node);
+                        // Its whole site may be cut off, or only this node. So the rest of its site comes last.
+                        untried.sort(Comparator.comparing(other -> Objects.equals(other.site(), node.site())));
                     }
                 }
                 nodes.moveOnFrom(node);

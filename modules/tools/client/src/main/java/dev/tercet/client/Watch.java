@@ -1,6 +1,7 @@
 package dev.tercet.client;
 
 import dev.tercet.api.Answers;
+import dev.tercet.api.Moment;
 import dev.tercet.api.Status;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -13,11 +14,15 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** A stream of advances of T. When a node fails or falls silent, it resumes at another. One thread reads it. */
+/**
+ * A stream of advances of T. When a node fails, falls silent, or has a frozen T while another's has moved on, it resumes
+ * at another. One thread reads it.
+ */
 public final class Watch implements AutoCloseable {
     /** A live node says something at least every two seconds. */
     private static final long SILENCE_S = 8;
@@ -49,6 +54,8 @@ public final class Watch implements AutoCloseable {
     private long last;
     private NodeClient node;
     private volatile @Nullable Connection connection;
+    /** The search for a node whose T has moved on. It runs beside the stream, which must not fall behind. */
+    private @Nullable CompletableFuture<Optional<NodeClient>> search;
 
     Watch(TercetClient client, Rotation nodes, List<Long> numbers, long after, Duration timeout) {
         this.client = client;
@@ -83,7 +90,7 @@ public final class Watch implements AutoCloseable {
         Connection open = connection;
         if (open == null) {
             node = nodes.fromCurrent().getFirst();
-            InputStream stream = node.events(numbers, last);
+            InputStream stream = node.events(numbers, last, client.watermark());
             open = new Connection(stream, new BufferedReader(new InputStreamReader(stream, StandardCharsets.UTF_8)));
             connection = open;
         }
@@ -92,12 +99,46 @@ public final class Watch implements AutoCloseable {
             if (event instanceof Advance && event.watermark() > last) {
                 last = event.watermark();
                 client.advanceTo(last);
+                search = null;
                 return event;
             }
             if (event instanceof Frozen(long watermark, List<Status.Cause> causes)) {
                 // The node that took over may not have heard of the latest T.
-                return new Frozen(Math.max(watermark, last), causes);
+                Frozen frozen = new Frozen(Math.max(watermark, last), causes);
+                leaveIfAnotherIsPast(frozen.watermark());
+                return frozen;
             }
+        }
+    }
+
+    /** It may be only this node that has lost the others. */
+    private void leaveIfAnotherIsPast(long watermark) {
+        if (search != null && !search.isDone()) {
+            return;
+        }
+        Optional<NodeClient> found = search == null ? Optional.empty() : search.join();
+        if (found.isPresent()) {
+            close();
+            nodes.moveTo(found.get());
+            search = null;
+        } else {
+            List<NodeClient> others = nodes.fromCurrent();
+            others.remove(node);
+            search = CompletableFuture.supplyAsync(
+                    () -> others.stream()
+                            .filter(other -> isPast(other, watermark))
+                            .findFirst(),
+                    Thread::startVirtualThread);
+        }
+    }
+
+    private static boolean isPast(NodeClient other, long watermark) {
+        try {
+            return other.count(new Moment(true, 0, null, Moment.DEFAULT_TIMEOUT_MS))
+                            .watermark()
+                    > watermark;
+        } catch (TercetException e) {
+            return false;
         }
     }
 

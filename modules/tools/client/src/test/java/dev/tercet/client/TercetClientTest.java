@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -201,6 +202,46 @@ class TercetClientTest {
         assertFails(() -> client.save("p", 1, BATCH), ErrorCode.IN_DOUBT);
         assertFails(() -> client.count(Moment.LATEST), ErrorCode.NO_REPLY);
         assertFails(() -> client.erase(List.of(1L)), ErrorCode.NO_REPLY);
+    }
+
+    /** Nodes that are given by their URLs have no site, and one node may have lost its quorum alone. */
+    @Test
+    void anyNodeWithAQuorumIsPreferredToALocalAnswer() throws IOException {
+        for (String site : Arrays.asList(null, "oslo")) {
+            ScriptedNode isolated = node(problem(ErrorCode.NO_QUORUM, null), count(400));
+            TercetClient client = client(isolated.at(site), node(count(500)).at(site));
+            assertThat(client.count(Moment.LATEST).watermark()).isEqualTo(500);
+            assertThat(client.count(Moment.LATEST).watermark()).isEqualTo(500);
+        }
+    }
+
+    @Test
+    void aWatchCarriesTheHighestWatermarkSeen() throws IOException {
+        ScriptedNode oslo = node(count(900), ok(advance(900)));
+        TercetClient client = client(oslo.at("oslo"));
+        client.count(Moment.LATEST);
+        try (Watch watch = client.watch(List.of(), 0)) {
+            watch.next();
+        }
+        assertThat(oslo.targets().getLast()).isEqualTo("/v1/watch?min_watermark=900");
+    }
+
+    @Test
+    void aWatchLeavesAFrozenNodeForOneWhoseWatermarkHasMovedOn() throws IOException, InterruptedException {
+        int frozenEvents = 500;
+        ScriptedNode isolated =
+                node(ok(advance(100) + "event: frozen\ndata: {\"watermark\": 100}\n\n".repeat(frozenEvents)));
+        ScriptedNode frozenToo = node(count(100));
+        ScriptedNode healthy = node(count(200), ok(advance(200)));
+        TercetClient client = client(isolated.at("oslo"), frozenToo.at("oslo"), healthy.at("oslo"));
+        try (Watch watch = client.watch(List.of(), 0)) {
+            for (int seen = 0; watch.next().watermark() == 100; seen++) {
+                assertThat(seen).as("events at the frozen node").isLessThan(frozenEvents);
+                Thread.sleep(40);
+            }
+        }
+        assertThat(healthy.requests.getLast().lastEventId()).isEqualTo("100");
+        assertThat(frozenToo.targets()).noneMatch(target -> target.contains("watch"));
     }
 
     private static Stream<Long> firstNumbers(byte[] packed) {
