@@ -7,13 +7,16 @@
 Every frame that it returns has its T in `frame.attrs["watermark"]`.
 """
 
+import concurrent.futures
 import http.client
 import itertools
 import json
 import pathlib
 import random
 import re
+import socket
 import ssl
+import threading
 import time
 import urllib.error
 import urllib.parse
@@ -26,6 +29,8 @@ import pandas as pd
 MAX_NUMBER = 999_999_999_999_999
 _NUMBERS_PER_QUESTION = 1_000
 _REQUEST_TIMEOUT_S = 30
+_PROBE_EVERY_S = 1
+_PROBE_TIMEOUT_S = 3
 _FIRST_PAUSE_S = 0.05
 _LONGEST_PAUSE_S = 2.0
 
@@ -191,6 +196,30 @@ class Client:
             pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
 
     def _request(self, url, query, body=None):
+        """Waits for the reply for as long as the node answers probes. A paused one still accepts connections and bytes."""
+        outcome = concurrent.futures.Future()
+
+        def exchange():
+            try:
+                outcome.set_result(self._exchange(url, query, body))
+            except Exception as error:
+                outcome.set_exception(error)
+
+        threading.Thread(target=exchange, daemon=True).start()
+        while not concurrent.futures.wait([outcome], _PROBE_EVERY_S).done:
+            if self._is_paused(url) and not outcome.done():
+                raise TercetError("no_reply", f"{url}: it does not answer /livez either, and seems to be paused", may_be_saved=True)
+        return outcome.result()
+
+    def _is_paused(self, url):
+        """Only silence counts: an error shows that the process is running or gone."""
+        try:
+            with urllib.request.urlopen(urllib.parse.urljoin(url, "/livez"), timeout=_PROBE_TIMEOUT_S, context=self._tls):
+                return False
+        except (OSError, http.client.HTTPException) as error:
+            return isinstance(getattr(error, "reason", error), socket.timeout)
+
+    def _exchange(self, url, query, body):
         request = urllib.request.Request(f"{url}?{urllib.parse.urlencode(query)}", body, self._headers)
         if body is not None:
             request.add_header("Content-Type", "application/octet-stream")

@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import pathlib
+import socket
 import threading
 import unittest
 import urllib.parse
@@ -58,6 +59,11 @@ class StandInTest(unittest.TestCase):
         self.assertEqual(tercet.Client([isolated, NOBODY, self.healthy()]).count()["watermark"], 500)
         self.assertEqual(tercet.Client([isolated, NOBODY]).count()["watermark"], 400)
 
+    def test_a_paused_node_is_left_long_before_the_request_times_out(self):
+        with socket.create_server(("127.0.0.1", 0)) as never_accepts:
+            paused = f"http://127.0.0.1:{never_accepts.getsockname()[1]}"
+            self.assertEqual(tercet.Client([paused, self.healthy()], patience_s=25).ingest([(1, 2)]), 700)
+
 
 class ClientTest(unittest.TestCase):
     def setUp(self):
@@ -99,10 +105,11 @@ class ClientTest(unittest.TestCase):
                 direct.watermark = stamps[0] + 1
                 direct.count()  # A new batch would now get a later stamp.
 
-        with http.server.HTTPServer(("127.0.0.1", 0), LosesTheReply) as proxy:
-            threading.Thread(target=proxy.handle_request, daemon=True).start()
+        with http.server.ThreadingHTTPServer(("127.0.0.1", 0), LosesTheReply) as proxy:
+            threading.Thread(target=proxy.serve_forever, daemon=True).start()
             client = tercet.Client([f"http://127.0.0.1:{proxy.server_port}", NOBODY, url], token, patience_s=PATIENCE_S)
             self.assertEqual(client.ingest([(MEMBERS[0], MEMBERS[0])]), stamps[0])
+            proxy.shutdown()
 
     def test_failures_say_what_became_of_the_batch(self):
         for urls, code in [([self.url], "unauthenticated"), ([NOBODY, self.url], "in_doubt")]:

@@ -19,6 +19,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +91,7 @@ public final class NodeClient extends Requests {
                 .header("Content-Type", "application/octet-stream")
                 .POST(BodyPublishers.ofByteArray(packed));
         try {
-            return outcome(pauses.await(transport.sendAsync(request, BodyHandlers.ofByteArray())));
+            return outcome(whileLive(transport.sendAsync(request, BodyHandlers.ofByteArray())));
         } catch (ConnectException | HttpConnectTimeoutException e) {
             return new Attempt.Refused(0, ErrorCode.NO_REPLY, describe(e), Duration.ZERO);
         } catch (IOException e) {
@@ -161,6 +162,11 @@ public final class NodeClient extends Requests {
     @Override
     byte[] change(String method, String target, byte[] json) {
         requireLive();
+        return sendChange(method, target, json);
+    }
+
+    /** Call {@link #requireLive} first. */
+    byte[] sendChange(String method, String target, byte[] json) {
         return exchange(request(target, OPERATION_TIMEOUT)
                 .header("Content-Type", "application/json")
                 .method(method, BodyPublishers.ofByteArray(json)));
@@ -189,7 +195,7 @@ public final class NodeClient extends Requests {
         if (lastEventId > 0) {
             request.header("Last-Event-ID", Long.toString(lastEventId));
         }
-        HttpResponse<InputStream> reply = transport.send(request, BodyHandlers.ofInputStream());
+        HttpResponse<InputStream> reply = whileLive(transport.sendAsync(request, BodyHandlers.ofInputStream()));
         if (reply.statusCode() == 200) {
             return reply.body();
         }
@@ -198,13 +204,18 @@ public final class NodeClient extends Requests {
         }
     }
 
+    /** Waits for something from the node, but gives up within 5 s if the node is paused. */
+    <T> T whileLive(CompletableFuture<T> awaited) throws IOException {
+        return pauses.await(awaited);
+    }
+
     private HttpRequest.Builder request(String target, Duration timeout) {
         return HttpRequest.newBuilder(url.resolve(target)).timeout(timeout);
     }
 
     private byte[] exchange(HttpRequest.Builder request) {
         try {
-            HttpResponse<byte[]> reply = transport.send(request, BodyHandlers.ofByteArray());
+            HttpResponse<byte[]> reply = whileLive(transport.sendAsync(request, BodyHandlers.ofByteArray()));
             if (reply.statusCode() / 100 != 2) {
                 throw Problem.exception(reply.statusCode(), reply.body());
             }

@@ -42,7 +42,8 @@ final class PauseDetector {
     /** Waits for the reply for as long as the node answers probes, and abandons the request otherwise. */
     <T> T await(CompletableFuture<T> reply) throws IOException {
         try {
-            for (CompletableFuture<Void> next = afterOneInterval(); ; next = probe()) {
+            // A node that was paused earlier may have woken since.
+            for (CompletableFuture<Void> next = paused ? probe() : afterOneInterval(); ; next = probe()) {
                 Transport.result(CompletableFuture.anyOf(reply, next));
                 if (reply.isDone()) {
                     return Transport.result(reply);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -163,9 +164,28 @@ public final class TercetClient extends Requests {
         return failingOver(node -> node.get(target, type), null);
     }
 
+    /** Fails with IN_DOUBT if any attempt may have been carried out. */
     @Override
     byte[] change(String method, String target, byte[] json) {
-        return failingOver(node -> node.change(method, target, json), null);
+        AtomicBoolean mayHaveLanded = new AtomicBoolean();
+        Function<NodeClient, byte[]> attempt = node -> {
+            node.requireLive();
+            try {
+                return node.sendChange(method, target, json);
+            } catch (TercetException e) {
+                mayHaveLanded.compareAndSet(false, e.code().mayHaveLanded());
+                throw e;
+            }
+        };
+        try {
+            return failingOver(attempt, null);
+        } catch (TercetException e) {
+            // A later refusal says nothing about an earlier attempt that got no reply.
+            throw mayHaveLanded.get()
+                    ? new TercetException(
+                            ErrorCode.IN_DOUBT, "the change may have been made, or may still be: " + e.getMessage())
+                    : e;
+        }
     }
 
     /** @param fallback is tried at the nodes that have no quorum, after all the others have failed */

@@ -44,10 +44,6 @@ public final class Transport {
         this.ca = ca;
     }
 
-    <T> HttpResponse<T> send(HttpRequest.Builder request, HttpResponse.BodyHandler<T> handler) throws IOException {
-        return result(sendAsync(request, handler));
-    }
-
     /**
      * The request's timeout covers the reply's body too. The JDK's own ends with the headers, so a node that paused just
      * after sending them would be waited for without end. Cancelling the future abandons the request.

@@ -143,7 +143,7 @@ public final class Watch implements AutoCloseable {
     }
 
     /** Returns null for a comment, or an event of a kind that this client does not know. */
-    private static @Nullable Event readEvent(Connection open) throws IOException {
+    private @Nullable Event readEvent(Connection open) throws IOException {
         String kind = "";
         StringBuilder data = new StringBuilder();
         for (String line = readLine(open); !line.isEmpty(); line = readLine(open)) {
@@ -160,12 +160,16 @@ public final class Watch implements AutoCloseable {
         };
     }
 
-    private static String readLine(Connection open) throws IOException {
+    private String readLine(Connection open) throws IOException {
         // The JDK's client has no read timeout, but closing the stream wakes its reader.
         CompletableFuture<Void> read = new CompletableFuture<Void>().orTimeout(SILENCE_S, TimeUnit.SECONDS);
-        read.exceptionally(_ -> {
-            close(open.stream);
-            return null;
+        NodeClient source = node;
+        Thread.startVirtualThread(() -> {
+            try {
+                source.whileLive(read);
+            } catch (IOException silent) {
+                close(open.stream);
+            }
         });
         try {
             String line = open.lines.readLine();

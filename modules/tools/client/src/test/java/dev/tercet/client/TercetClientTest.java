@@ -23,7 +23,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -40,7 +46,7 @@ class TercetClientTest {
     private static final NodeClient DEAD =
             new NodeClient(new Transport(null, null), URI.create("http://127.0.0.1:1"), "oslo");
 
-    private final List<ScriptedNode> nodes = new ArrayList<>();
+    private final List<ScriptedNode> nodes = new CopyOnWriteArrayList<>();
 
     @AfterEach
     void stop() {
@@ -244,6 +250,38 @@ class TercetClientTest {
         assertThat(frozenToo.targets()).noneMatch(target -> target.contains("watch"));
     }
 
+    /** Their patience ends before the request's own timeout would. */
+    @Test
+    void aQuestionAWatchAndAChangeAllLeaveAPausedNodeInTime() throws Exception {
+        try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+                ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            URI url = URI.create("http://127.0.0.1:" + frozen.getLocalPort());
+            Function<ScriptedNode, TercetClient> behindIt =
+                    healthy -> client(new NodeClient(new Transport(null, null), url, "oslo"), healthy.at("oslo"))
+                            .withPatience(Duration.ofMillis(8_900));
+            List<Callable<Long>> calls = List.of(
+                    () -> behindIt.apply(node(count(700))).count(Moment.LATEST).watermark(),
+                    () -> behindIt.apply(node(SAVED)).erase(List.of(1L)).stamp(),
+                    () -> {
+                        try (Watch watch =
+                                behindIt.apply(node(ok(advance(700)))).watch(List.of(), 0)) {
+                            return watch.next().watermark();
+                        }
+                    });
+            for (Future<Long> outcome : threads.invokeAll(calls)) {
+                assertThat(outcome.get()).isEqualTo(700);
+            }
+        }
+    }
+
+    @Test
+    void aChangeIsInDoubtIfAndOnlyIfItWasSentAndGotNoAnswer() throws IOException {
+        ScriptedNode oslo = node(new Reply(504, "<html>a proxy</html>"), problem(ErrorCode.UNAUTHENTICATED, null));
+        assertFails(() -> client(oslo.at("oslo")).erase(List.of(1L)), ErrorCode.IN_DOUBT);
+        assertFails(() -> client(oslo.at("oslo")).erase(List.of(1L)), ErrorCode.UNAUTHENTICATED);
+        assertFails(() -> client(DEAD).withPatience(Duration.ZERO).erase(List.of(1L)), ErrorCode.NO_REPLY);
+    }
+
     private static Stream<Long> firstNumbers(byte[] packed) {
         ByteBuffer in = ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN);
         return IntStream.range(0, packed.length / 16).mapToObj(record -> in.getLong(16 * record));
@@ -264,8 +302,9 @@ class TercetClientTest {
     }
 
     private ScriptedNode node(Reply... replies) throws IOException {
-        nodes.add(new ScriptedNode(replies));
-        return nodes.getLast();
+        ScriptedNode node = new ScriptedNode(replies);
+        nodes.add(node);
+        return node;
     }
 
     private static TercetClient client(NodeClient... nodes) {
