@@ -56,7 +56,7 @@ public final class Founding {
 
     /** The proposed record, with the addresses that the nodes have by now. */
     static Optional<ClusterRecord> proposal(Disk labelled, Topology configured) {
-        if (!labelled.list("").contains(PROPOSAL)) {
+        if (!hasProposal(labelled)) {
             return Optional.empty();
         }
         byte[] stored = labelled.readAll(PROPOSAL);
@@ -74,9 +74,14 @@ public final class Founding {
                 record.revocations()));
     }
 
+    /** Whether the folder was filled by a restore, and has not been in a cluster since. */
+    static boolean hasProposal(Disk disk) {
+        return disk.list("").contains(PROPOSAL);
+    }
+
     /** Once the cluster exists, its files move on, and must never found it a second time. */
     static void withdraw(Disk labelled) {
-        if (labelled.list("").contains(PROPOSAL)) {
+        if (hasProposal(labelled)) {
             labelled.delete(PROPOSAL);
         }
     }

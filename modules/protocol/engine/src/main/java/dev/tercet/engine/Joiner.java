@@ -116,7 +116,18 @@ final class Joiner {
     }
 
     private void check(ClusterRecord record, Optional<Owner> onDisk) {
-        FolderCheck.require(onDisk, Founding.owner(record, name));
+        Owner expected = Founding.owner(record, name);
+        if (onDisk.isPresent()
+                && !onDisk.get().equals(expected)
+                && scheduler.offload(() -> Founding.hasProposal(platform.disk()))) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "the data folder belongs to " + onDisk.get() + ", but this is " + expected
+                            + ". The node that founded the cluster was not restored, or was restored with another"
+                            + " backup, seed file, configuration or release than this one. Stop every node, empty"
+                            + " every data folder, and restore all of them with the same four");
+        }
+        FolderCheck.require(onDisk, expected);
         if (record.topology().node(name).isEmpty()) {
             throw new TercetException(
                     ErrorCode.NOT_READY, "this node is new; add it with `tercet replan --config FILE`");

@@ -1,12 +1,16 @@
 package dev.tercet.backup;
 
 import dev.tercet.alerts.FirstAlerts;
+import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Revocation;
-import dev.tercet.model.Numbers;
+import dev.tercet.engine.Founding;
+import dev.tercet.model.Build;
+import dev.tercet.model.Json;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Disk;
 import dev.tercet.platform.Scheduler;
 import java.nio.file.Path;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 
@@ -16,27 +20,35 @@ import java.util.Map;
  * <p>No backup knows which tokens its cluster went on to revoke, or which ids it went on to give to alerts. So the new
  * cluster accepts no token that is older than the restore, and numbers its alerts on from the time of the restore.
  *
- * @param seed the new cluster's, which must be the same on all of its machines
+ * @param seed a secret from which the new cluster's own is made. It must be the same on all of its machines.
  */
 public record Restore(Backup backup, Topology topology, long seed, Path scratch) {
     /** @param emptyDisks by the names of their nodes. None is written to unless the whole backup is intact. */
     public void onto(Map<String, Disk> emptyDisks, Scheduler scheduler, Progress progress) {
         long watermark = backup.manifest().watermark();
         long nowMillis = scheduler.wallMillis();
-        // Machines that are given different backups by mistake then belong to different clusters, and refuse each
-        // other.
         Founder founder = new Founder(
-                topology,
-                Numbers.hash(watermark, seed),
-                watermark,
-                List.of(Revocation.ofEveryToken(nowMillis)),
-                emptyDisks,
-                scheduler);
+                topology, clusterSeed(), watermark, List.of(Revocation.ofEveryToken(nowMillis)), emptyDisks, scheduler);
         try (BackedUpGraph graph = new BackedUpGraph(backup, founder.grouping(), founder.shards(), scratch, progress)) {
             FirstAlerts alerts = founder.alerts();
             backup.readAlerts(alerts::add);
             alerts.finish(nowMillis);
             founder.fill(graph, progress);
         }
+    }
+
+    /**
+     * The seed names the cluster, so it is made from everything that shapes the first files. Machines that differ in
+     * any of it then belong to different clusters, and refuse each other. Only addresses may differ.
+     */
+    private long clusterSeed() {
+        List<Topology.Site> sites = topology.sites().stream()
+                .map(site -> site.withNodes(site.nodes().stream()
+                        .map(node -> new Topology.Node(node.name(), "", 0, 0))
+                        .toList()))
+                .toList();
+        ClusterRecord planned = Founding.record(new Topology(sites, topology.links(), topology.settings()), seed, 0);
+        String digest = Manifest.sha256(Json.write(List.of(Build.VERSION, backup.manifest(), planned)));
+        return HexFormat.fromHexDigitsToLong(digest, 0, 16);
     }
 }

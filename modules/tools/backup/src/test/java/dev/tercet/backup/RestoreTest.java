@@ -317,6 +317,63 @@ class RestoreTest {
     }
 
     @Test
+    void aNodeThatWasRestoredWithAnotherConfigurationIsRefusedUntilAllAreRestoredAlike() {
+        Topology right = topology;
+        Machine odd = world.machine("c-2");
+        world.machines().stream().filter(machine -> !machine.equals(odd)).forEach(machine -> restore(machine, 7));
+        topology = right.with(right.settings().withLocality(0));
+        restore(odd, 7);
+        topology = right;
+        assertRefusedByTheOthers(odd);
+
+        world.close();
+        world = new World(2, topology);
+        world.machines().forEach(machine -> restore(machine, 9));
+        startAll();
+        ingest(graph.grow(100));
+        assertExact();
+    }
+
+    @Test
+    void aNodeThatWasRestoredFromAnotherBackupOfTheSameWatermarkIsRefused() {
+        Machine odd = world.machine("c-2");
+        world.machines().stream().filter(machine -> !machine.equals(odd)).forEach(machine -> restore(machine, 7));
+        location = Location.of(folder.resolve("other backups").toString());
+        graph.grow(100);
+        graph.backUp(location, watermark, folder);
+        restore(odd, 7);
+        assertRefusedByTheOthers(odd);
+    }
+
+    @Test
+    void theMachinesOfARestoreMayDisagreeAboutAddresses() {
+        Topology right = topology;
+        Topology.Site first = right.sites().getFirst();
+        for (Machine machine : world.machines()) {
+            List<Topology.Site> sites = new ArrayList<>(right.sites());
+            sites.set(
+                    0,
+                    first.withNodes(first.nodes().stream()
+                            .map(node ->
+                                    new Topology.Node(node.name(), node.host(), 8_000 + 10 * machine.site(), 9_000))
+                            .toList()));
+            topology = new Topology(sites, right.links(), right.settings());
+            restore(machine, 7);
+        }
+        topology = right;
+        startAll();
+        assertExact();
+    }
+
+    private void assertRefusedByTheOthers(Machine odd) {
+        world.machines().stream().filter(machine -> !machine.equals(odd)).forEach(this::start);
+        world.runFor(10_000);
+        Engine engine = new Engine(odd.boot(), topology, odd.name());
+        assertThatThrownBy(() -> odd.run(engine::start))
+                .hasMessageContainingAll("the data folder belongs to", "restore all of them");
+    }
+
+    @Test
     void aDamagedBackupLeavesTheDiskEmptyAndAUsedDiskIsRefused() throws IOException {
         restore(world.machine("a-1"), 7);
         assertThatThrownBy(() -> restore(world.machine("a-1"), 7)).hasMessageContaining("not empty");
