@@ -3,6 +3,7 @@ package dev.tercet.graph;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -159,8 +160,12 @@ public final class Excerpt {
         LongList row = new LongList();
         LongList scratch = new LongList();
         long last = shard.stored().row(from.key).appendRange(from.neighbour, most, row);
-        shard.frozen().overlay(shard.frozen().find(from.key), row, scratch);
-        shard.active().overlay(shard.active().find(from.key), row, scratch);
+        // A hub may have millions of differences, so only those in the stretch are copied.
+        for (Delta delta : List.of(shard.frozen(), shard.active())) {
+            long slot = delta.find(from.key);
+            last = Math.min(last, delta.endOfPiece(slot, from.neighbour, most));
+            delta.overlay(slot, from.neighbour, last, row, scratch);
+        }
         int start = LongList.lowerBound(row.values, 0, row.size, from.neighbour + 1);
         int end = last == END ? row.size : LongList.lowerBound(row.values, start, row.size, last + 1);
         if (end - start > most) {

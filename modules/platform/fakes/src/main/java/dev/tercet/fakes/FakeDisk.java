@@ -67,8 +67,8 @@ final class FakeDisk implements Disk {
     }
 
     @Override
-    public Optional<Scratch> scratch(long bytes) {
-        if (bytes > drive.freeBytes() || !process.isAlive()) {
+    public Optional<Scratch> scratch(long bytes, long spareBytes) {
+        if (bytes > drive.freeBytes() - spareBytes || !process.isAlive()) {
             return Optional.empty();
         }
         FakeScratch scratch = new FakeScratch(bytes, machine.disk().scratches);

@@ -65,8 +65,12 @@ public interface Disk {
 
     long freeBytes();
 
-    /** It never fails, but gives nothing if the disk has no room or cannot be mapped. */
-    default Optional<Scratch> scratch(long bytes) {
+    /**
+     * It never fails, but gives nothing if the disk has no room or cannot be mapped.
+     *
+     * @param spareBytes what must stay free, since a full disk stops T
+     */
+    default Optional<Scratch> scratch(long bytes, long spareBytes) {
         return Optional.empty();
     }
 

@@ -94,8 +94,8 @@ public final class LabelledDisk implements Disk {
     }
 
     @Override
-    public Optional<Scratch> scratch(long bytes) {
-        return disk.scratch(bytes);
+    public Optional<Scratch> scratch(long bytes, long spareBytes) {
+        return disk.scratch(bytes, spareBytes);
     }
 
     @Override

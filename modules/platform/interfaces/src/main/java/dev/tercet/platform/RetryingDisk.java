@@ -67,8 +67,8 @@ public final class RetryingDisk implements Disk {
     }
 
     @Override
-    public Optional<Scratch> scratch(long bytes) {
-        return disk.scratch(bytes);
+    public Optional<Scratch> scratch(long bytes, long spareBytes) {
+        return disk.scratch(bytes, spareBytes);
     }
 
     @Override

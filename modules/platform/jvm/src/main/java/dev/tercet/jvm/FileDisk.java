@@ -152,12 +152,12 @@ public final class FileDisk implements Disk {
         return Files.deleteIfExists(resolve(name));
     }
 
-    /** The JDK reports a failure as zero bytes, which must not pass for a full disk. */
     @Override
-    public Optional<Scratch> scratch(long bytes) {
-        return ScratchFile.create(root, bytes);
+    public Optional<Scratch> scratch(long bytes, long spareBytes) {
+        return bytes > root.toFile().getUsableSpace() - spareBytes ? Optional.empty() : ScratchFile.create(root, bytes);
     }
 
+    /** The JDK reports a failure as zero bytes, which must not pass for a full disk. */
     @Override
     public long freeBytes() {
         long free = root.toFile().getUsableSpace();

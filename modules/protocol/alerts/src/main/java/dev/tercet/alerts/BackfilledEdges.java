@@ -63,14 +63,16 @@ final class BackfilledEdges {
     private record File(Disk.Scratch scratch, NativePool checksums, long lastStamp) {}
 
     private final Disk disk;
+    private final long spareDiskBytes;
     private final AlertTuning tuning;
     private final NavigableMap<Long, List<Batch>> batches = new TreeMap<>();
     private final List<Batch> onHeap = new ArrayList<>();
     private final Deque<File> files = new ArrayDeque<>();
     private long forgottenThrough;
 
-    BackfilledEdges(Disk disk, AlertTuning tuning) {
+    BackfilledEdges(Disk disk, long spareDiskBytes, AlertTuning tuning) {
         this.disk = disk;
+        this.spareDiskBytes = spareDiskBytes;
         this.tuning = tuning;
     }
 
@@ -124,7 +126,7 @@ final class BackfilledEdges {
         long lastStamp = onHeap.stream().mapToLong(batch -> batch.stamp).max().orElseThrow();
         long bytes = Cells.wholeLines(
                 Integer.BYTES * onHeap.stream().mapToLong(batch -> batch.size).sum());
-        Optional<Disk.Scratch> scratch = disk.scratch(bytes);
+        Optional<Disk.Scratch> scratch = disk.scratch(bytes, spareDiskBytes);
         if (scratch.isEmpty()) {
             forgetThrough(lastStamp);
             return;

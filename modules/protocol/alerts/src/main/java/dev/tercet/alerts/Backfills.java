@@ -102,7 +102,10 @@ final class Backfills {
         this.membership = membership;
         this.document = new Document<>(platform, "alerts-backfills", Spans.class, Spans.NONE);
         this.turns = new Turns(platform);
-        this.taken = new BackfilledEdges(platform.disk(), platform.tuning().alerts());
+        this.taken = new BackfilledEdges(
+                platform.disk(),
+                platform.tuning().store().spareDiskBytes,
+                platform.tuning().alerts());
         this.takenLock = new Mutex(scheduler);
         membership.network().serve(ASK, this::answer);
     }

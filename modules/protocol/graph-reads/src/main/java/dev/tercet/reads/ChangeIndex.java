@@ -23,13 +23,15 @@ import java.util.stream.Collectors;
  *
  * <p>Usually the way back is a few epochs, which are simply read. But the graph may be hours ahead of a frozen T, and a
  * listing stays at one epoch for all of its pages. So for a long way the log is indexed, in blocks of epochs, as
- * {@link SortedRun}s. The first reader pays for that, and the blocks that nobody goes back to are dropped again.
+ * {@link SortedRun}s. The first reader pays for that, and the blocks that nobody goes back to are dropped again. While
+ * the disk has no room to spare, there is no index, and every reader goes through the log.
  */
 final class ChangeIndex {
     private final Scheduler scheduler;
     private final SharedWork indexing;
     private final Scope scope;
     private final Disk disk;
+    private final long spareDiskBytes;
     private final long blockEpochs;
     private final long idleMillis;
 
@@ -47,11 +49,15 @@ final class ChangeIndex {
 
     private boolean isTidying;
 
+    /** After an index did not fit the disk, none is built before this time. */
+    private long noRoomUntilMillis = Long.MIN_VALUE;
+
     ChangeIndex(Platform platform, ReadBudget budget) {
         this.indexing = new SharedWork(platform, budget);
         this.scheduler = platform.scheduler();
         this.scope = platform.scope();
         this.disk = platform.disk();
+        this.spareDiskBytes = platform.tuning().engine().spareDiskBytes;
         this.blockEpochs = platform.tuning().query().indexBlockEpochs;
         this.idleMillis = platform.tuning().query().indexIdleMillis;
         this.mutex = new Mutex(scheduler);
@@ -65,20 +71,21 @@ final class ChangeIndex {
             throw new TercetException(ErrorCode.HISTORY_GONE, "the graph's changes are not kept that far back");
         }
         long indexed = through - after <= 2 * blockEpochs ? after : through - Math.floorMod(through, blockEpochs);
-        if (indexed > after) {
-            indexing.answer(
-                    read,
-                    () -> mutex.get(() -> {
-                        // A reader whose caller went while it waited for the lock must not begin to build.
-                        read.requireAwaited(true);
-                        cover(store, after, indexed);
-                        showRuns(read, after, indexed, visits);
-                        return true;
-                    }));
-        }
+        boolean usedIndex = indexed > after
+                && indexing.answer(
+                        read,
+                        () -> mutex.get(() -> {
+                            // A reader whose caller went while it waited for the lock must not begin to build.
+                            read.requireAwaited(true);
+                            if (!tryToCover(store, after, indexed)) {
+                                return false;
+                            }
+                            showRuns(read, after, indexed, visits);
+                            return true;
+                        }));
         Map<Integer, List<Visit>> byShard = visits.stream().collect(Collectors.groupingBy(Visit::shard));
         store.scan(
-                indexed,
+                usedIndex ? indexed : after,
                 through,
                 byShard::containsKey,
                 read,
@@ -108,6 +115,23 @@ final class ChangeIndex {
         to = 0;
     }
 
+    private boolean tryToCover(PartStore store, long after, long through) {
+        if (scheduler.monotonicMillis() < noRoomUntilMillis) {
+            return false;
+        }
+        try {
+            cover(store, after, through);
+            return true;
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.DISK_FULL) {
+                throw e;
+            }
+            noRoomUntilMillis = scheduler.monotonicMillis() + idleMillis;
+            clear();
+            return false;
+        }
+    }
+
     private void cover(PartStore store, long after, long through) {
         oldestUsed = Math.min(oldestUsed, after);
         if (!isTidying) {
@@ -132,7 +156,9 @@ final class ChangeIndex {
     private void build(PartStore store, long after, long through) {
         Map<Long, List<SortedRun>> built = new TreeMap<>();
         SortedRun.Builder builder = new SortedRun.Builder(
-                disk, blockEpochs, (end, run) -> listOf(built, end).add(run));
+                bytes -> disk.scratch(bytes, spareDiskBytes),
+                blockEpochs,
+                (end, run) -> listOf(built, end).add(run));
         Read read = indexing.begin();
         try {
             store.scan(after, through, _ -> true, read, builder::add);

@@ -7,6 +7,7 @@ import dev.tercet.model.Plan;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -22,7 +23,7 @@ final class ContactSearch {
     /** One subscriber's contacts so far. */
     private static final class Listing {
         private final long number;
-        private final LongStream.Builder pairs = LongStream.builder();
+        private final LongStream.Builder contacts = LongStream.builder();
         private long after;
         private int missing;
 
@@ -67,16 +68,31 @@ final class ContactSearch {
             read.offload(() -> IntStream.range(0, asked.size()).forEach(i -> extend(asked.get(i), found.get(i))));
             open = asked.stream().filter(Listing::isOpen).toList();
         }
-        return new GraphCalls.ContactLists(
-                all.stream().map(listing -> listing.pairs.build().toArray()).toList());
+        return withDates(
+                all.stream().map(listing -> listing.contacts.build().toArray()).toList());
+    }
+
+    /** Dates take a read of their own, so that only the contacts that were found are dated. */
+    private GraphCalls.ContactLists withDates(List<long[]> contacts) {
+        List<Row> dated = ask.since() < ask.epoch()
+                ? rows.amongOwn(ask.numbers(), contacts)
+                : Collections.nCopies(contacts.size(), Row.NOTHING);
+        return read.offload(() -> new GraphCalls.ContactLists(IntStream.range(0, contacts.size())
+                .mapToObj(i -> pairs(contacts.get(i), dated.get(i).arrivalByNeighbour()))
+                .toList()));
+    }
+
+    private static long[] pairs(long[] contacts, Map<Long, Long> arrivals) {
+        long[] pairs = new long[2 * contacts.length];
+        Arrays.setAll(pairs, i -> i % 2 == 0 ? contacts[i / 2] : arrivals.getOrDefault(contacts[i / 2], 0L));
+        return pairs;
     }
 
     private void extend(Listing listing, Row row) {
         int home = homes.of(listing.number);
-        Map<Long, Long> arrivals = row.arrivalByNeighbour();
         for (long contact : row.neighbours()) {
             if (listing.missing > 0 && plan.contactCounter(home, homes.of(contact)) == ask.duty()) {
-                listing.pairs.add(contact).add(arrivals.getOrDefault(contact, 0L));
+                listing.contacts.add(contact);
                 listing.missing--;
             }
         }

@@ -28,7 +28,7 @@ final class DutyRows {
     private final long epoch;
     private final Set<Long> hubs = new HashSet<>();
 
-    /** @param since arrivals after this epoch are dated */
+    /** @param since the arrivals of candidates after this epoch are dated */
     DutyRows(Platform platform, Read read, GraphClient client, int duty, long since, long epoch) {
         this.client = client;
         this.fanOut = new FanOut(platform);
@@ -39,9 +39,12 @@ final class DutyRows {
         this.epoch = epoch;
     }
 
-    /** The next neighbours of each. There may be more or fewer than the limit, but every row gets past its start. */
+    /**
+     * The next neighbours of each. There may be more or fewer than the limit, but every row gets past its start. Nothing
+     * is dated, since millions of others may have come and gone in the same stretch.
+     */
     List<Row> next(long[] numbers, long[] afters, int limit) {
-        return fetch(new RowQuestion(since, epoch, numbers, afters, limit, null));
+        return fetch(new RowQuestion(epoch, epoch, numbers, afters, limit, List.of()));
     }
 
     Row next(long number, long after, int limit) {
@@ -50,7 +53,12 @@ final class DutyRows {
 
     /** Those of the ascending candidates that each has as later neighbours. */
     List<Row> among(long[] numbers, long[] afters, long[] candidates) {
-        return fetch(new RowQuestion(since, epoch, numbers, afters, 1, candidates));
+        return fetch(new RowQuestion(since, epoch, numbers, afters, 1, List.of(candidates)));
+    }
+
+    /** The same, with a list of candidates for each. */
+    List<Row> amongOwn(long[] numbers, List<long[]> candidates) {
+        return fetch(new RowQuestion(since, epoch, numbers, new long[numbers.length], 1, candidates));
     }
 
     long[] among(long number, long[] candidates) {
@@ -88,7 +96,8 @@ final class DutyRows {
                 .boxed()
                 .collect(Collectors.groupingBy(i -> grouping.groupOf(numbers[i]), TreeMap::new, Collectors.toList()));
         return byPart.entrySet().stream()
-                .<Runnable>map(part -> () -> ask(part.getKey(), question, part.getValue(), slices))
+                .<Runnable>map(
+                        part -> () -> ask(part.getKey(), question.about(part.getValue()), part.getValue(), slices))
                 .toList();
     }
 
@@ -100,8 +109,11 @@ final class DutyRows {
                     .toList();
             LongPredicate isThere = neighbour -> grouping.groupOf(neighbour) == part;
             if (!foreign.isEmpty()) {
-                requests.add(() ->
-                        ask(part, read.offload(() -> question.sliced(grouping.groups(), isThere)), foreign, slices));
+                requests.add(() -> ask(
+                        part,
+                        read.offload(() -> question.about(foreign).sliced(grouping.groups(), isThere)),
+                        foreign,
+                        slices));
             }
         });
         return requests;
@@ -114,12 +126,16 @@ final class DutyRows {
         });
     }
 
-    /** Adds what the part has of some of the subscribers to their slices, and notes which of them are hubs. */
+    /**
+     * Adds what the part has of some of the subscribers to their slices, and notes which of them are hubs.
+     *
+     * @param question about only these subscribers
+     */
     private void ask(int part, RowQuestion question, List<Integer> indexes, List<List<Row>> slices) {
-        RowQuestion.Reply reply = client.rows(new Part(duty, part), question.about(indexes));
+        RowQuestion.Reply reply = client.rows(new Part(duty, part), question);
         for (int i = 0; i < indexes.size(); i++) {
             slices.get(indexes.get(i)).add(reply.rows().get(i));
         }
-        Arrays.stream(reply.sliced()).forEach(i -> hubs.add(question.numbers()[indexes.get(i)]));
+        Arrays.stream(reply.sliced()).forEach(i -> hubs.add(question.numbers()[i]));
     }
 }

@@ -5,17 +5,17 @@ import dev.tercet.platform.Rpc;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongPredicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Asks for a stretch of each of some subscribers' rows, at an epoch.
  *
- * @param since arrivals after this epoch are dated
+ * @param since the candidates' arrivals and departures after this epoch are dated
  * @param afters by subscriber: only greater neighbours are wanted
  * @param limit about how many neighbours of each are wanted; ignored if there are candidates
- * @param candidates ascending; if given, only these neighbours are wanted, and all of them
+ * @param candidates no list, one for all subscribers, or one for each. Lists are ascending. If there are any, only these
+ *     neighbours are wanted, and all of them
  */
-record RowQuestion(long since, long epoch, long[] numbers, long[] afters, int limit, long @Nullable [] candidates) {
+record RowQuestion(long since, long epoch, long[] numbers, long[] afters, int limit, List<long[]> candidates) {
     record Ask(Part part, RowQuestion question) {}
 
     /** @param sliced the indexes of the subscribers who were hubs at any time from {@code since} to the epoch */
@@ -31,7 +31,11 @@ record RowQuestion(long since, long epoch, long[] numbers, long[] afters, int li
                 indexes.stream().mapToLong(i -> numbers[i]).toArray(),
                 indexes.stream().mapToLong(i -> afters[i]).toArray(),
                 limit,
-                candidates);
+                candidates.size() > 1 ? indexes.stream().map(candidates::get).toList() : candidates);
+    }
+
+    long[] candidatesOf(int index) {
+        return candidates.get(candidates.size() > 1 ? index : 0);
     }
 
     /** The same question for one of several parts, which has only the neighbours that pass the test. */
@@ -42,8 +46,8 @@ record RowQuestion(long since, long epoch, long[] numbers, long[] afters, int li
                 numbers,
                 afters,
                 Math.ceilDiv(2 * limit, parts),
-                candidates == null
-                        ? null
-                        : Arrays.stream(candidates).filter(isThere).toArray());
+                candidates.stream()
+                        .map(list -> Arrays.stream(list).filter(isThere).toArray())
+                        .toList());
     }
 }

@@ -36,12 +36,11 @@ final class RowReads {
             Excerpt.Place after = placeOf(i);
             Excerpt.want(shards.apply(shardOf(i)), after.key(), after.neighbour());
         }
-        long[] candidates = question.candidates();
         for (int i = from; i < to; i++) {
             Shard shard = shards.apply(shardOf(i));
-            Excerpt excerpt = candidates == null
+            Excerpt excerpt = question.candidates().isEmpty()
                     ? Excerpt.ofRow(shard, placeOf(i), question.limit())
-                    : Excerpt.among(shard, placeOf(i), candidates);
+                    : Excerpt.among(shard, placeOf(i), question.candidatesOf(i));
             rows.add(new Visit(shardOf(i), excerpt, since, epoch, false));
         }
         List<Visit> taken = new ArrayList<>(rows.subList(from, to));

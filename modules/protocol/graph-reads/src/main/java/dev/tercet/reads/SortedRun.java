@@ -2,7 +2,9 @@ package dev.tercet.reads;
 
 import dev.tercet.graph.Changes;
 import dev.tercet.graph.Excerpt;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.KeyOrder;
+import dev.tercet.model.TercetException;
 import dev.tercet.model.offheap.Cells;
 import dev.tercet.model.offheap.NativePool;
 import dev.tercet.platform.Disk;
@@ -10,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 
 /**
  * Some of a log's changes, sorted by shard and key, so that one row's can be found without reading the rest. A large
@@ -35,7 +38,7 @@ final class SortedRun implements AutoCloseable {
         /** Bounds the heap that sorting takes. */
         private static final int MAX_ENTRIES = 1 << 19;
 
-        private final Disk disk;
+        private final LongFunction<Optional<Disk.Scratch>> files;
         private final long blockEpochs;
         private final BiConsumer<Long, SortedRun> out;
         private long base;
@@ -44,11 +47,12 @@ final class SortedRun implements AutoCloseable {
         private int size;
 
         /**
+         * @param files makes a scratch file of so many bytes. If it gives none, the builder fails with DISK_FULL
          * @param blockEpochs less than 4,096
          * @param out is given each run with the last epoch of its block
          */
-        Builder(Disk disk, long blockEpochs, BiConsumer<Long, SortedRun> out) {
-            this.disk = disk;
+        Builder(LongFunction<Optional<Disk.Scratch>> files, long blockEpochs, BiConsumer<Long, SortedRun> out) {
+            this.files = files;
             this.blockEpochs = blockEpochs;
             this.out = out;
         }
@@ -76,7 +80,7 @@ final class SortedRun implements AutoCloseable {
         void flush() {
             if (size > 0) {
                 int[] order = KeyOrder.sort(keys, size);
-                SortedRun run = new SortedRun(disk, base, size);
+                SortedRun run = new SortedRun(files, base, size);
                 for (int i = 0; i < size; i++) {
                     run.entries.setLong(2L * i, keys[i]);
                     run.entries.setLong(2L * i + 1, values[order[i]]);
@@ -93,11 +97,14 @@ final class SortedRun implements AutoCloseable {
     private final Optional<NativePool> checksums;
     private final Cells entries;
 
-    private SortedRun(Disk disk, long base, int size) {
+    private SortedRun(LongFunction<Optional<Disk.Scratch>> files, long base, int size) {
         long bytes = Cells.wholeLines((long) size * ENTRY_BYTES);
         this.base = base;
         this.size = size;
-        this.scratch = bytes < SCRATCH_FROM_BYTES ? Optional.empty() : disk.scratch(bytes);
+        this.scratch = bytes < SCRATCH_FROM_BYTES ? Optional.empty() : files.apply(bytes);
+        if (bytes >= SCRATCH_FROM_BYTES && scratch.isEmpty()) {
+            throw new TercetException(ErrorCode.DISK_FULL, "the disk has no room for an index of changes");
+        }
         this.checksums = scratch.map(_ -> new NativePool());
         this.entries = scratch.isPresent()
                 ? Cells.inFile(

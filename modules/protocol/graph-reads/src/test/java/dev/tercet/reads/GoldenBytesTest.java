@@ -31,7 +31,7 @@ class GoldenBytesTest {
                         new GraphCalls.ContactLists(List.of(numbers)),
                         new GraphCalls.ScanEdges(part, 7, 1, 4, 5, 20),
                         new GraphCalls.ScannedEdges(numbers, new long[] {1, 4, 5}),
-                        new RowQuestion.Ask(part, new RowQuestion(6, 7, numbers, new long[2], 20, null)),
+                        new RowQuestion.Ask(part, new RowQuestion(6, 7, numbers, new long[2], 20, List.of())),
                         new RowQuestion.Reply(List.of(new Row(numbers, 50, new long[] {47, 7})), new int[] {0}))
                 .map(message -> message.getClass().getSimpleName() + " "
                         + HexFormat.of().formatHex(Wire.encode(message)) + "\n")

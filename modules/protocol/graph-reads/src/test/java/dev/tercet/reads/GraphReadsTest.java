@@ -82,6 +82,34 @@ class GraphReadsTest {
         }
     }
 
+    @Test
+    void onlyTheContactsThatAreListedAreDated() {
+        try (Rig rig = new Rig(1, 2_000, false)) {
+            rig.machine.run(() -> {
+                IntStream.range(0, 10).forEach(_ -> rig.nextEpoch());
+                long[] busy = Arrays.copyOf(rig.people, Rig.BUSY);
+                var ask = new GraphCalls.ListContacts(Rig.DUTY, Rig.ORIGIN, rig.logged(), busy, 0, 5);
+                assertThat(rig.client.contacts(ask).contacts()).anyMatch(pairs -> pairs.length == 2 * 5);
+                assertThat(rig.mostEvents).isBetween(1, 20);
+            });
+        }
+    }
+
+    @Test
+    void aReadOfThePastTakesNoRoomThatTheDiskCannotSpare() {
+        for (boolean isShort : List.of(false, true)) {
+            try (Rig rig = new Rig(1, 2_000, true)) {
+                rig.machine.run(() -> IntStream.range(0, 30).forEach(_ -> rig.nextEpoch()));
+                if (isShort) {
+                    rig.machine.fillDisk(rig.platform.tuning().engine().spareDiskBytes);
+                }
+                rig.machine.run(() -> check(rig, new SplittableRandom(1), Rig.ORIGIN + 5, 1_000));
+                int scratchFiles = rig.machine.disk().damageScratchFiles();
+                assertThat(scratchFiles == 0).isEqualTo(isShort);
+            }
+        }
+    }
+
     private static void check(Rig rig, SplittableRandom random, long epoch, int maxLimit) {
         Map<Long, NavigableMap<Long, Long>> rows = new HashMap<>();
         rig.graphAt(epoch).forEach((edge, arrived) -> {

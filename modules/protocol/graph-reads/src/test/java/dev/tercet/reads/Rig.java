@@ -25,7 +25,9 @@ import dev.tercet.model.Plan;
 import dev.tercet.model.Regions;
 import dev.tercet.model.Settings;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Rpc;
 import dev.tercet.platform.tuning.Draw;
 import dev.tercet.platform.tuning.Tuning;
 import dev.tercet.store.PartStore;
@@ -39,7 +41,11 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -68,6 +74,9 @@ final class Rig implements AutoCloseable {
     /** By epoch: each edge, with the epoch in which it last arrived. */
     private final NavigableMap<Long, Map<Edge, Long>> graphs = new TreeMap<>(Map.of(ORIGIN, Map.of()));
 
+    /** The most arrivals and departures that a part has reported for one row. */
+    int mostEvents;
+
     private final SplittableRandom random;
     private final List<PartStore> stores = new ArrayList<>();
     private final Grouping grouping;
@@ -87,7 +96,8 @@ final class Rig implements AutoCloseable {
         List<List<String>> none = Collections.nCopies(PARTS, List.of());
         Layout layout = new Layout(plan, List.of(Collections.nCopies(PARTS, List.of("a-1")), none, none));
         ClusterRecord record = ClusterRecord.first(seed, ORIGIN, topology, layout);
-        platform = machine.boot(cramped ? Tuning.from(Draw.random(new Random(seed), true)) : Tuning.SHIPPED);
+        Platform booted = machine.boot(cramped ? Tuning.from(Draw.random(new Random(seed), true)) : Tuning.SHIPPED);
+        platform = booted.withNetwork(new Tap(booted.network()));
         Membership membership = new Membership(
                 platform,
                 "a-1",
@@ -153,6 +163,44 @@ final class Rig implements AutoCloseable {
     public void close() {
         world.close();
         stores.forEach(PartStore::close);
+    }
+
+    private final class Tap implements Network {
+        private final Network network;
+
+        Tap(Network network) {
+            this.network = network;
+        }
+
+        @Override
+        public <Q, R> CompletableFuture<R> call(String node, Rpc<Q, R> rpc, Q request, long timeoutMillis) {
+            return network.call(node, rpc, request, timeoutMillis);
+        }
+
+        @Override
+        public <Q, R> Inbound<R> open(String node, Rpc<Q, R> rpc, Q request) {
+            return network.open(node, rpc, request);
+        }
+
+        @Override
+        public <Q, R> void serve(Rpc<Q, R> rpc, Function<Q, R> handler) {
+            network.serve(rpc, handler.andThen(reply -> {
+                if (reply instanceof RowQuestion.Reply rows) {
+                    rows.rows().forEach(row -> mostEvents = Math.max(mostEvents, row.events().length / 2));
+                }
+                return reply;
+            }));
+        }
+
+        @Override
+        public <Q, R> void serveStream(Rpc<Q, R> rpc, BiConsumer<Q, Consumer<R>> handler) {
+            network.serveStream(rpc, handler);
+        }
+
+        @Override
+        public void learn(Topology topology) {
+            network.learn(topology);
+        }
     }
 
     private Edge randomEdge() {

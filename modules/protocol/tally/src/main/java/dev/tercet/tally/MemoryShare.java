@@ -16,6 +16,7 @@ final class MemoryShare {
     private final Counters counters;
     private final long limitBytes;
     private final long spillsFromBytes;
+    private final long spareDiskBytes;
     private final AtomicLong usedBytes = new AtomicLong();
 
     MemoryShare(Platform platform) {
@@ -23,6 +24,7 @@ final class MemoryShare {
         this.counters = platform.counters();
         this.limitBytes = platform.memoryBytes() / platform.tuning().tally().memoryDivisor;
         this.spillsFromBytes = platform.tuning().tally().spillsFromBytes;
+        this.spareDiskBytes = platform.tuning().store().spareDiskBytes;
     }
 
     boolean hasRoom(long bytes) {
@@ -40,7 +42,7 @@ final class MemoryShare {
      */
     Optional<Disk.Scratch> spill(long bytes) {
         Optional<Disk.Scratch> scratch =
-                bytes < spillsFromBytes || hasRoom(bytes) ? Optional.empty() : disk.scratch(bytes);
+                bytes < spillsFromBytes || hasRoom(bytes) ? Optional.empty() : disk.scratch(bytes, spareDiskBytes);
         scratch.ifPresent(_ -> counters.increment(Counter.TALLY_SPILLS));
         return scratch;
     }
