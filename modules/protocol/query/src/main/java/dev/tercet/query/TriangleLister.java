@@ -2,10 +2,10 @@ package dev.tercet.query;
 
 import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
+import dev.tercet.api.TriangleCursor;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
 import dev.tercet.model.ErrorCode;
-import dev.tercet.model.Numbers;
 import dev.tercet.model.Plan;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
@@ -14,12 +14,9 @@ import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphCalls.Corners;
 import dev.tercet.reads.GraphClient;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,28 +26,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TriangleLister {
     private static final int MAX_ROUNDS = 4;
-
-    private record Cursor(long stamp, Corners after) {
-        static Cursor parse(String text) {
-            try {
-                long[] fields = Arrays.stream(text.split("-", -1))
-                        .mapToLong(field -> Long.parseLong(field, Character.MAX_RADIX))
-                        .toArray();
-                if (fields.length == 3 && Numbers.isValid(fields[1])) {
-                    return new Cursor(fields[0], new Corners(fields[1], fields[2]));
-                }
-            } catch (NumberFormatException notOurs) {
-                // Reported below.
-            }
-            throw new TercetException(ErrorCode.BAD_REQUEST, "the cursor is not one that an earlier page gave");
-        }
-
-        String text() {
-            return LongStream.of(stamp, after.low(), after.high())
-                    .mapToObj(field -> Long.toString(field, Character.MAX_RADIX))
-                    .collect(Collectors.joining("-"));
-        }
-    }
 
     private final Scheduler scheduler;
     private final long lateMillis;
@@ -72,11 +47,14 @@ final class TriangleLister {
      * A page may be short, or even empty, when many of a hub's neighbours close nothing. Only a null cursor is the end.
      */
     Answers.TrianglePage page(long number, int limit, @Nullable String cursorText, Moment moment) {
-        Cursor cursor = cursorText == null ? null : Cursor.parse(cursorText);
+        TriangleCursor cursor = TriangleCursor.parse(cursorText).orElse(null);
+        if (cursor == null && cursorText != null) {
+            throw new TercetException(ErrorCode.BAD_REQUEST, "the cursor is not one that an earlier page gave");
+        }
         Watermarks.Mark mark = watermarks.resolve(
-                cursor == null ? moment : new Moment(moment.local(), 0, cursor.stamp, moment.timeoutMs()));
+                cursor == null ? moment : new Moment(moment.local(), 0, cursor.stamp(), moment.timeoutMs()));
         watermarks.requireHistory(mark.stamp());
-        Corners place = cursor == null ? Corners.START : cursor.after;
+        Corners place = cursor == null ? Corners.START : new Corners(cursor.low(), cursor.high());
         // One extra triangle is fetched, to find out whether a full page is the last.
         List<Corners> found = new ArrayList<>();
         long beganMillis = scheduler.monotonicMillis();
@@ -105,7 +83,7 @@ final class TriangleLister {
                                 .sorted()
                                 .toList()))
                         .toList(),
-                place.equals(Corners.END) ? null : new Cursor(mark.stamp(), place).text());
+                place.equals(Corners.END) ? null : new TriangleCursor(mark.stamp(), place.low(), place.high()).text());
     }
 
     private List<GraphCalls.Triangles> ask(long number, long epoch, Corners after, int limit) {

@@ -1,6 +1,5 @@
 package dev.tercet.http;
 
-import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Alerts.ListName;
@@ -26,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class AlertEndpoints {
     private static final int PAGE = 50;
     private static final int MAX_BODY_BYTES = 16 << 10;
+
+    /** A turn lasts until the reply is written, because that may be a list of 12 MB, even after a change. */
+    private static final int TURNS_PER_ANALYST = 4;
+
     private static final String ALERT = "/v1/alerts/{id}";
     private static final String WEBHOOK = "/v1/alert-webhook";
 
@@ -42,12 +45,15 @@ final class AlertEndpoints {
 
     private final Alerts alerts;
     private final AuditLog audit;
-    private final Quota requests;
+    private final TurnQuota requests;
+    private final long waitMs;
 
     AlertEndpoints(Alerts alerts, AuditLog audit, Metrics metrics, Limits limits) {
         this.alerts = alerts;
         this.audit = audit;
-        this.requests = metrics.quota("alerts", limits.questions());
+        this.requests =
+                new TurnQuota("requests about alerts", metrics.quota("alerts", limits.questions()), TURNS_PER_ANALYST);
+        this.waitMs = limits.timeoutMs();
     }
 
     List<Route> routes() {
@@ -69,13 +75,16 @@ final class AlertEndpoints {
     }
 
     private Route route(String method, String template, Call call, Role... roles) {
-        return new Route(method, template, true, Set.of(roles), Set.of(), exchange -> {
-            Object reply;
-            try (Quota.Share _ = requests.take(exchange.token().id(), 1)) {
-                reply = call.serve(exchange, exchange.parameters());
-            }
-            exchange.reply(reply);
-        });
+        return new Route(
+                method,
+                template,
+                true,
+                Set.of(roles),
+                Set.of(),
+                exchange -> requests.run(exchange, 1, waitMs, () -> {
+                    exchange.reply(call.serve(exchange, exchange.parameters()));
+                    return true;
+                }));
     }
 
     private Object list(Exchange exchange, Parameters given) {
@@ -163,7 +172,7 @@ final class AlertEndpoints {
         JsonNode object;
         try {
             object = json.length == 0 ? Json.MAPPER.createObjectNode() : Json.MAPPER.readTree(json);
-        } catch (JacksonException e) {
+        } catch (IOException e) {
             throw Parameters.bad("the body is not JSON");
         }
         Map<String, String> fields = new HashMap<>();

@@ -5,11 +5,13 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.ExportTable;
 import dev.tercet.api.Moment;
 import dev.tercet.api.Role;
+import dev.tercet.api.TriangleCursor;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The analysts' questions. */
 final class AnswerEndpoints {
@@ -132,7 +134,7 @@ final class AnswerEndpoints {
     }
 
     private <T> T inTurn(Exchange exchange, int numbers, Moment moment, Supplier<T> lookUp) {
-        return lookUps.run(exchange, numbers + LOOK_UP_WEIGHT, moment.timeoutMs(), lookUp);
+        return lookUps.run(exchange, numbers + LOOK_UP_WEIGHT, moment.timeoutMs(), lookUp::get);
     }
 
     private Object triangles(Exchange exchange, Parameters given, Moment moment) {
@@ -146,8 +148,9 @@ final class AnswerEndpoints {
         record(
                 exchange,
                 "shown triangles",
-                page.triangles().stream()
-                        .flatMap(triangle -> triangle.members().stream())
+                Stream.concat(
+                                page.triangles().stream().flatMap(triangle -> triangle.members().stream()),
+                                TriangleCursor.parse(page.next()).stream().flatMap(TriangleCursor::subscribers))
                         .toList());
         return page;
     }

@@ -158,13 +158,15 @@ public final class ApiServer implements AutoCloseable {
         HttpConfiguration http = new HttpConfiguration();
         http.setSendServerVersion(false);
         http.setRequestHeaderSize(HEAD_BYTES);
+        // This cache of fields would take 100 kB for each connection.
+        http.setHeaderCacheSize(0);
         // Paths are never mapped to files after decoding, so an escaped slash or percent sign is just a character.
         http.setUriCompliance(UriCompliance.DEFAULT.with(
                 "names",
                 UriCompliance.Violation.AMBIGUOUS_PATH_SEPARATOR,
                 UriCompliance.Violation.AMBIGUOUS_PATH_ENCODING,
                 UriCompliance.Violation.SUSPICIOUS_PATH_CHARACTERS));
-        HttpConnectionFactory factory = new HttpConnectionFactory(http);
+        HttpConnectionFactory factory = new BoundedHeads(http);
         factory.setInputBufferSize(64 << 10);
         factory.addEventListener(connections);
         SslContextFactory.Server tls = null;

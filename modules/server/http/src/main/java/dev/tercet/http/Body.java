@@ -24,12 +24,18 @@ final class Body extends InputStream {
     private long bytes;
     private boolean ended;
     private boolean broken;
+    private Runnable stillAllowed = () -> {};
 
     Body(Request request, long timeoutMs) {
         this.request = request;
         this.in = Request.asInputStream(request);
         this.timeoutMs = timeoutMs;
         this.ended = request.getLength() <= 0 && !request.getHeaders().contains(HttpHeader.TRANSFER_ENCODING);
+    }
+
+    /** A body may take an hour, and its sender may lose the right to send it meanwhile. */
+    void checkAfterEachRead(Runnable check) {
+        stillAllowed = check;
     }
 
     /** What the client announced, or -1. */
@@ -51,14 +57,16 @@ final class Body extends InputStream {
         if (TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) > timeoutMs + bytes / MIN_BYTES_PER_MS) {
             throw giveUp(ErrorCode.BAD_REQUEST, "the body came slower than " + MIN_BYTES_PER_MS + " kB/s");
         }
+        int count;
         try {
-            int count = in.read(into, offset, length);
-            ended = count < 0;
-            bytes += Math.max(count, 0);
-            return count;
+            count = in.read(into, offset, length);
         } catch (IOException | RuntimeException e) {
             throw giveUp(ErrorCode.BAD_REQUEST, "the body stalled or broke off after " + bytes + " bytes");
         }
+        ended = count < 0;
+        bytes += Math.max(count, 0);
+        stillAllowed.run();
+        return count;
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.tercet.http;
 
+import dev.tercet.api.Role;
 import dev.tercet.api.Token;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
@@ -23,21 +24,37 @@ final class Exchange {
     static final String JSON = "application/json";
     private static final long DAY_S = 86_400;
 
+    /** A shorter reply is covered by its connection's share of the heap. */
+    private static final int SMALL_REPLY_BYTES = 16 << 10;
+
+    /** The objects that a reply was made of are held beside its text. */
+    private static final int HEAP_PER_REPLY_BYTE = 2;
+
     private final Request request;
     private final Response response;
     private final Body body;
+    private final Quota replies;
+    private Runnable stillAllowed = () -> {};
     private Parameters parameters = new Parameters(Map.of(), new Fields(true));
     private @Nullable Token token;
     private boolean mayBeSaved;
 
-    Exchange(Request request, Response response, Body body) {
+    /** @param replies the heap for the answers that clients have yet to read */
+    Exchange(Request request, Response response, Body body, Quota replies) {
         this.request = request;
         this.response = response;
         this.body = body;
+        this.replies = replies;
     }
 
     void identify(Token caller) {
         token = caller;
+    }
+
+    /** Repeats the check as the body arrives and before a question is answered, so that a revocation ends the request. */
+    void keepChecking(Runnable check) {
+        stillAllowed = check;
+        body.checkAfterEachRead(check);
     }
 
     void readParameters(Map<String, String> pathValues) {
@@ -125,7 +142,23 @@ final class Exchange {
         reply(JSON, Json.write(json));
     }
 
+    /** The answer to a question may still be refused here. The reply to a change never is, since the change is made. */
     void reply(String mediaType, byte[] bytes) throws IOException {
+        boolean isQuestion = method().equals("GET");
+        if (isQuestion) {
+            stillAllowed.run();
+        }
+        if (!isQuestion || bytes.length < SMALL_REPLY_BYTES || (token != null && token.role() == Role.OPERATOR)) {
+            send(mediaType, bytes);
+            return;
+        }
+        long heapBytes = Math.min(replies.mostForOne(), (long) HEAP_PER_REPLY_BYTE * bytes.length);
+        try (Quota.Share _ = replies.take(token == null ? "anonymous" : token.id(), heapBytes)) {
+            send(mediaType, bytes);
+        }
+    }
+
+    private void send(String mediaType, byte[] bytes) throws IOException {
         begin(mediaType);
         Content.Sink.write(response, true, ByteBuffer.wrap(bytes));
     }
@@ -140,7 +173,7 @@ final class Exchange {
         } else if (problem.status() == 401) {
             setHeader("WWW-Authenticate", "Bearer realm=\"tercet\"");
         }
-        reply(Problem.MEDIA_TYPE, Json.write(problem));
+        send(Problem.MEDIA_TYPE, Json.write(problem));
     }
 
     /** Starts a reply of unknown length. Each write is sent at once. */

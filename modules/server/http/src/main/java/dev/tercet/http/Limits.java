@@ -26,6 +26,11 @@ public record Limits(
     /** A connection may hold a 32 kB head as text and a 64 kB network buffer. This keeps them within half the heap. */
     private static final long HEAP_BYTES_PER_CONNECTION = 256 << 10;
 
+    /** Memory for the answers that clients have yet to read. */
+    long replyBytes() {
+        return batchBytes / 2;
+    }
+
     /** The limits for this process, given the heap that it may use. */
     public static Limits forHeap(long heapBytes) {
         return of(

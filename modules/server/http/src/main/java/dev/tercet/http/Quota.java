@@ -47,13 +47,17 @@ final class Quota {
         return share;
     }
 
+    long mostForOne() {
+        return capacity / 2;
+    }
+
     synchronized double fullness() {
         return (double) used / capacity;
     }
 
     private synchronized void change(String holder, long amount) {
         long own = usedByHolder.getOrDefault(holder, 0L) + amount;
-        if (own > capacity / 2 || used + amount > capacity) {
+        if (own > mostForOne() || used + amount > capacity) {
             throw new TercetException(ErrorCode.BUFFERS_FULL, "this node has no room for more " + what + " just now");
         }
         used += amount;

@@ -28,6 +28,7 @@ final class Router extends Handler.Abstract {
     private final Metrics metrics;
     private final Connections connections;
     private final Limits limits;
+    private final Quota replies;
 
     Router(List<Route> routes, Gate gate, AuditCounts audit, Metrics metrics, Connections connections, Limits limits) {
         this.routes = routes;
@@ -36,6 +37,7 @@ final class Router extends Handler.Abstract {
         this.metrics = metrics;
         this.connections = connections;
         this.limits = limits;
+        this.replies = metrics.quota("replies", limits.replyBytes());
     }
 
     @Override
@@ -45,7 +47,7 @@ final class Router extends Handler.Abstract {
         request.addIdleTimeoutListener(_ -> false);
         response.getHeaders().add(SAFE_HEADERS);
         Body body = new Body(request, limits.timeoutMs());
-        Exchange exchange = new Exchange(request, response, body);
+        Exchange exchange = new Exchange(request, response, body, replies);
         String[] segments = exchange.path().split("/", -1);
         Route route = routes.stream()
                 .filter(candidate -> candidate.matches(segments))
@@ -95,6 +97,7 @@ final class Router extends Handler.Abstract {
                 exchange.identify(gate.identify(exchange));
                 gate.authorize(exchange.token(), route.roles());
                 client.belongsTo(exchange.token().id());
+                exchange.keepChecking(() -> gate.authorize(exchange.token(), route.roles()));
             }
             exchange.readParameters(route.values(segments));
             // An unknown path is a 404 whatever its query, so files check their own.

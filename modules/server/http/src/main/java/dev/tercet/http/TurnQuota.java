@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * A quota for questions that may cost other nodes much. A token runs only a few at a time, so it cannot fill the queues
@@ -17,6 +16,10 @@ import java.util.function.Supplier;
 final class TurnQuota {
     /** An operator's token may stand for many users, as it does in a load test. */
     private static final int ANALYSTS_PER_OPERATOR = 4;
+
+    interface Turn<T, E extends Exception> {
+        T get() throws E;
+    }
 
     private final String what;
     private final Quota admitted;
@@ -31,7 +34,7 @@ final class TurnQuota {
     }
 
     /** @param waitMs how long it may wait for its turn */
-    <T> T run(Exchange exchange, int weight, long waitMs, Supplier<T> question) {
+    <T, E extends Exception> T run(Exchange exchange, int weight, long waitMs, Turn<T, E> question) throws E {
         Token token = exchange.token();
         int limit = weightPerAnalyst * (token.role() == Role.OPERATOR ? ANALYSTS_PER_OPERATOR : 1);
         int taken = Math.min(weight, limit);

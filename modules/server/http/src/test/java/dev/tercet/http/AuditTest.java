@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.api.Role;
 import dev.tercet.api.Token;
+import dev.tercet.api.TriangleCursor;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -61,6 +62,15 @@ class AuditTest extends Served {
                         "rings[71,72,73]",
                         "watch[10]",
                         "retire\"oslo\"");
+    }
+
+    @Test
+    void recordsAContactThatOnlyACursorShows() throws IOException {
+        cluster.nextTriangles = new TriangleCursor(1_000, 5, Long.MAX_VALUE).text();
+        call(
+                "GET /v1/subscribers/8/triangles",
+                issuer.issue("anna", Role.ANALYST).token());
+        assertThat(entries("anna")).map(AuditTest::act).contains("shown triangles[1,2,8,5]");
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.tercet.model.TercetException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Holds one alert, and records what it is asked. */
 final class FakeAlerts implements Alerts {
@@ -15,10 +16,12 @@ final class FakeAlerts implements Alerts {
     private static final Note NOTE = new Note("nils", 3_000, "Called them.");
     private static final Details DETAILS =
             new Details(4_000, ALERT, List.of(new Edge(List.of(71L, 72L), 1_000)), List.of(NOTE), List.of(NOTE));
-    private static final Numbers NUMBERS = new Numbers(List.of(new Listed(71, "nils", 3_000, "")));
 
     final List<Object> asked = new CopyOnWriteArrayList<>();
+    final AtomicInteger listings = new AtomicInteger();
     volatile boolean quorum = true;
+    volatile Numbers numbers = new Numbers(List.of(new Listed(71, "nils", 3_000, "")));
+    volatile Runnable whileListing = () -> {};
 
     @Override
     public Page list(Filter filter, int limit, String cursor) {
@@ -44,17 +47,19 @@ final class FakeAlerts implements Alerts {
 
     @Override
     public Numbers numbers(ListName list) {
-        return NUMBERS;
+        listings.incrementAndGet();
+        whileListing.run();
+        return numbers;
     }
 
     @Override
     public Numbers add(ListName list, long number, String note, String author) {
-        return NUMBERS;
+        return numbers(list);
     }
 
     @Override
     public Numbers remove(ListName list, long number) {
-        return NUMBERS;
+        return numbers(list);
     }
 
     @Override

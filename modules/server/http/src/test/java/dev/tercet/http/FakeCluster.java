@@ -34,6 +34,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
     volatile boolean quorum = true;
     volatile boolean talliesReachable = true;
     volatile boolean ready = true;
+    volatile String nextTriangles = "more";
     private long watermark = START;
     private long reservedRecords;
 
@@ -113,7 +114,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
     @Override
     public TrianglePage triangles(long number, int limit, String cursor, Moment moment) {
         return new TrianglePage(
-                resolve(moment), List.of(new Triangle(List.of(1L, 2L, number))), cursor == null ? "more" : null);
+                resolve(moment), List.of(new Triangle(List.of(1L, 2L, number))), cursor == null ? nextTriangles : null);
     }
 
     @Override

@@ -1,0 +1,11 @@
+# A revoked token still saved the batches that it had begun
+
+A batch began with empty lines, its token was revoked, and its records came a minute later. They were saved and counted. A body can be kept open for over an hour in that way.
+
+**Found by** a security review, on real processes.
+
+**Cause.** A token was checked once, before the body was read.
+
+**Fix.** It is checked again after every read from a body, and before a question is answered. The reply to a change is always sent, since the change has been made by then.
+
+**Test.** `LimitsOnStrangersTest.aBatchThatEndsAfterItsTokenWasRevokedIsRefused` and `aQuestionIsNotAnsweredAfterItsTokenWasRevoked`.

@@ -1,0 +1,118 @@
+package dev.tercet.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Alerts;
+import dev.tercet.api.Role;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What a caller without a token, or with a weak or revoked one, can take of a node. */
+class LimitsOnStrangersTest extends Served {
+    private static final Limits PATIENT = new Limits(200, 64 << 20, 64, 12, 8, 50_000, 600_000, 200);
+
+    @Test
+    void aHeadOfThousandsOfFieldsIsRefused() throws IOException {
+        assertThat(statusOf("GET /livez HTTP/1.1\r\nHost: x\r\n" + "a:b\r\n".repeat(6_400) + "\r\n"))
+                .isEqualTo(431);
+        assertThat(statusOf(Wiretap.head("GET /livez", null, "a: " + "b".repeat(32_000))))
+                .isEqualTo(200);
+    }
+
+    @Test
+    void aTargetOfThousandsOfPiecesIsRefusedBeforeItIsSplit() throws IOException {
+        String query = IntStream.range(0, 6_000).mapToObj(Integer::toString).collect(Collectors.joining("&"));
+        assertThat(statusOf(Wiretap.head("GET /livez?" + query, null))).isEqualTo(414);
+        assertThat(statusOf(Wiretap.head("GET " + "/a".repeat(1_000), null))).isEqualTo(414);
+    }
+
+    @Test
+    void aBatchThatEndsAfterItsTokenWasRevokedIsRefused() throws Exception {
+        restartWith(PATIENT);
+        TokenIssuer.Issued issued = issuer.issue("feed", Role.INGEST);
+        try (Wiretap wire = connect()) {
+            wire.send(Wiretap.head("POST /v1/edges", issued.token(), "Content-Type: text/csv", "Content-Length: 5"))
+                    .send("\n");
+            awaitQuota("batches", Double.MIN_VALUE, 1);
+            revoke(issued);
+            assertThat(wire.send("1,2\n").reply().verdict()).isEqualTo("401 unauthenticated refused");
+        }
+        assertThat(cluster.saved).isEmpty();
+    }
+
+    @Test
+    void aQuestionIsNotAnsweredAfterItsTokenWasRevoked() throws Exception {
+        TokenIssuer.Issued issued = issuer.issue("nils", Role.ANALYST);
+        cluster.alerts.whileListing = () -> cluster.revoke(issued.claims().id(), true);
+        assertThat(call("GET /v1/lists/watch", issued.token()).status()).isEqualTo(401);
+    }
+
+    @Test
+    void unreadAnswersHoldOnlyTheirTokensShare() throws Exception {
+        restartWith(PATIENT);
+        makeTheListLong();
+        String greedy = token(Role.ANALYST);
+        try (Wiretap slow = connect()) {
+            String request = Wiretap.head("GET /v1/lists/watch", greedy);
+            assertThat(slow.send(request).replyHead().status()).isEqualTo(200);
+            assertThat(call("GET /v1/lists/watch", greedy).verdict()).isEqualTo("429 buffers_full");
+            assertThat(call("GET /v1/count", greedy).status()).isEqualTo(200);
+            assertThat(call("GET /v1/lists/watch", token(Role.ANALYST)).status())
+                    .isEqualTo(200);
+        }
+        awaitQuota("replies", 0, 0);
+    }
+
+    @Test
+    void aChangeWaitsUntilEarlierRepliesAreRead() throws Exception {
+        restartWith(PATIENT);
+        makeTheListLong();
+        String request = Wiretap.head("PUT /v1/lists/watch/5", token(Role.ANALYST));
+        try (Wiretap first = connect();
+                Wiretap second = connect();
+                Wiretap third = connect();
+                Wiretap fourth = connect();
+                Wiretap fifth = connect()) {
+            for (Wiretap slow : List.of(first, second, third, fourth)) {
+                assertThat(slow.send(request).replyHead().status()).isEqualTo(200);
+            }
+            fifth.send(request);
+            awaitQuota("alerts", 5.0 / PATIENT.questions(), 1);
+            assertThat(cluster.alerts.listings).hasValue(4);
+        }
+    }
+
+    @Test
+    void aBodyInABrokenEncodingGetsAnError() throws IOException {
+        byte[] body = "\0\0\u00ff\u00fe{}".getBytes(StandardCharsets.ISO_8859_1);
+        for (String route : List.of("PATCH /v1/alerts/7", "POST /v1/edges", "POST /v1/replan")) {
+            try (Wiretap wire = connect()) {
+                wire.send(Wiretap.head(route, operator, "Content-Type: application/json", "Content-Length: 6"));
+                assertThat(wire.send(body).reply().status()).as(route).isEqualTo(400);
+            }
+        }
+    }
+
+    /** Its reply has 12 MB, which is more than the kernel takes. */
+    private void makeTheListLong() {
+        Alerts.Listed listed = new Alerts.Listed(71, "nils", 3_000, "n".repeat(1_200));
+        cluster.alerts.numbers = new Alerts.Numbers(Collections.nCopies(10_000, listed));
+    }
+
+    private void revoke(TokenIssuer.Issued issued) throws IOException {
+        assertThat(call("POST /v1/tokens/" + issued.claims().id() + "/revoke?unlisted=true", operator)
+                        .status())
+                .isEqualTo(200);
+    }
+
+    private int statusOf(String request) throws IOException {
+        try (Wiretap wire = connect()) {
+            return wire.send(request).reply().status();
+        }
+    }
+}
