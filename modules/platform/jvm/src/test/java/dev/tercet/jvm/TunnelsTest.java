@@ -8,13 +8,17 @@ import dev.tercet.model.Topology;
 import dev.tercet.platform.Counters;
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterEach;
@@ -85,8 +89,57 @@ class TunnelsTest {
 
     @Test
     void aStripeOfAnUnknownTunnelIsClosed() throws IOException {
-        try (Socket stranger = hello(1)) {
+        try (Socket stranger = hello(0, 1)) {
             assertClosed(stranger);
+        }
+    }
+
+    /** Each of them leaves its first piece out. The largest heap has room for eight windows. */
+    @Test
+    void strangersTunnelsAreClosedAsTheirPiecesArrive() throws IOException {
+        List<Socket> strangers = new ArrayList<>();
+        try {
+            for (int tunnel = 0; tunnel < 60; tunnel++) {
+                strangers.add(hello(tunnel, 0));
+            }
+            assertThat(stillOpenAfter(stillOpenAfter(strangers, 1, 2_000), 2_001, 2_001))
+                    .hasSizeBetween(1, 8);
+        } finally {
+            for (Socket stranger : strangers) {
+                stranger.close();
+            }
+        }
+    }
+
+    /** Sends the same pieces on each, and returns those that acknowledge them all. */
+    private static List<Socket> stillOpenAfter(List<Socket> stripes, int first, int last) {
+        ByteBuffer pieces = ByteBuffer.allocate(12 * (last - first + 1));
+        for (long number = first; number <= last; number++) {
+            pieces.put((byte) 'D').putShort((short) 9).putLong(number).put((byte) 0);
+        }
+        for (Socket stripe : stripes) {
+            try {
+                stripe.getOutputStream().write(pieces.array());
+            } catch (IOException closed) {
+                // Then no acknowledgement comes.
+            }
+        }
+        return stripes.stream().filter(stripe -> acknowledges(stripe, last)).toList();
+    }
+
+    private static boolean acknowledges(Socket stripe, int pieces) {
+        try {
+            DataInputStream in = new DataInputStream(stripe.getInputStream());
+            while (true) {
+                in.readByte();
+                byte[] ack = new byte[in.readUnsignedShort()];
+                in.readFully(ack);
+                if (ack.length == 13 && ByteBuffer.wrap(ack).getInt(9) == pieces) {
+                    return true;
+                }
+            }
+        } catch (IOException closed) {
+            return false;
         }
     }
 
@@ -112,16 +165,17 @@ class TunnelsTest {
 
     /** Returns once the stripe has been accepted. */
     private Socket stripe(int index) throws IOException {
-        Socket socket = hello(index);
+        Socket socket = hello(0, index);
         assertThat(socket.getInputStream().read()).isEqualTo('A');
         return socket;
     }
 
-    private Socket hello(int stripe) throws IOException {
+    private Socket hello(long tunnel, int stripe) throws IOException {
         Socket socket = new Socket(target.host(), target.tunnelPort());
         DataOutputStream out = new DataOutputStream(socket.getOutputStream());
         out.write(new byte[] {'H', 0, 21, 1});
-        out.write(new byte[16]);
+        out.writeLong(0);
+        out.writeLong(tunnel);
         out.writeByte(stripe);
         out.writeShort(target.port());
         out.writeByte('a');

@@ -38,6 +38,11 @@ final class Receiver {
         consumed++;
     }
 
+    /** A closed tunnel's channels still refer to this until their loop has had its turn. */
+    void dropEarly() {
+        early.clear();
+    }
+
     /** The pieces that take up memory: those that came early, and those that the program has yet to take. */
     int heldFrames() {
         return early.size() + (int) (delivered - consumed);

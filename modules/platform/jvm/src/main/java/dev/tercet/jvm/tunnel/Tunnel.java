@@ -27,6 +27,7 @@ final class Tunnel {
     private final String site;
     private final Sender sender;
     private final Channel program;
+    private final Runnable onData;
     private final Receiver receiver = new Receiver(this::deliver);
     private final TreeMap<Integer, Channel> stripes = new TreeMap<>();
     private final Set<Channel> unflushed = new LinkedHashSet<>();
@@ -36,10 +37,14 @@ final class Tunnel {
     private boolean ackDue;
     private boolean closed;
 
-    /** @param site of the other end */
-    Tunnel(String site, Channel program, IntConsumer onResend) {
+    /**
+     * @param site of the other end
+     * @param onData runs after each piece that arrives, and may close this tunnel
+     */
+    Tunnel(String site, Channel program, Runnable onData, IntConsumer onResend) {
         this.site = site;
         this.program = program;
+        this.onData = onData;
         this.sender = new Sender(this::write, onResend, nowMillis());
         program.pipeline().addLast(new Handler<>(ByteBuf.class) {
             @Override
@@ -73,7 +78,9 @@ final class Tunnel {
         channel.pipeline().addLast(new Handler<>(Frame.class) {
             @Override
             protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-                receive(index, frame);
+                if (!closed) {
+                    receive(index, frame);
+                }
             }
         });
         closeWith(channel);
@@ -106,7 +113,7 @@ final class Tunnel {
     }
 
     int heldFrames() {
-        return receiver.heldFrames();
+        return closed ? 0 : receiver.heldFrames();
     }
 
     boolean isClosed() {
@@ -116,6 +123,7 @@ final class Tunnel {
     void close() {
         if (!closed) {
             closed = true;
+            receiver.dropEarly();
             flush();
             program.close();
             stripes.values().forEach(Channel::close);
@@ -127,6 +135,7 @@ final class Tunnel {
             case Frame.Data data -> {
                 receiver.receive(stripe, data);
                 ackDue = true;
+                onData.run();
             }
             case Frame.Ack ack -> {
                 stripesWantedThere = Math.max(stripesWantedThere, ack.stripesWanted());

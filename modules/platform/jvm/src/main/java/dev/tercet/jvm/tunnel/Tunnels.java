@@ -30,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,8 +51,14 @@ import org.slf4j.LoggerFactory;
 public final class Tunnels implements Addresses, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Tunnels.class);
 
-    /** At most 128 MiB, whatever strangers send. */
-    private static final int MAX_HELD_FRAMES = 8 * Frame.WINDOW_FRAMES;
+    /** An eighth of the heap, from 32 to 128 MiB, whatever strangers send. */
+    private static final int MAX_HELD_FRAMES = Math.clamp(
+            Runtime.getRuntime().maxMemory() / 8 / Frame.MAX_PAYLOAD_BYTES,
+            2 * Frame.WINDOW_FRAMES,
+            8 * Frame.WINDOW_FRAMES);
+
+    /** Adding up what all tunnels hold is too slow to do for every frame. These are 2 MiB at most. */
+    private static final int FRAMES_PER_CHECK = 256;
 
     /** Left to itself, the kernel would queue many megabytes between the program and a slow link. */
     private static final int PROGRAM_BUFFER_BYTES = 256 << 10;
@@ -72,6 +79,8 @@ public final class Tunnels implements Addresses, AutoCloseable {
     private final Map<String, LongAdder> resentBytes = new ConcurrentHashMap<>();
     private final Map<Tunnel, Dialler> outgoing = new HashMap<>();
     private final Map<UUID, Tunnel> incoming = new HashMap<>();
+    private long arrivedFrames;
+    private int closedForRoom;
 
     private Tunnels(Topology topology, String node, Counters counters) throws IOException {
         this.counters = counters;
@@ -185,19 +194,30 @@ public final class Tunnels implements Addresses, AutoCloseable {
         outgoing.keySet().forEach(Tunnel::tick);
         incoming.values().forEach(Tunnel::tick);
         outgoing.values().forEach(Dialler::addWantedStripes);
-        if (incoming.values().stream().mapToInt(Tunnel::heldFrames).sum() > MAX_HELD_FRAMES) {
-            Tunnel fullest = incoming.values().stream()
-                    .max(Comparator.comparingInt(Tunnel::heldFrames))
-                    .orElseThrow();
-            LOG.warn("Closing a tunnel that holds {} frames which it cannot deliver", fullest.heldFrames());
-            fullest.close();
+        if (closedForRoom > 0) {
+            LOG.warn("Closed {} tunnels that held frames which they could not deliver", closedForRoom);
+            closedForRoom = 0;
         }
+    }
+
+    /** One turn of the loop can read a megabyte from each of thousands of stripes, so this cannot wait for a tick. */
+    private void frameArrived() {
+        if (++arrivedFrames % FRAMES_PER_CHECK == 0) {
+            while (all().mapToInt(Tunnel::heldFrames).sum() > MAX_HELD_FRAMES) {
+                all().max(Comparator.comparingInt(Tunnel::heldFrames)).ifPresent(Tunnel::close);
+                closedForRoom++;
+            }
+        }
+    }
+
+    private Stream<Tunnel> all() {
+        return Stream.concat(incoming.values().stream(), outgoing.keySet().stream());
     }
 
     private Tunnel newTunnel(String site, Channel program) {
         // The site's name may come from a stranger, so it must not make the map grow.
         LongAdder resent = resentBytes.getOrDefault(site, new LongAdder());
-        return new Tunnel(site, program, bytes -> {
+        return new Tunnel(site, program, this::frameArrived, bytes -> {
             resent.add(bytes);
             counters.increment(Counter.TUNNEL_RESENDS);
         });
