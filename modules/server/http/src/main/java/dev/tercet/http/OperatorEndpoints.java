@@ -38,7 +38,7 @@ final class OperatorEndpoints {
     List<Route> routes() {
         return List.of(
                 Route.get("/v1/status", this::status, Role.values()),
-                Route.get("/v1/cluster", exchange -> exchange.reply(operations.identity())),
+                Route.get("/v1/cluster", exchange -> exchange.reply(operations.identity()), Role.values()),
                 Route.post("/v1/sites/{site}/retire", this::retire),
                 Route.post("/v1/sites/{site}/restore", this::restore),
                 Route.post("/v1/replan", this::replan),

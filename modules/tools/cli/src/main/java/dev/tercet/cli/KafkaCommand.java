@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,8 +39,8 @@ final class KafkaCommand implements Callable<Void> {
     @Option(
             names = "--group",
             paramLabel = "NAME",
-            description = "Sources in one group share the partitions. Default: ${DEFAULT-VALUE}.")
-    private String group = "tercet";
+            description = "Sources in one group share the partitions. Default: --kafka-config's group.id, or tercet.")
+    private @Nullable String group;
 
     @Option(
             names = "--dead-letter-topic",
@@ -65,13 +66,8 @@ final class KafkaCommand implements Callable<Void> {
     @Override
     public Void call() throws IOException {
         String dead = Objects.requireNonNullElse(deadLetterTopic, topics.getFirst() + ".dead");
-        KafkaSource source = new KafkaSource(
-                target.client(),
-                new KafkaSource.Options(
-                        topics,
-                        messages.format(),
-                        dead,
-                        settings(config, Map.of("bootstrap.servers", brokers, "group.id", group))));
+        KafkaSource source =
+                new KafkaSource(target.client(), new KafkaSource.Options(topics, messages.format(), dead, settings()));
         CompletableFuture<Void> stopped = new CompletableFuture<>();
         // Leaving the group hands the partitions over at once.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -87,6 +83,12 @@ final class KafkaCommand implements Callable<Void> {
             stopped.complete(null);
         }
         return null;
+    }
+
+    Map<String, String> settings() throws IOException {
+        Map<String, String> settings = new HashMap<>(settings(config, Map.of("bootstrap.servers", brokers)));
+        settings.put("group.id", group != null ? group : settings.getOrDefault("group.id", "tercet"));
+        return settings;
     }
 
     /** The properties in the file, if there is one, with some of them overridden. */

@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -128,6 +129,22 @@ class MessagesTest {
                 "--national")) {
             assertThatThrownBy(() -> format(words.split(" "))).as(words).isInstanceOf(TercetException.class);
         }
+    }
+
+    @Test
+    void theDefaultGroupDoesNotOverrideTheOneInKafkasProperties() throws IOException {
+        String config = "--kafka-config=" + Files.writeString(folder.resolve("client.properties"), "group.id=staging");
+        assertThat(group()).isEqualTo("tercet");
+        assertThat(group(config)).isEqualTo("staging");
+        assertThat(group(config, "--group=drill")).isEqualTo("drill");
+    }
+
+    private static String group(String... options) throws IOException {
+        String[] arguments = Stream.concat(Stream.of("--bootstrap-server=b:1", "--topic=calls"), Stream.of(options))
+                .toArray(String[]::new);
+        return CommandLine.populateCommand(new KafkaCommand(), arguments)
+                .settings()
+                .get("group.id");
     }
 
     private static MessageFormat format(String... arguments) throws IOException {

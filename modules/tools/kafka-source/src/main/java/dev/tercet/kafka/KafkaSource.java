@@ -57,11 +57,13 @@ public final class KafkaSource {
 
     /** Runs until it is stopped, or meets an error that retrying cannot fix, such as a revoked token. */
     public void run() {
+        String cluster = clusterName();
         Destination destination = (batch, onRetry) -> client.save(null, 0, batch, onRetry);
         try (DeadLetters deadLetters = DeadLetters.connect(options.kafka, options.deadLetterTopic);
                 KafkaConsumer<byte[], byte[]> consumer =
                         new KafkaConsumer<>(settings(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
-                PollLoop loop = new PollLoop(consumer, options.format, destination, deadLetters)) {
+                PollLoop loop = new PollLoop(
+                        consumer, new GroupOffsets(consumer, cluster), options.format, destination, deadLetters)) {
             consumer.subscribe(options.topics, loop);
             while (!stopping) {
                 progress = loop.step();
@@ -71,6 +73,15 @@ public final class KafkaSource {
                     ErrorCode.BAD_REQUEST,
                     "Kafka: " + e.getMessage()
                             + (e.getCause() == null ? "" : ": " + e.getCause().getMessage()));
+        }
+    }
+
+    private String clusterName() {
+        try {
+            return client.withPatience(Duration.ZERO).identity().name();
+        } catch (TercetException e) {
+            progress = new Progress(0, 0, Map.of(), true);
+            return client.identity().name();
         }
     }
 

@@ -24,6 +24,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private static final Duration POLL = Duration.ofMillis(20);
 
     private final Consumer<byte[], byte[]> consumer;
+    private final GroupOffsets group;
     private final MessageFormat format;
     private final Destination destination;
     private final DeadLetters deadLetters;
@@ -33,8 +34,13 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     private boolean paused;
 
     PollLoop(
-            Consumer<byte[], byte[]> consumer, MessageFormat format, Destination destination, DeadLetters deadLetters) {
+            Consumer<byte[], byte[]> consumer,
+            GroupOffsets group,
+            MessageFormat format,
+            Destination destination,
+            DeadLetters deadLetters) {
         this.consumer = consumer;
+        this.group = group;
         this.format = format;
         this.destination = destination;
         this.deadLetters = deadLetters;
@@ -47,7 +53,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
         if (!messages.isEmpty()) {
             deliveries.add(new Delivery(messages, format, destination, deadLetters));
         }
-        commitAcknowledged();
+        if (group.areOurs()) {
+            commitAcknowledged();
+        }
         applyBackpressure();
         long rejected = reasons.values().stream().mapToLong(Long::longValue).sum();
         return new KafkaSource.Progress(acknowledgedRecords, rejected, Map.copyOf(reasons), paused);
@@ -56,6 +64,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
         LOG.info("Reading {}", partitions);
+        group.checkSoon();
         applyBackpressure();
     }
 
@@ -80,11 +89,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
             delivery.reasons().forEach((reason, count) -> reasons.merge(reason, count, Long::sum));
         }
         if (!offsets.isEmpty()) {
-            consumer.commitAsync(offsets, (_, failure) -> {
-                if (failure != null) {
-                    LOG.warn("Offsets were not committed, so some messages may be sent twice: {}", failure.toString());
-                }
-            });
+            group.commit(offsets);
         }
     }
 

@@ -38,8 +38,7 @@ class PollLoopTest {
             new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private final List<String> saved = new CopyOnWriteArrayList<>();
-    private final PollLoop loop =
-            new PollLoop(consumer, CsvRecords::read, this::save, new DeadLetters(dead, "calls.dead"));
+    private PollLoop loop = loop("production");
     private long nextOffset;
 
     @BeforeEach
@@ -112,6 +111,38 @@ class PollLoopTest {
         release.complete(null);
         stepUntil(progress -> progress.records() == 1);
         assertThat(committed()).isZero();
+    }
+
+    @Test
+    void aGroupThatHasFedAnotherClusterIsRefusedUntilItsOffsetsAreSetByHand() throws InterruptedException {
+        poll("1,2");
+        stepUntil(progress -> progress.records() == 1);
+        loop = loop("production");
+        loop.step();
+
+        loop = loop("staging");
+        assertThatThrownBy(loop::step).hasMessageContaining("to another cluster");
+        consumer.commitSync(Map.of(CALLS, new OffsetAndMetadata(0)));
+        poll("3,4");
+        stepUntil(progress -> progress.records() == 1);
+    }
+
+    @Test
+    void aPartitionThatComesFromAnotherClustersSourceIsNotCommitted() {
+        loop.step();
+        consumer.commitSync(Map.of(CALLS, new OffsetAndMetadata(7, "tercet cluster staging")));
+        loop.onPartitionsAssigned(List.of(CALLS));
+        assertThatThrownBy(() -> poll("1,2")).hasMessageContaining("to another cluster");
+        assertThat(committed()).isEqualTo(7);
+    }
+
+    private PollLoop loop(String cluster) {
+        return new PollLoop(
+                consumer,
+                new GroupOffsets(consumer, cluster),
+                CsvRecords::read,
+                this::save,
+                new DeadLetters(dead, "calls.dead"));
     }
 
     private void save(Edges batch, Consumer<String> onRetry) {

@@ -1,0 +1,90 @@
+package dev.tercet.kafka;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The consumer group's offsets. Each says that one cluster has everything before it, so each is committed with that
+ * cluster's name. A group that two clusters share would give each of them only a part of the topic.
+ */
+final class GroupOffsets {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupOffsets.class);
+    private static final String MARK = "tercet cluster ";
+    private static final Duration CHECK_EVERY = Duration.ofSeconds(10);
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private final Consumer<?, ?> consumer;
+    private final String mark;
+    private long nextCheckNanos = System.nanoTime();
+
+    GroupOffsets(Consumer<?, ?> consumer, String cluster) {
+        this.consumer = consumer;
+        this.mark = MARK + cluster;
+    }
+
+    /** A commit to a partition that has just changed hands would overwrite the other cluster's name. */
+    void checkSoon() {
+        nextCheckNanos = System.nanoTime();
+    }
+
+    /** Fails with CONFLICT if the group feeds another cluster. Returns false while the brokers cannot say. */
+    boolean areOurs() {
+        if (System.nanoTime() - nextCheckNanos < 0) {
+            return true;
+        }
+        try {
+            consumer.committed(allPartitions(), TIMEOUT).forEach(this::requireOurs);
+        } catch (TimeoutException e) {
+            return false;
+        }
+        nextCheckNanos = System.nanoTime() + CHECK_EVERY.toNanos();
+        return true;
+    }
+
+    void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {
+        Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>();
+        offsets.forEach((partition, next) ->
+                marked.put(partition, new OffsetAndMetadata(next.offset(), next.leaderEpoch(), mark)));
+        consumer.commitAsync(marked, (_, failure) -> {
+            if (failure != null) {
+                LOG.warn("Offsets were not committed, so some messages may be sent twice: {}", failure.toString());
+            }
+        });
+    }
+
+    private Set<TopicPartition> allPartitions() {
+        Set<TopicPartition> partitions = new HashSet<>(consumer.assignment());
+        for (String topic : consumer.subscription()) {
+            for (PartitionInfo partition : consumer.partitionsFor(topic, TIMEOUT)) {
+                partitions.add(new TopicPartition(topic, partition.partition()));
+            }
+        }
+        return partitions;
+    }
+
+    private void requireOurs(TopicPartition partition, @Nullable OffsetAndMetadata offset) {
+        if (offset != null
+                && offset.metadata().startsWith(MARK)
+                && !offset.metadata().equals(mark)) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "this group has sent messages of " + partition + " to another cluster (" + offset.metadata()
+                            + "), so this one lacks them. Give each cluster a --group of its own. After a restore, set"
+                            + " the group's offsets back to before the backup, with kafka-consumer-groups.sh"
+                            + " --reset-offsets");
+        }
+    }
+}
