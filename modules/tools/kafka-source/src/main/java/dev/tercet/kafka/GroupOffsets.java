@@ -28,9 +28,12 @@ final class GroupOffsets {
 
     private final Consumer<?, ?> consumer;
     private final String mark;
+    private final boolean mayBeginLate;
     private long nextCheckNanos = System.nanoTime();
 
-    GroupOffsets(Consumer<?, ?> consumer, String cluster) {
+    /** @param mayBeginLate whether a group without offsets may begin on a topic that has dropped messages */
+    GroupOffsets(Consumer<?, ?> consumer, String cluster, boolean mayBeginLate) {
+        this.mayBeginLate = mayBeginLate;
         this.consumer = consumer;
         this.mark = MARK + cluster;
     }
@@ -52,6 +55,36 @@ final class GroupOffsets {
         }
         nextCheckNanos = System.nanoTime() + CHECK_EVERY.toNanos();
         return true;
+    }
+
+    /** Kafka forgets the offsets of a group that is idle for a week, so a group without any may not be new. */
+    void begin(Set<TopicPartition> partitions) {
+        Map<TopicPartition, Long> first;
+        try {
+            first = consumer.beginningOffsets(partitions, TIMEOUT);
+        } catch (TimeoutException e) {
+            // The next poll asks for them again.
+            return;
+        }
+        first.forEach((partition, offset) -> {
+            if (offset > 0) {
+                String problem =
+                        "the group has no offset in " + partition + ", which has dropped its messages before " + offset;
+                if (!mayBeginLate) {
+                    throw lost(problem);
+                }
+                LOG.warn("Beginning late, as auto.offset.reset allows: {}", problem);
+            }
+            consumer.seek(partition, offset);
+        });
+    }
+
+    static TercetException lost(String problem) {
+        return new TercetException(
+                ErrorCode.HISTORY_GONE,
+                problem + ". Load those records from elsewhere if you can. To go on without them, stop the group's"
+                        + " sources and run kafka-consumer-groups.sh --reset-offsets --to-earliest --execute for the group"
+                        + " and the topic");
     }
 
     void commit(Map<TopicPartition, OffsetAndMetadata> offsets) {

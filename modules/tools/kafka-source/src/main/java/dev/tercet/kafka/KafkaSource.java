@@ -35,12 +35,22 @@ public final class KafkaSource {
 
     private final TercetClient client;
     private final Options options;
+    private final boolean mayBeginLate;
     private volatile Progress progress = new Progress(0, 0, Map.of(), false);
     private volatile boolean stopping;
 
     public KafkaSource(TercetClient client, Options options) {
         if (options.topics.contains(options.deadLetterTopic)) {
             throw new TercetException(ErrorCode.BAD_REQUEST, "the dead-letter topic cannot be one that is read");
+        }
+        String reset = options.kafka
+                .getOrDefault(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none")
+                .strip();
+        this.mayBeginLate = reset.equals("earliest");
+        if (!mayBeginLate && !reset.equals("none")) {
+            throw new TercetException(
+                    ErrorCode.BAD_REQUEST,
+                    "auto.offset.reset=" + reset + " would skip messages; leave it out, or set it to earliest");
         }
         this.client = client.withPatience(FOR_EVER);
         this.options = options;
@@ -63,7 +73,11 @@ public final class KafkaSource {
                 KafkaConsumer<byte[], byte[]> consumer =
                         new KafkaConsumer<>(settings(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
                 PollLoop loop = new PollLoop(
-                        consumer, new GroupOffsets(consumer, cluster), options.format, destination, deadLetters)) {
+                        consumer,
+                        new GroupOffsets(consumer, cluster, mayBeginLate),
+                        options.format,
+                        destination,
+                        deadLetters)) {
             consumer.subscribe(options.topics, loop);
             while (!stopping) {
                 progress = loop.step();
@@ -85,9 +99,8 @@ public final class KafkaSource {
         }
     }
 
-    private Map<String, Object> settings() {
+    Map<String, Object> settings() {
         Map<String, Object> settings = new HashMap<>(Map.of(
-                ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest",
                 ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed",
                 ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "50000"));
         if (!"consumer".equalsIgnoreCase(options.kafka.get(ConsumerConfig.GROUP_PROTOCOL_CONFIG))) {
@@ -96,6 +109,7 @@ public final class KafkaSource {
         }
         settings.putAll(options.kafka);
         settings.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false");
+        settings.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         return settings;
     }
 }

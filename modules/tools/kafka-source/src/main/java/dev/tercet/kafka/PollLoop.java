@@ -9,7 +9,10 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,8 +52,9 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     /** One round. Throws if a delivery has failed for good. */
     KafkaSource.Progress step() {
         // A paused consumer still polls, so it keeps its partitions however long Tercet refuses.
-        var messages = consumer.poll(POLL);
-        if (!messages.isEmpty()) {
+        var messages = poll();
+        // A transaction's marker moves the offset without a message. Left uncommitted, it would later pass for a loss.
+        if (!messages.isEmpty() || !messages.nextOffsets().isEmpty()) {
             deliveries.add(new Delivery(messages, format, destination, deadLetters));
         }
         if (group.areOurs()) {
@@ -78,6 +82,19 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     @Override
     public void close() {
         deliveries.forEach(Delivery::cancel);
+    }
+
+    /** The consumer is set never to choose an offset by itself, since it would skip messages without a word. */
+    private ConsumerRecords<byte[], byte[]> poll() {
+        try {
+            return consumer.poll(POLL);
+        } catch (NoOffsetForPartitionException e) {
+            group.begin(e.partitions());
+            return ConsumerRecords.empty();
+        } catch (OffsetOutOfRangeException e) {
+            throw GroupOffsets.lost(
+                    "the topic no longer has the group's next messages, at " + e.offsetOutOfRangePartitions());
+        }
     }
 
     private void commitAcknowledged() {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.CsvRecords;
+import dev.tercet.client.TercetClient;
 import dev.tercet.model.Edges;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,7 +35,8 @@ class PollLoopTest {
 
     private static final long REFUSED = 200;
 
-    private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest");
+    private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>(
+            consumerSettings(Map.of()).get("auto.offset.reset").toString());
     private final MockProducer<byte[], byte[]> dead =
             new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
     private final CompletableFuture<Void> release = new CompletableFuture<>();
@@ -45,6 +48,7 @@ class PollLoopTest {
     void assign() {
         consumer.assign(List.of(CALLS));
         consumer.updateBeginningOffsets(Map.of(CALLS, 0L));
+        loop.step();
     }
 
     @AfterEach
@@ -136,10 +140,48 @@ class PollLoopTest {
         assertThat(committed()).isEqualTo(7);
     }
 
+    @Test
+    void messagesThatTheTopicDroppedUnreadEndTheSourceUntilItsOffsetIsSetByHand() throws InterruptedException {
+        poll("1,2");
+        stepUntil(progress -> progress.records() == 1);
+        nextOffset = 50;
+        consumer.updateBeginningOffsets(Map.of(CALLS, nextOffset));
+        assertThatThrownBy(() -> poll("3,4")).hasMessageContaining("no longer has", "calls-0=1", "--reset-offsets");
+        assertThat(committed()).isEqualTo(1);
+
+        consumer.seek(CALLS, 50);
+        stepUntil(progress -> progress.records() == 2);
+    }
+
+    @Test
+    void aGroupWithoutOffsetsBeginsAfterDroppedMessagesOnlyIfItIsToldTo() {
+        TopicPartition old = new TopicPartition("old", 0);
+        consumer.assign(List.of(old));
+        consumer.updateBeginningOffsets(Map.of(old, 50L));
+        assertThatThrownBy(loop::step).hasMessageContaining("dropped its messages before 50");
+
+        new GroupOffsets(consumer, "production", true).begin(Set.of(old));
+        assertThat(consumer.position(old)).isEqualTo(50);
+    }
+
+    @Test
+    void noSettingLetsKafkaSkipMessagesByItself() {
+        assertThat(consumerSettings(Map.of("auto.offset.reset", "earliest")))
+                .containsEntry("auto.offset.reset", "none");
+        assertThatThrownBy(() -> consumerSettings(Map.of("auto.offset.reset", "latest")))
+                .hasMessageContaining("would skip");
+    }
+
+    private static Map<String, Object> consumerSettings(Map<String, String> given) {
+        TercetClient client = TercetClient.of(List.of(URI.create("http://127.0.0.1:1")), null, null);
+        return new KafkaSource(client, new KafkaSource.Options(List.of("calls"), CsvRecords::read, "calls.dead", given))
+                .settings();
+    }
+
     private PollLoop loop(String cluster) {
         return new PollLoop(
                 consumer,
-                new GroupOffsets(consumer, cluster),
+                new GroupOffsets(consumer, cluster, false),
                 CsvRecords::read,
                 this::save,
                 new DeadLetters(dead, "calls.dead"));
