@@ -60,6 +60,7 @@ final class IngestCommand implements Callable<Void> {
         Rejects rejects = files.openRejects();
         try {
             send(producer, rejects);
+            files.requireNoneMisread();
         } catch (IOException | TercetException e) {
             output.note("Stopped with " + Words.number(producer.progress().records()) + " records acknowledged.");
             throw e;

@@ -6,6 +6,7 @@ import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import picocli.CommandLine.Parameters;
 
 /** Which files to ingest, and how to find the records in them. */
 final class RecordFiles {
+    /** In a smaller file, the bad lines can be the majority by chance. */
+    private static final int MANY_LINES = 100;
+
     @Parameters(
             paramLabel = "FILE",
             description =
@@ -48,6 +52,8 @@ final class RecordFiles {
     private @Nullable Path rejectsPath;
 
     private final AtomicLong bytesRead = new AtomicLong();
+    private final List<String> misread = new ArrayList<>();
+    private long rowsTaken;
     private @Nullable PhoneNumbers numbers;
 
     /** Checks the options and the files' names first, so that a mistake in them changes nothing. */
@@ -75,8 +81,13 @@ final class RecordFiles {
     }
 
     void read(RecordSink sink, Rejects rejects) throws IOException {
-        RowParser parser = new RowParser(numbers, sink);
+        RowParser parser = new RowParser(numbers, (first, second) -> {
+            rowsTaken++;
+            sink.add(first, second);
+        });
         for (InputFile file : files()) {
+            long takenBefore = rowsTaken;
+            long rejectedBefore = rejects.count();
             if (file.isParquet()) {
                 ParquetRows.read(file, columnNames(), parser, rejects, bytesRead::addAndGet);
             } else if (isRowByRow()) {
@@ -89,6 +100,20 @@ final class RecordFiles {
                     RecordFile.read(file, raw, format, sink);
                 }
             }
+            long taken = rowsTaken - takenBefore;
+            long rejected = rejects.count() - rejectedBefore;
+            if (rejected > taken && (taken == 0 || rejected >= MANY_LINES)) {
+                misread.add(file.label() + " had " + Words.number(rejected) + " of " + Words.number(taken + rejected)
+                        + " lines rejected");
+            }
+        }
+    }
+
+    /** A few bad lines are what {@code --rejects} is for. A file that is mostly bad is a failure of the job. */
+    void requireNoneMisread() {
+        if (!misread.isEmpty()) {
+            throw new TercetException(
+                    ErrorCode.BAD_RECORD, String.join(", and ", misread) + ", so the format is not what was expected");
         }
     }
 

@@ -1,0 +1,79 @@
+package dev.tercet.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tercet.client.ClusterFile;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Against a stand-in for a node in Virginia, which acknowledges every batch. */
+class IngestCommandTest {
+    private static final String STATUS = """
+            {"site": "virginia", "sites": [
+                {"name": "oslo", "regions": [{"name": "oslo", "prefixes": ["47"]}]},
+                {"name": "virginia", "regions": [{"name": "virginia", "prefixes": ["12"]}]}]}""";
+
+    @TempDir
+    Path folder;
+
+    private final AtomicLong saved = new AtomicLong();
+    private HttpServer node;
+
+    @BeforeEach
+    void start() throws IOException {
+        node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
+            try (exchange) {
+                saved.addAndGet(exchange.getRequestBody().readAllBytes().length / (2 * Long.BYTES));
+                String json = exchange.getRequestMethod().equals("GET") ? STATUS : "{\"stamp\": 700}";
+                exchange.sendResponseHeaders(200, 0);
+                exchange.getResponseBody().write(json.getBytes(StandardCharsets.UTF_8));
+            }
+        });
+        node.start();
+        String url = "http://127.0.0.1:" + node.getAddress().getPort();
+        new ClusterFile("t", null, List.of(new ClusterFile.Node("virginia-1", "virginia", null, url, "")))
+                .write(folder);
+    }
+
+    @AfterEach
+    void stop() {
+        node.stop(0);
+    }
+
+    @Test
+    void aFileThatIsMostlyRejectedFailsTheJobAfterTheGoodLinesAreSaved() throws IOException {
+        String rejects = "--rejects=" + folder.resolve("rejects.csv");
+        assertThat(ingest(rejects, file(300, 200), file(1, 2)).exitCode()).isZero();
+        for (Path misread : List.of(file(0, 1), file(1, 200))) {
+            saved.set(0);
+            Run run = ingest(rejects, misread, file(1_000, 0));
+            assertThat(run.exitCode()).isEqualTo(Exit.BAD_INPUT.code());
+            assertThat(run.err()).contains(misread + " had ");
+            assertThat(saved.get()).isGreaterThanOrEqualTo(1_000);
+        }
+    }
+
+    private Path file(int good, int bad) throws IOException {
+        return file("1,2\n".repeat(good) + "1.0,2.0\n".repeat(bad));
+    }
+
+    private Path file(String rows) throws IOException {
+        return Files.writeString(Files.createTempFile(folder, "calls", ".csv"), "a,b\n" + rows);
+    }
+
+    private Run ingest(Object... arguments) {
+        return Run.tercet(Stream.concat(Stream.of("ingest", "-q", "-c", folder, "--columns=a,b"), Stream.of(arguments))
+                .toArray());
+    }
+}
