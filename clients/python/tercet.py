@@ -1,7 +1,7 @@
 """A client for Tercet that takes and gives pandas data frames.
 
     client = tercet.Client.from_cluster("/tmp/tercet", site="oslo")
-    client.ingest(calls, columns=("caller", "callee"))
+    client.ingest(calls, columns=("caller", "callee"), international=True)
     client.subscribers([4791234567])    # includes those calls
 
 Every frame that it returns has its T in `frame.attrs["watermark"]`.
@@ -77,10 +77,12 @@ class Client:
         urls = [node["url"] for node in cluster["nodes"] if node["site"] == site]
         return cls(urls, cluster.get("token"), cluster.get("ca"), **options)
 
-    def ingest(self, records, columns=None, batch=100_000):
+    def ingest(self, records, columns=None, batch=100_000, international=False):
         """Sends a frame, or a list of pairs, and returns the highest stamp. Sending it twice changes no count.
 
         `columns` names the caller's and the callee's, unless there are only two. Nothing is sent if any number is invalid.
+        A frame's numbers need a +, unless `international` vouches that each has its country code. Bare digits may be a
+        national number, and pandas drops a leading 0 when it reads a column as integers.
         """
         frame = pd.DataFrame(records)
         frame = frame if columns is None else frame[list(columns)]
@@ -89,6 +91,9 @@ class Client:
         if frame.shape[1] != 2:
             raise ValueError("name the two columns that hold the numbers, as in columns=('caller', 'callee')")
         pairs = np.column_stack([_numbers(frame.iloc[:, side]) for side in (0, 1)]).astype("<i8")
+        if isinstance(records, pd.DataFrame) and not international:
+            if not all(str(number).startswith("+") for side in (0, 1) for number in frame.iloc[:, side]):
+                raise ValueError("a number without a + may be a national one; if each has its country code, pass international=True")
         return max(self._save(pairs[start : start + batch]) for start in range(0, len(pairs), batch))
 
     def count(self, at=None):

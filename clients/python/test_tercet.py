@@ -1,6 +1,7 @@
 """Run against a local cluster that holds no numbers from 65000000000 on: TERCET_CLUSTER=DIR python3 -m unittest"""
 
 import http.server
+import io
 import itertools
 import json
 import os
@@ -64,6 +65,14 @@ class StandInTest(unittest.TestCase):
             paused = f"http://127.0.0.1:{never_accepts.getsockname()[1]}"
             self.assertEqual(tercet.Client([paused, self.healthy()], patience_s=25).ingest([(1, 2)]), 700)
 
+    def test_a_frame_of_bare_digits_is_refused_unless_they_are_said_to_be_international(self):
+        client = tercet.Client(self.healthy())
+        text = "caller,callee\n07911123456,07911123457\n"
+        with self.assertRaisesRegex(ValueError, "may be a national one"):
+            client.ingest(pd.read_csv(io.StringIO(text)))
+        self.assertEqual(client.ingest(pd.read_csv(io.StringIO(text.replace("07", "+447")), dtype=str)), 700)
+        self.assertEqual(client.ingest(pd.read_csv(io.StringIO(text.replace("07", "447"))), international=True), 700)
+
 
 class ClientTest(unittest.TestCase):
     def setUp(self):
@@ -77,7 +86,7 @@ class ClientTest(unittest.TestCase):
         calls = pd.DataFrame(itertools.combinations(MEMBERS, 2), columns=["caller", "callee"]).assign(cell="x")
         calls["callee"] = "+" + calls["callee"].astype(str)
 
-        stamp = self.client.ingest(calls, columns=("caller", "callee"), batch=25)
+        stamp = self.client.ingest(calls, columns=("caller", "callee"), batch=25, international=True)
 
         after = self.client.count()
         self.assertGreaterEqual(after["watermark"], stamp)

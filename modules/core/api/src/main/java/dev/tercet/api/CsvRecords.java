@@ -8,7 +8,7 @@ import java.io.InputStream;
  * The parser of text records, for HTTP, files and Kafka alike.
  *
  * <p>A line holds two numbers with a comma or a tab between them, and ends with LF or CRLF. Spaces around a number,
- * empty lines, and comments that begin with {@code "# "} are skipped. An edge can never be removed, so whatever has a
+ * empty lines, and comments that begin with {@code "# "} are skipped. One edge cannot be taken back, so whatever has a
  * second reading is refused: {@code 07911123456} is a national number, {@code 47 91234567} is one number, and
  * {@code #31#4791234567} is something that was dialled.
  */

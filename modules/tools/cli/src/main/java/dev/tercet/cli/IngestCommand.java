@@ -59,7 +59,7 @@ final class IngestCommand implements Callable<Void> {
                 new Producer(client, new Producer.Options(batchRecords, inFlight, Producer.Options.DEFAULT.linger()));
         Rejects rejects = files.openRejects();
         try {
-            send(producer, rejects);
+            send(client, producer, rejects);
             files.requireNoneMisread();
         } catch (IOException | TercetException e) {
             output.note("Stopped with " + Words.number(producer.progress().records()) + " records acknowledged.");
@@ -84,14 +84,14 @@ final class IngestCommand implements Callable<Void> {
         return null;
     }
 
-    private void send(Producer producer, Rejects rejects) throws IOException {
+    private void send(TercetClient client, Producer producer, Rejects rejects) throws IOException {
         try (rejects;
                 IngestProgress progress = new IngestProgress(producer, files, rejects, output);
                 producer) {
             if (!quiet) {
                 progress.start();
             }
-            files.read(producer::add, rejects);
+            files.read(producer::add, rejects, () -> SiteCountries.of(client));
         }
     }
 }

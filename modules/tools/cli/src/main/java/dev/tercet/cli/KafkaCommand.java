@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import picocli.CommandLine.Option;
 final class KafkaCommand implements Callable<Void> {
     private static final long PROGRESS_EVERY_S = 10;
     private static final long STOP_TIMEOUT_S = 15;
+    private static final Duration STATUS_TIMEOUT = Duration.ofMinutes(2);
 
     @Option(
             names = "--bootstrap-server",
@@ -66,8 +68,13 @@ final class KafkaCommand implements Callable<Void> {
     @Override
     public Void call() throws IOException {
         String dead = Objects.requireNonNullElse(deadLetterTopic, topics.getFirst() + ".dead");
-        KafkaSource source =
-                new KafkaSource(target.client(), new KafkaSource.Options(topics, messages.format(), dead, settings()));
+        KafkaSource source = new KafkaSource(
+                target.client(),
+                new KafkaSource.Options(
+                        topics,
+                        messages.format(() -> SiteCountries.of(target.client(STATUS_TIMEOUT))),
+                        dead,
+                        settings()));
         CompletableFuture<Void> stopped = new CompletableFuture<>();
         // Leaving the group hands the partitions over at once.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {

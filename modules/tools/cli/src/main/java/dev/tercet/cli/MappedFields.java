@@ -29,8 +29,10 @@ final class MappedFields implements MessageFormat {
     private final Decoder decoder;
     private final List<String> fields;
     private final @Nullable PhoneNumbers region;
+    private final SiteCountries countries;
 
-    MappedFields(Decoder decoder, List<String> fields, @Nullable PhoneNumbers region) {
+    MappedFields(Decoder decoder, List<String> fields, @Nullable PhoneNumbers region, SiteCountries countries) {
+        this.countries = countries;
         this.decoder = decoder;
         this.fields = fields;
         this.region = region;
@@ -48,7 +50,8 @@ final class MappedFields implements MessageFormat {
     public void read(byte[] value, RecordSink sink) {
         try {
             Object message = decoder.decode(value);
-            new RowParser(region, sink).addValues(find(message, fields.getFirst()), find(message, fields.getLast()));
+            new RowParser(region, countries, sink)
+                    .addValues(find(message, fields.getFirst()), find(message, fields.getLast()));
         } catch (Rejected e) {
             throw new BadRecord(1, null, e.reason());
         }

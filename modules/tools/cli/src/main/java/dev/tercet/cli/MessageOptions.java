@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
@@ -61,8 +62,13 @@ final class MessageOptions {
     @Option(names = "--national", description = "With --region: every foreign number has a + or a prefix such as 00.")
     private boolean national;
 
-    MessageFormat format() throws IOException {
+    @Option(names = "--international", description = "Every number has its country code, also where it has no +.")
+    private boolean international;
+
+    /** @param site is asked only if the options do not say how the fields' numbers are written */
+    MessageFormat format(Supplier<SiteCountries> site) throws IOException {
         refuseIf(national && region == null, "--national needs --region");
+        refuseIf(international && region != null, "give either --international or --region");
         refuseIf(format == Format.TEXT && !fields.isEmpty(), "--fields needs --format json or avro");
         refuseIf(
                 format != Format.TEXT
@@ -73,11 +79,14 @@ final class MessageOptions {
                         != (format == Format.AVRO ? 1 : 0),
                 "--format avro, and no other, needs either --avro-schema or --schema-registry");
         PhoneNumbers numbers = region == null ? null : new PhoneNumbers(region, national);
+        SiteCountries countries = fields.isEmpty() || region != null || international ? SiteCountries.NONE : site.get();
         return switch (format) {
             case TEXT ->
-                numbers == null ? CsvRecords::read : (value, sink) -> readLines(value, new RowParser(numbers, sink));
-            case JSON -> new MappedFields(MappedFields::json, fields, numbers);
-            case AVRO -> new MappedFields(avro(), fields, numbers);
+                numbers == null
+                        ? CsvRecords::read
+                        : (value, sink) -> readLines(value, new RowParser(numbers, countries, sink));
+            case JSON -> new MappedFields(MappedFields::json, fields, numbers, countries);
+            case AVRO -> new MappedFields(avro(), fields, numbers, countries);
         };
     }
 

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -45,6 +46,9 @@ final class RecordFiles {
     @Option(names = "--national", description = "With --region: every foreign number has a + or a prefix such as 00.")
     private boolean national;
 
+    @Option(names = "--international", description = "Every number has its country code, also where it has no +.")
+    private boolean international;
+
     @Option(
             names = "--rejects",
             paramLabel = "OUT",
@@ -67,6 +71,7 @@ final class RecordFiles {
         refuseIf(
                 delimiter != null && "\"\r\n".indexOf(delimiter) >= 0, "a quote or a line end cannot be the delimiter");
         refuseIf(national && region == null, "--national needs --region");
+        refuseIf(international && region != null, "give either --international or --region");
         numbers = region == null ? null : new PhoneNumbers(region, national);
         for (InputFile file : files()) {
             refuseIf(
@@ -80,8 +85,10 @@ final class RecordFiles {
         return new Rejects(rejectsPath);
     }
 
-    void read(RecordSink sink, Rejects rejects) throws IOException {
-        RowParser parser = new RowParser(numbers, (first, second) -> {
+    /** @param site is asked only if the options do not say how the columns' numbers are written */
+    void read(RecordSink sink, Rejects rejects, Supplier<SiteCountries> site) throws IOException {
+        SiteCountries countries = columns == null || region != null || international ? SiteCountries.NONE : site.get();
+        RowParser parser = new RowParser(numbers, countries, (first, second) -> {
             rowsTaken++;
             sink.add(first, second);
         });

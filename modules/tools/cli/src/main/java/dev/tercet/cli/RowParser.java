@@ -13,10 +13,15 @@ final class RowParser {
     private static final Pattern DIGITS = Pattern.compile("\\+?[0-9]+");
 
     private final @Nullable PhoneNumbers region;
+    private final SiteCountries countries;
     private final RecordSink sink;
 
-    /** @param region null if the numbers are already international */
-    RowParser(@Nullable PhoneNumbers region, RecordSink sink) {
+    /**
+     * @param region null if the numbers are taken to be international
+     * @param countries without a region, a field that may be one of their national numbers is rejected
+     */
+    RowParser(@Nullable PhoneNumbers region, SiteCountries countries, RecordSink sink) {
+        this.countries = countries;
         this.region = region;
         this.sink = sink;
     }
@@ -56,8 +61,11 @@ final class RowParser {
             return region.normalise(field);
         } else if (!DIGITS.matcher(field).matches()) {
             throw new Rejected("without --region, a number has only digits and a leading +");
+        } else if (field.startsWith("+")) {
+            return field.substring(1);
         }
-        return field.startsWith("+") ? field.substring(1) : field;
+        countries.requireNotNational(field);
+        return field;
     }
 
     private void addStrictly(String line) throws Rejected {

@@ -64,6 +64,20 @@ class IngestCommandTest {
         }
     }
 
+    @Test
+    void digitsThatAreANumberBothInArkansasAndInNorwayAreRefusedUntilTheUserChooses() throws IOException {
+        Path ambiguous = file("4792345678,4792345679\n");
+        Run run = ingest(ambiguous);
+        assertThat(run.exitCode()).isEqualTo(Exit.BAD_INPUT.code());
+        assertThat(run.err()).contains("line 2", "--region", "--international");
+        assertThat(saved).hasValue(0);
+
+        ingest(ambiguous, "--international");
+        ingest(ambiguous, "--region=US", "--national");
+        ingest(file("+4792345678,14792345679\n34612345678,47000000001\n"));
+        assertThat(saved).hasValue(4);
+    }
+
     private Path file(int good, int bad) throws IOException {
         return file("1,2\n".repeat(good) + "1.0,2.0\n".repeat(bad));
     }

@@ -175,7 +175,7 @@ class IngestFilesTest {
                 new RecordFiles(),
                 Stream.concat(Stream.of(file.toString()), Stream.of(options)).toArray(String[]::new));
         try (Rejects opened = files.openRejects()) {
-            files.read((first, second) -> records.add(first + "," + second), opened);
+            files.read((first, second) -> records.add(first + "," + second), opened, () -> SiteCountries.NONE);
         }
     }
 }

@@ -60,6 +60,14 @@ class MessagesTest {
     }
 
     @Test
+    void aFieldThatMayBeANationalNumberIsADeadLetterUnlessTheOptionsSayHowToReadIt() throws IOException {
+        String call = "{'a': 612345678, 'b': 34612345679}";
+        assertThat(read(format("--format=json", "--fields=a,b"), call)).contains("may be a national number");
+        assertThat(read(format("--format=json", "--fields=a,b", "--region=ES"), call))
+                .isEqualTo("34612345678,34612345679");
+    }
+
+    @Test
     void textIsNormalisedToo() throws IOException {
         assertThat(read(format("--region", "NO"), "912 34 567,+34 612 345 678\n"))
                 .isEqualTo("4791234567,34612345678");
@@ -150,7 +158,7 @@ class MessagesTest {
     private static MessageFormat format(String... arguments) throws IOException {
         MessageOptions options = new MessageOptions();
         new CommandLine(options).setCaseInsensitiveEnumValuesAllowed(true).parseArgs(arguments);
-        return options.format();
+        return options.format(() -> new SiteCountries(List.of(34)));
     }
 
     private static String read(MessageFormat format, String text) {
