@@ -68,7 +68,7 @@ public final class KafkaSource {
     /** Runs until it is stopped, or meets an error that retrying cannot fix, such as a revoked token. */
     public void run() {
         String cluster = clusterName();
-        Destination destination = (batch, onRetry) -> client.save(null, 0, batch, onRetry);
+        Destination destination = new ClusterDestination(client);
         try (DeadLetters deadLetters = DeadLetters.connect(options.kafka, options.deadLetterTopic);
                 KafkaConsumer<byte[], byte[]> consumer =
                         new KafkaConsumer<>(settings(), new ByteArrayDeserializer(), new ByteArrayDeserializer());
