@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -43,8 +42,8 @@ final class Delivery {
             MessageFormat format,
             Destination destination,
             DeadLetters deadLetters)
-            throws InterruptedException, ExecutionException {
-        List<Future<?>> rejected = new ArrayList<>();
+            throws InterruptedException {
+        List<DeadLetters.Sent> rejected = new ArrayList<>();
         Map<String, Long> reasons = new HashMap<>();
         Edges batch = new Edges(messages.count());
         long records = 0;
@@ -68,8 +67,8 @@ final class Delivery {
         if (batch.size() > 0) {
             save(destination, batch);
         }
-        for (Future<?> sent : rejected) {
-            sent.get();
+        for (DeadLetters.Sent sent : rejected) {
+            sent.await();
         }
         return new Totals(records, reasons);
     }
@@ -93,10 +92,7 @@ final class Delivery {
         if (task.state() == Future.State.FAILED) {
             throw task.exceptionNow() instanceof TercetException refusal
                     ? refusal
-                    : new TercetException(
-                            ErrorCode.NO_REPLY,
-                            "cannot write to the dead-letter topic: "
-                                    + task.exceptionNow().getMessage());
+                    : new TercetException(ErrorCode.NO_REPLY, "cannot deliver messages: " + task.exceptionNow());
         }
         return task.state() == Future.State.SUCCESS;
     }

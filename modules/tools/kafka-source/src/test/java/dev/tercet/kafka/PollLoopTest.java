@@ -15,14 +15,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -38,7 +44,16 @@ class PollLoopTest {
     private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>(
             consumerSettings(Map.of()).get("auto.offset.reset").toString());
     private final MockProducer<byte[], byte[]> dead =
-            new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
+            new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer()) {
+                @Override
+                public synchronized Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> letter) {
+                    Future<RecordMetadata> outcome = deadTopic.apply(letter);
+                    return outcome == null ? super.send(letter) : outcome;
+                }
+            };
+    /** What becomes of a dead letter at once, or null if it is to wait in {@link #dead}. */
+    private volatile Function<ProducerRecord<byte[], byte[]>, Future<RecordMetadata>> deadTopic = _ -> null;
+
     private final CompletableFuture<Void> release = new CompletableFuture<>();
     private final List<String> saved = new CopyOnWriteArrayList<>();
     private PollLoop loop = loop("production");
@@ -106,6 +121,39 @@ class PollLoopTest {
         dead.errorNext(new KafkaException("no such topic"));
         assertThatThrownBy(() -> stepUntil(_ -> false)).hasMessageContaining("dead-letter topic");
         assertThat(committed()).isZero();
+    }
+
+    /** For a topic that does not exist, each send of a real producer blocks for a minute, and then has failed. */
+    @Test
+    void theFirstDeadLetterThatFailsEndsTheSource() {
+        AtomicInteger sends = new AtomicInteger();
+        deadTopic = _ -> {
+            sends.incrementAndGet();
+            return CompletableFuture.failedFuture(new KafkaException("no such topic"));
+        };
+        assertThatThrownBy(() -> {
+                    poll("x", "y", "z");
+                    stepUntil(_ -> false);
+                })
+                .hasMessageContaining("dead-letter topic");
+        assertThat(sends).hasValue(1);
+    }
+
+    @Test
+    void aDeadLetterThatIsTooLargeForItsTopicIsKeptInPieces() throws InterruptedException {
+        List<String> pieces = new CopyOnWriteArrayList<>();
+        deadTopic = letter -> {
+            if (letter.value().length > 4) {
+                return CompletableFuture.failedFuture(new RecordTooLargeException("at most 4 bytes"));
+            }
+            pieces.add(text(letter.headers().lastHeader("tercet.piece").value()) + " " + text(letter.value()));
+            return CompletableFuture.completedFuture(null);
+        };
+        poll("anonymous", "1,2");
+        stepUntil(progress -> progress.deadLetters() == 1);
+        assertThat(pieces).containsExactly("0-4/9 anon", "4-6/9 ym", "6-9/9 ous");
+        assertThat(saved).containsExactly("1,2");
+        assertThat(committed()).isEqualTo(2);
     }
 
     @Test
