@@ -48,7 +48,7 @@ final class AdmissionController {
         CAUGHT_UP,
         /** T grew older over the last period, or is catching up too slowly, and no fault explains it. */
         LOSING_GROUND,
-        /** A batch was refused within the last period. */
+        /** A batch was refused within the last period, and T was late in it. */
         REFUSING,
         NOT_REFUSING,
         NO_SITE_OUT
@@ -88,6 +88,7 @@ final class AdmissionController {
     private long lagMillis;
     private long refusingUntilMillis = Long.MIN_VALUE;
     private long returningUntilMillis = Long.MIN_VALUE;
+    private long lateMillis;
     private boolean isSiteMissing;
     private long periodStartMillis;
     private long periodStartLagMillis = Long.MAX_VALUE;
@@ -100,6 +101,7 @@ final class AdmissionController {
         tuning = platform.tuning().admission();
         staleMillis = platform.tuning().deadlines().freshMillis;
         periodStartMillis = scheduler.monotonicMillis();
+        lateMillis = periodStartMillis;
     }
 
     /** To be called several times a second, with T's age and the reason why it is standing still, if it is. */
@@ -112,6 +114,7 @@ final class AdmissionController {
         boolean failover = stall != Stall.NONE && young;
         boolean caughtUp = stall == Stall.NONE && lagMillis < tuning.caughtUpMillis;
         returningUntilMillis = caughtUp ? Long.MIN_VALUE : returningUntilMillis;
+        lateMillis = caughtUp ? lateMillis : scheduler.monotonicMillis();
         boolean losing = isLosingGround(outage || failover || caughtUp);
         Predicate<Condition> holds = condition -> switch (condition) {
             case SITE_OUT -> outage;
@@ -186,9 +189,12 @@ final class AdmissionController {
         refusingUntilMillis = scheduler.monotonicMillis() + tuning.periodMillis;
     }
 
-    /** While this is true, a batch that is over the limit is refused at once instead of being held. */
+    /**
+     * While this is true, a batch that is over the limit is refused at once instead of being held. It ends a period after
+     * T has caught up, whatever is refused meanwhile, or a producer's own retries would keep it out.
+     */
     boolean isRefusing() {
-        return scheduler.monotonicMillis() < refusingUntilMillis;
+        return scheduler.monotonicMillis() < Math.min(refusingUntilMillis, lateMillis + tuning.periodMillis);
     }
 
     /**

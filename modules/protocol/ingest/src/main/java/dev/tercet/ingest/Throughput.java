@@ -101,10 +101,10 @@ final class Throughput {
                 >= 0;
     }
 
-    /** The lanes that hold nothing above T, beginning with the one that has lately had least. */
-    List<LaneId> emptyLanes() {
+    /** The lanes that hold no more than so many records above T, beginning with the one that has lately had least. */
+    List<LaneId> lanesHoldingAtMost(long records) {
         return lanes.entrySet().stream()
-                .filter(lane -> lane.getValue().aboveWatermark.isEmpty())
+                .filter(lane -> lane.getValue().saved - lane.getValue().passed <= records)
                 .map(Map.Entry::getKey)
                 .sorted(Comparator.comparingDouble(this::perS))
                 .toList();
