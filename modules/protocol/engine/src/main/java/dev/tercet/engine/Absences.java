@@ -34,12 +34,14 @@ final class Absences {
     void observe() {
         ClusterRecord record = state.record();
         List<String> down = record.topology().nodeNames(state.site()).stream()
-                .filter(node -> peers.isSettled()
-                        && !peers.isAlive(node)
-                        && !record.pending().givenUp().contains(node))
+                .filter(node ->
+                        !peers.isAlive(node) && !record.pending().givenUp().contains(node))
                 .toList();
         downSinceMillis.keySet().retainAll(down);
-        down.forEach(node -> downSinceMillis.putIfAbsent(node, scheduler.monotonicMillis()));
+        // Just after a pause of this node, silence proves nothing. Only hearing from a node ends its absence.
+        if (peers.isSettled()) {
+            down.forEach(node -> downSinceMillis.putIfAbsent(node, scheduler.monotonicMillis()));
+        }
     }
 
     /** The record's list, without the neighbours that are back, and with those that have been down for too long. */

@@ -89,6 +89,36 @@ class MoveTest {
     }
 
     @Test
+    void aDeadNodeIsReplacedAlthoughItsNeighboursStandStillNowAndThen() {
+        world.machine("b-1").losePower();
+        for (int pause = 0; pause < 3; pause++) {
+            world.runFor(GIVE_UP_MILLIS / 2);
+            pauseTheOthers(1_000);
+        }
+        assertThat(cluster.record().pending().givenUp()).containsExactly("b-1");
+    }
+
+    @Test
+    void aNodeThatReturnedWhileItsNeighboursStoodStillIsNotReplaced() {
+        Machine away = world.machine("b-1");
+        away.isolate();
+        world.runFor(5_000);
+        away.pause();
+        away.reconnect();
+        pauseTheOthers(GIVE_UP_MILLIS);
+        away.resume();
+        cluster.awaitWhole();
+        assertThat(cluster.count(Counter.DEAD_NODE_REPLACEMENTS)).isZero();
+    }
+
+    private void pauseTheOthers(long millis) {
+        List<Machine> others = List.of(world.machine("b-2"), world.machine("b-3"));
+        others.forEach(Machine::pause);
+        world.runFor(millis);
+        others.forEach(Machine::resume);
+    }
+
+    @Test
     void theNodesOfASiteThatIsOutOfReachAreNotReplaced() {
         int version = cluster.record().version();
         world.cutSite(1);
