@@ -10,6 +10,7 @@ final class RowSet {
     /** Marks a number that has been flipped out. */
     private static final long GONE = 1L << Sharding.KEY_BITS;
 
+    private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
     private static final int SPARSE_CELLS = 1 << 13;
     private static final int MAX_BASE = 1 << 30;
 
@@ -93,7 +94,9 @@ final class RowSet {
         return place & ~(place >> 31);
     }
 
-    private int firstCell(long number) {
-        return (int) (number * multiplier >>> shift);
+    /** It mixes twice. After one product, a block of numbers lies in a few long runs if the multiplier is unlucky. */
+    int firstCell(long number) {
+        long product = number * multiplier;
+        return (int) ((product ^ product >>> Integer.SIZE) * GOLDEN_RATIO >>> shift);
     }
 }
