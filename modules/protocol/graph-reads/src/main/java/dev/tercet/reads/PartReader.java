@@ -82,7 +82,8 @@ final class PartReader {
         return admit(epoch, (store, read) -> {
             EdgeReads reads = new EdgeReads(store.grouping(), state.homes(), state.planAt(epoch), ask, epoch);
             List<Visit> visits = new ArrayList<>();
-            while (reads.wantsMore()) {
+            long endMillis = scheduler.monotonicMillis() + tuning.searchMillis;
+            while (reads.wantsMore() && (visits.isEmpty() || scheduler.monotonicMillis() < endMillis)) {
                 visits.addAll(take(store, read, shards -> List.of(reads.take(shards, tuning.entriesPerTurn))));
             }
             changes.show(store, read, visits);

@@ -56,6 +56,20 @@ class GraphReadsTest {
         }
     }
 
+    @Test
+    void aSlowScanOfEdgesReturnsShortPagesInTime() {
+        try (Rig rig = new Rig(1, 1_000, true)) {
+            rig.machine.run(() -> IntStream.range(0, 9).forEach(_ -> rig.nextEpoch()));
+            rig.machine.setSlowness(100);
+            long began = rig.world.elapsedMillis();
+            rig.machine.run(() ->
+                    rig.client.scan(new GraphCalls.ScanEdges(new Part(Rig.DUTY, 0), rig.logged(), 0, 0, 0, 20_000)));
+
+            assertThat(rig.world.elapsedMillis() - began).isLessThan(2_000);
+            rig.machine.run(() -> checkScan(rig, rig.logged(), 20_000));
+        }
+    }
+
     @Property(tries = 3, seed = "1", shrinking = ShrinkingMode.OFF)
     void shardsThatWereRewoundAnswerForLaterEpochsToo(@ForAll long seed) {
         try (Rig rig = new Rig(seed, 200, true)) {

@@ -32,7 +32,7 @@ public final class QueryTuning extends DerivedSection {
     /** Reading the graph is costly, so a second replica is asked only when the first is dead, or has taken this long. */
     public final long graphSlowMillis = deadlines.lateMillis;
 
-    /** A search for triangles takes no further step after this long. Its page is then short, rather than late. */
+    /** A search for triangles or a scan of edges stops after this long. Its page is then short, rather than late. */
     public final long searchMillis = deadlines.lateMillis / 6;
 
     /** So many of a subscriber's neighbours are read at once. Nearly everybody has fewer. */
