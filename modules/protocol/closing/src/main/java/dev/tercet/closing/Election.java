@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  *
  * <p>While a leader at the duty's home site is {@linkplain DiskLoad disk-bound}, other sites <i>stand by</i>: they copy
  * its changes, which needs no reads, and leave their memory and disks to the duties whose home they are. They compute
- * again as soon as the home site lacks a part, or the duty stops advancing.
+ * again as soon as the home site lacks a part, or the duty has lost a few seconds.
  */
 final class Election {
     private final ClusterState state;
@@ -33,7 +33,9 @@ final class Election {
     private final Counters counters;
     private boolean standsBy;
     private long slowestEpoch;
-    private long advancedMillis;
+
+    /** The duty has lost as much ground as this is in the past. */
+    private long keptUpMillis;
 
     Election(Platform platform, ClusterState state, Peers peers, Part part) {
         this.state = state;
@@ -43,7 +45,7 @@ final class Election {
         this.counters = platform.counters();
         this.tuning = platform.tuning().closing();
         this.helping = new Backoff(scheduler, tuning.helpMillis, tuning.maxComputingAnywayMillis, tuning.helpMillis);
-        this.advancedMillis = scheduler.monotonicMillis();
+        this.keptUpMillis = scheduler.monotonicMillis();
     }
 
     /** The leaders of the duty's parts at this site, or nobody. To be called several times a second. */
@@ -73,17 +75,20 @@ final class Election {
         List<From<GraphReport>> atHome = home == state.site() || team.isEmpty() ? List.of() : teamAt(home);
         long now = scheduler.monotonicMillis();
         if (atHome.stream().noneMatch(leader -> leader.report().isDiskBound())) {
-            advancedMillis = now;
+            keptUpMillis = now;
             return false;
         }
         long slowest = Stream.concat(team.stream(), atHome.stream())
                 .mapToLong(leader -> leader.report().applied())
                 .min()
                 .orElseThrow();
-        if (slowest != slowestEpoch) {
-            slowestEpoch = slowest;
-            advancedMillis = now;
-        } else if (now - advancedMillis > tuning.stalledMillis && !helping.isWaiting()) {
+        // An epoch makes up only for the time that it covers, and a millisecond more, so that no drift of the clocks
+        // adds up.
+        long madeUpMillis =
+                Math.max(0, slowest - slowestEpoch) * (state.record().settings().epochMs() + 1);
+        keptUpMillis = Math.min(now, keptUpMillis + madeUpMillis);
+        slowestEpoch = slowest;
+        if (now - keptUpMillis > tuning.stalledMillis && !helping.isWaiting()) {
             helping.fail();
         }
         return !helping.isWaiting();

@@ -33,6 +33,7 @@ record WatchedDisk(Disk disk, BiConsumer<DiskOperation, String> before) implemen
 
             @Override
             public byte[] read(long offset, int length) {
+                before.accept(DiskOperation.READ, path);
                 return file.read(offset, length);
             }
 

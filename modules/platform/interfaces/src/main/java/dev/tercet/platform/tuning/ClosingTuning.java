@@ -29,7 +29,7 @@ public final class ClosingTuning extends DerivedSection {
     /** That time doubles up to this while the reads keep coming back. */
     public final long maxDiskBoundMillis = 10 * diskBoundMillis;
 
-    /** A site that stands by computes once its duty has not advanced for this long, which outlasts a lane's failover. */
+    /** A site that stands by computes once its duty has lost this much ground, which outlasts a lane's failover. */
     public final long stalledMillis = deadlines.freshMillis / 3;
 
     /** It goes on for this long, and then for twice as long if the home site is stuck again. */
