@@ -32,6 +32,12 @@ record Daemon(Folder folder, String name) {
         String read() throws IOException;
     }
 
+    static List<String> overrides() {
+        return Stream.of(System.getenv().getOrDefault("TERCET_JAVA_OPTS", "").split("\\s+"))
+                .filter(flag -> !flag.isEmpty())
+                .toList();
+    }
+
     /** @param flags TERCET_JAVA_OPTS overrides them */
     void start(List<String> flags, String mainClass, List<String> arguments) throws IOException {
         // In a session of its own, the process is spared the terminal's Ctrl-C and hang-up.
@@ -41,9 +47,7 @@ record Daemon(Folder folder, String name) {
                 marker()));
         command.addAll(FLAGS);
         command.addAll(flags);
-        Stream.of(System.getenv().getOrDefault("TERCET_JAVA_OPTS", "").split("\\s+"))
-                .filter(flag -> !flag.isEmpty())
-                .forEach(command::add);
+        command.addAll(overrides());
         command.add(mainClass);
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command)

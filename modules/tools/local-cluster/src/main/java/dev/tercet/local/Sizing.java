@@ -5,12 +5,17 @@ import dev.tercet.model.Settings;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Shares one machine among many JVMs, each of which would otherwise size itself as if it had all of it. */
 record Sizing(int cores, long machineMb, int nodes) {
     /** Two nodes survive the loss of one. More would only compile the same code again, on the same cores. */
     static final int DEFAULT_NODES_PER_SITE = 2;
 
+    private static final Pattern MAX_HEAP = Pattern.compile("(?:-xmx|-xx:maxheapsize=)(\\d{1,15})([kmgt]?)");
     private static final int LARGE_MACHINE_CORES = 16;
     private static final int WARM_UP_S = 20;
     private static final int SMALL_MACHINE_CORES = 4;
@@ -63,13 +68,14 @@ record Sizing(int cores, long machineMb, int nodes) {
         return Math.max(256, shareMb() / 2);
     }
 
-    List<String> nodeFlags(long budgetMb) {
-        long heapMb = Math.clamp(shareMb() * 3 / 10, 512, 4096);
+    /** @param overrides the user's own flags. If they size the heap, its generations are sized to suit. */
+    List<String> nodeFlags(long budgetMb, List<String> overrides) {
+        long heapMb = heapMbIn(overrides).orElse(Math.clamp(shareMb() * 3 / 10, 512L, 4096L));
         List<String> flags = new ArrayList<>(List.of(
                 "-Xms" + heapMb / 2 + "m",
                 "-Xmx" + heapMb + "m",
                 // Memory that is touched for the first time is dear, in a virtual machine most of all.
-                "-XX:MaxNewSize=" + Math.clamp(heapMb / 3, 170, 512) + "m",
+                "-XX:MaxNewSize=" + Math.min(heapMb / 3, 512) + "m",
                 "-XX:+UseTransparentHugePages",
                 // Otherwise, loading the libraries would cause several full collections.
                 "-XX:MetaspaceSize=160m",
@@ -86,6 +92,18 @@ record Sizing(int cores, long machineMb, int nodes) {
                 "-XX:MaxDirectMemorySize=2g",
                 "-XX:+UseSerialGC",
                 "-XX:ActiveProcessorCount=" + Math.clamp(cores / 5, 1, 10));
+    }
+
+    /** The last one counts, as it does for the JVM. */
+    private static Optional<Long> heapMbIn(List<String> flags) {
+        return flags.reversed().stream()
+                .map(flag -> MAX_HEAP.matcher(flag.toLowerCase(Locale.ROOT)))
+                .filter(Matcher::matches)
+                .findFirst()
+                .map(size -> {
+                    int powers = size.group(2).isEmpty() ? 0 : 1 + "kmgt".indexOf(size.group(2));
+                    return Long.parseLong(size.group(1)) << 10 * powers >> 20;
+                });
     }
 
     /** A fifth of the machine is left for clients and the page cache. */

@@ -1,0 +1,23 @@
+package dev.tercet.local;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SizingTest {
+    private final Sizing sizing = new Sizing(32, 128 << 10, 3);
+
+    @Test
+    void aLargeMachineGivesLargeHeaps() {
+        assertThat(sizing.nodeFlags(256, List.of())).contains("-Xms2048m", "-Xmx4096m", "-XX:MaxNewSize=512m");
+    }
+
+    @Test
+    void aSmallHeapThatTheUserAsksForKeepsTwoThirdsForOldObjects() {
+        for (String flag : List.of("-Xmx512m", "-Xmx524288K", "-Xmx536870912", "-XX:MaxHeapSize=512M")) {
+            assertThat(sizing.nodeFlags(256, List.of("-Xmx8g", flag, "-Dother=1")))
+                    .contains("-Xms256m", "-XX:MaxNewSize=170m");
+        }
+    }
+}
