@@ -1,0 +1,9 @@
+# One node's death can close every lane while T is fresh
+
+**Found by** a tester, on real processes, with lanes of 1 MB and links of 2 Mbit/s. From 80 s after a death at a shadow site, a site got only `buffers_full`, with T under 5 s old. By rough arithmetic, the defaults meet this at 200 to 300 billion edges.
+
+**Cause.** Lanes are trimmed only behind live replicas at two sites (`Frontier.durable`). The dead node had its site's only replica of some parts, so nothing is trimmed until they have been copied again.
+
+**Still open.** The second replica that would mend [a death after an outage](death-at-a-lone-shadow.md) should mend this too. Meanwhile, raise `backlog_mb` with `tercet replan --config`.
+
+**Test.** `LoneShadowTest.lanesAreTrimmedWhileANodeIsDead` is expected to fail.

@@ -1,0 +1,109 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.api.Moment;
+import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Edges;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Work that is let in without a look at how fast it can be counted. A node counts about 1,000 edges a second. */
+@Tag("slow")
+class UnpacedWorkTest {
+    private static final long FRESH_MILLIS = 15_000;
+    private static final double BYTES_PER_MILLI = 16;
+    private static final long FIRST = 100_000_000_000L;
+    private static final int BATCH_RECORDS = 500;
+
+    private final Cluster cluster = new Cluster(5, Topologies.of(3, 1, Cluster.FEW_SHARDS));
+    private final World world = cluster.world;
+    private final Random random = new Random(1);
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    @KnownBug(page = "hub-expires-in-one-epoch", failsWith = "the most edges that left at once")
+    void theEdgesOfAHubExpireInSeveralEpochs() {
+        int contacts = 200_000;
+        cluster.startAll();
+        Edges star = new Edges(contacts);
+        LongStream.rangeClosed(1, contacts).forEach(contact -> star.add(FIRST, FIRST + contact));
+        long stamp = cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, star)))
+                .stamp();
+        cluster.await(status -> status.watermark() >= stamp, 30_000);
+        cluster.call("a-1", engine -> engine.privacy().setRetention(10, true));
+
+        long most = 0;
+        for (long epoch = 1, before = contacts; before > 0; epoch++) {
+            assertThat(epoch).as("epochs until the hub has gone").isLessThan(2_000);
+            long at = stamp + epoch * cluster.topology.settings().epochMs();
+            cluster.await(status -> status.watermark() >= at, 30_000);
+            long left = cluster.call("a-1", engine -> engine.answers().count(Moment.asOf(at)))
+                    .edges();
+            most = Math.max(most, before - left);
+            before = left;
+        }
+        assertThat(most).as("the most edges that left at once").isLessThan(contacts);
+    }
+
+    @Test
+    @KnownBug(page = "expiry-held-t-back", failsWith = "the age of T during expiry")
+    void expiryLeavesTFresh() {
+        startWithSlowCounting();
+        assertThat(offer(1, 120)).as("the age of T while loading").isLessThan(5_000);
+
+        cluster.call("a-1", engine -> engine.privacy().setRetention(10, true));
+        assertThat(offer(0, 70)).as("the age of T during expiry").isLessThan(FRESH_MILLIS);
+    }
+
+    @Test
+    @KnownBug(page = "overload-during-an-outage", failsWith = "the age of T after the retirement")
+    void aRetirementMakesTFreshAfterAnOverloadDuringTheOutage() {
+        startWithSlowCounting();
+        assertThat(offer(1, 20)).as("the age of T while loading").isLessThan(5_000);
+        world.machines(2).forEach(Machine::wipe);
+        offer(1, 15);
+        offer(6, 45);
+
+        cluster.operate(operations -> operations.retire("c"));
+        offer(1, 30);
+        assertThat(offer(1, 5)).as("the age of T after the retirement").isLessThan(FRESH_MILLIS);
+    }
+
+    private void startWithSlowCounting() {
+        for (Machine machine : world.machines()) {
+            cluster.start(machine.name(), BusyProcessor.in(machine.boot(), BYTES_PER_MILLI), cluster.topology);
+        }
+        world.runFor(8_000);
+        cluster.awaitWhole();
+    }
+
+    /** Returns the greatest age of T. A batch that is refused is given up. */
+    private long offer(int batchesPerS, int seconds) {
+        Ingest ingest = cluster.call("a-1", Engine::ingest);
+        long oldestMillis = 0;
+        for (int second = 0; second < seconds; second++) {
+            for (int batch = 0; batch < batchesPerS; batch++) {
+                Edges records = Edges.wrap(
+                        random.longs(2 * BATCH_RECORDS, FIRST, 2 * FIRST).toArray());
+                var _ = world.machine("a-1").start(() -> ingest.save(new Ingest.Batch(null, 0, records)));
+            }
+            world.runFor(1_000);
+            Status status = cluster.status();
+            oldestMillis = Math.max(oldestMillis, status.now() - status.watermark());
+        }
+        return oldestMillis;
+    }
+}

@@ -1,0 +1,56 @@
+package dev.tercet.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.fakes.KnownBug;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Edges;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Batches that get in before anything has measured what they cost. */
+class UnweighedBatchesTest {
+    private static final long FRESH_MILLIS = 15_000;
+
+    private final Cluster cluster = new Cluster(1, Topologies.of(3, 1));
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    /** 200 subscribers with 30,000 contacts each call one another. Such an edge takes 2 ms, as on real processes. */
+    @Test
+    @KnownBug(page = "small-batches-among-hubs", failsWith = "the age of T")
+    void smallBatchesAmongHubsLeaveTFresh() {
+        cluster.millisPerEdge = 2;
+        cluster.nodes
+                .get("a-1")
+                .lanes()
+                .weighWith(numbers -> numbers.stream().collect(Collectors.toMap(number -> number, _ -> 30_000L)));
+        Edges records = new Edges(0);
+        for (int one = 1; one <= 200; one++) {
+            for (int other = 1; other < one; other++) {
+                records.add(one, other);
+                if (records.size() == 1_000) {
+                    var _ = cluster.send("a-1", new Ingest.Batch(null, 0, records));
+                    cluster.world.runFor(50);
+                    records = new Edges(0);
+                }
+            }
+        }
+        cluster.world.runFor(30_000);
+        assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
+    }
+
+    /** The nodes count 10,000 records a second, and are offered 100,000. */
+    @Test
+    @KnownBug(page = "cold-lanes-let-in-too-much", failsWith = "the age of T")
+    void aNewClusterLetsInNoMoreThanItCanCount() {
+        cluster.millisPerBatch = 100;
+        new Senders(cluster, 1_000, 1).offer(30, "a-1", 50, "b-1", 50);
+        assertThat(cluster.worstLagMillis).as("the age of T").isLessThan(FRESH_MILLIS);
+    }
+}
