@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rings that the cluster has found by itself, and the analysts' work on them. Calls block, and fail with a
- * TercetException. A change is saved at two sites before it returns, and making it twice does no harm.
+ * TercetException. A change is saved at two sites before it returns. Making it twice does no harm, if an edit has an id.
  */
 public interface Alerts {
     enum State {
@@ -85,12 +85,23 @@ public interface Alerts {
      *
      * @param owner empty for nobody
      * @param ifOwner the edit fails with CONFLICT unless this is the present owner; empty for nobody
+     * @param editId any text that the client chooses anew for each edit, and sends again with its retries. Without it,
+     *     each request counts as an edit of its own.
      */
     record Edit(
             @Nullable State state,
             @Nullable String owner,
             @Nullable String note,
-            @Nullable String ifOwner) {}
+            @Nullable String ifOwner,
+            @Nullable String editId) {
+        public Edit(@Nullable State state, @Nullable String owner, @Nullable String note, @Nullable String ifOwner) {
+            this(state, owner, note, ifOwner, null);
+        }
+
+        public Edit withId(String id) {
+            return new Edit(state, owner, note, ifOwner, id);
+        }
+    }
 
     record Listed(long subscriber, String author, long stamp, String note) {}
 

@@ -4,6 +4,7 @@ import dev.tercet.api.Alerts;
 import dev.tercet.cluster.Membership;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** The analysts' view of the store, and the rules for their edits. */
 final class Inbox implements Alerts {
     private static final int MAX_NOTES = 100;
+    private static final int MAX_REMEMBERED_EDITS = 200;
     private static final int MAX_NOTE_LENGTH = 2_000;
     private static final int MAX_LISTED = 10_000;
     private static final int MAX_LABEL_LENGTH = 200;
@@ -93,8 +95,12 @@ final class Inbox implements Alerts {
     public Details edit(long id, Edit edit, String author) {
         requireShort("a note", edit.note(), MAX_NOTE_LENGTH);
         requireShort("an owner", edit.owner(), MAX_LABEL_LENGTH);
+        requireShort("an edit's id", edit.editId(), MAX_LABEL_LENGTH);
+        // The store may work a change out again after a write whose reply was lost, so every edit needs a fingerprint.
+        long fingerprint = edit.editId() == null ? scheduler.random().nextLong() : fingerprintOf(edit, author);
         return store.change(draft -> {
-            StoredAlert alert = edited(find(draft, id), edit, author);
+            StoredAlert found = find(draft, id);
+            StoredAlert alert = found.edits().contains(fingerprint) ? found : edited(found, edit, author, fingerprint);
             draft.put(alert);
             return details(alert, draft);
         });
@@ -139,7 +145,7 @@ final class Inbox implements Alerts {
                 numbers.stream().map(number -> new Erasure(number, stamp)).toList());
     }
 
-    private StoredAlert edited(StoredAlert alert, Edit edit, String author) {
+    private StoredAlert edited(StoredAlert alert, Edit edit, String author, long fingerprint) {
         Summary before = alert.summary();
         String oldOwner = Objects.requireNonNullElse(before.owner(), "");
         String owner = Objects.requireNonNullElse(edit.owner(), oldOwner);
@@ -151,7 +157,7 @@ final class Inbox implements Alerts {
         long now = membership.clock().nowMillis();
         List<Note> notes = new ArrayList<>(alert.notes());
         String text = edit.note();
-        if (text != null && !text.isBlank() && !isLatestBy(author, text, notes)) {
+        if (text != null && !text.isBlank()) {
             notes.add(new Note(author, now, text));
             if (notes.size() > MAX_NOTES || bytesOf(notes) > MAX_NOTES_BYTES) {
                 throw new TercetException(
@@ -170,8 +176,11 @@ final class Inbox implements Alerts {
         while (history.size() > MAX_NOTES || bytesOf(history) > MAX_HISTORY_BYTES) {
             history.removeFirst();
         }
+        List<Long> edits = Stream.concat(Stream.of(fingerprint), alert.edits().stream())
+                .limit(MAX_REMEMBERED_EDITS)
+                .toList();
         return new StoredAlert(
-                before.edited(state, owner.isEmpty() ? null : owner, now), alert.links(), notes, history);
+                before.edited(state, owner.isEmpty() ? null : owner, now), alert.links(), notes, history, edits);
     }
 
     private static int bytesOf(List<Note> notes) {
@@ -180,12 +189,9 @@ final class Inbox implements Alerts {
                 .sum();
     }
 
-    /** Such a note is the retry of a request whose reply was lost. */
-    private static boolean isLatestBy(String author, String text, List<Note> notes) {
-        return notes.reversed().stream()
-                .filter(note -> note.author().equals(author))
-                .limit(1)
-                .anyMatch(note -> note.text().equals(text));
+    /** It covers what the edit says, so that an id which is used again by mistake hides nothing. */
+    private static long fingerprintOf(Edit edit, String author) {
+        return PageName.hashOf(Json.write(List.of(author, edit)));
     }
 
     /** @param change is given the entries of all other numbers */

@@ -2,6 +2,7 @@ package dev.tercet.alerts;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -19,9 +20,13 @@ record PageName(long page, int version, String hash) {
     static final String PATTERN = "\\d+-\\d+-[0-9a-f]{16}";
 
     static PageName of(long page, int version, byte[] bytes) {
+        return new PageName(page, version, HexFormat.of().toHexDigits(hashOf(bytes)));
+    }
+
+    static long hashOf(byte[] bytes) {
         try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(bytes);
-            return new PageName(page, version, HexFormat.of().formatHex(digest, 0, 8));
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(bytes))
+                    .getLong();
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException("every JDK has SHA-256", e);
         }

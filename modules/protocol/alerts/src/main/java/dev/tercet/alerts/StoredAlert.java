@@ -1,5 +1,8 @@
 package dev.tercet.alerts;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
 import java.util.LinkedHashMap;
@@ -9,8 +12,19 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
-/** The whole of an alert. */
-record StoredAlert(Summary summary, List<Link> links, List<Alerts.Note> notes, List<Alerts.Note> history) {
+/**
+ * The whole of an alert.
+ *
+ * @param edits the fingerprints of its latest edits, by which a retry is known
+ */
+record StoredAlert(
+        Summary summary,
+        List<Link> links,
+        List<Alerts.Note> notes,
+        List<Alerts.Note> history,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Long> edits) {
     static StoredAlert raise(long id, Ring ring) {
         return new StoredAlert(
                 new Summary(
@@ -24,6 +38,7 @@ record StoredAlert(Summary summary, List<Link> links, List<Alerts.Note> notes, L
                         Alerts.State.NEW,
                         null),
                 ring.links().stream().sorted(Link.OLDEST_FIRST).toList(),
+                List.of(),
                 List.of(),
                 List.of());
     }
@@ -46,7 +61,8 @@ record StoredAlert(Summary summary, List<Link> links, List<Alerts.Note> notes, L
                                 edge.members().getFirst(), edge.members().getLast(), edge.stamp()))
                         .toList(),
                 details.notes(),
-                details.history());
+                details.history(),
+                List.of());
     }
 
     /** Adds what a later scan saw of the same ring. The alert is unchanged if that was nothing new. */
@@ -75,7 +91,8 @@ record StoredAlert(Summary summary, List<Link> links, List<Alerts.Note> notes, L
                         summary.owner()),
                 all.values().stream().sorted(Link.OLDEST_FIRST).toList(),
                 notes,
-                history);
+                history,
+                edits);
     }
 
     Stream<String> texts() {
@@ -93,6 +110,7 @@ record StoredAlert(Summary summary, List<Link> links, List<Alerts.Note> notes, L
                 summary.with(members, owner == null ? null : erased.redact(owner)),
                 kept,
                 erased.redact(notes),
-                erased.redact(history));
+                erased.redact(history),
+                edits);
     }
 }

@@ -169,7 +169,7 @@ class AlertsTest {
         raise(0);
         List<CompletableFuture<Boolean>> edits = new ArrayList<>();
         engines.forEach((node, engine) -> edits.add(world.machine(node).start(() -> {
-            engine.alerts().edit(1, note("From " + node), node);
+            engine.alerts().edit(1, note("From " + node).withId("1"), node);
             try {
                 engine.alerts().edit(1, new Alerts.Edit(null, node, null, ""), node);
                 return true;
@@ -179,8 +179,28 @@ class AlertsTest {
             }
         })));
         assertThat(edits.stream().map(world::await)).containsOnlyOnce(true);
-        ask("a-1", alerts -> alerts.edit(1, note("From a-1"), "a-1"));
+        ask("a-1", alerts -> alerts.edit(1, note("From a-1").withId("1"), "a-1"));
         assertThat(ask("b-1", alerts -> alerts.get(1)).notes()).hasSize(engines.size());
+    }
+
+    @Test
+    void aRetryIsKnownByItsIdAndNotByItsWords() {
+        start(17);
+        raise(0);
+        Alerts.Edit verdict = new Alerts.Edit(State.FRAUD, null, "No answer.", null).withId("1");
+        for (Alerts.Edit edit : List.of(
+                verdict,
+                note("No answer."),
+                note("No answer."),
+                note("No answer.").withId("2"),
+                note("The id is used again.").withId("2"),
+                new Alerts.Edit(State.OPEN, null, null, null))) {
+            ask("a-1", alerts -> alerts.edit(1, edit, "nils"));
+        }
+
+        Alerts.Details afterARetry = ask("b-2", alerts -> alerts.edit(1, verdict, "nils"));
+        assertThat(afterARetry.notes()).hasSize(5);
+        assertThat(afterARetry.alert().state()).isEqualTo(State.OPEN);
     }
 
     /** One site at a time loses power, its files of alerts or its links, at a random moment of an edit anywhere. */

@@ -20,6 +20,9 @@ const MAX_NOTE_LENGTH = 2_000;
 /** Unsent notes by alert, so that looking up a member does not lose them. */
 const drafts = new Map();
 
+/** By alert, the last edit that was not confirmed. If it is sent again it keeps its id, and so is made only once. */
+const unconfirmed = new Map();
+
 export class AlertPanel {
   id;
   #box;
@@ -161,8 +164,11 @@ export class AlertPanel {
     this.#stop();
     const focused = document.activeElement;
     this.#box.inert = true;
+    const text = JSON.stringify(body);
+    if (unconfirmed.get(this.id)?.text !== text) unconfirmed.set(this.id, {text, id: crypto.getRandomValues(new Uint32Array(4)).join('-')});
     try {
-      const alert = await send('PATCH', `/v1/alerts/${this.id}`, body);
+      const alert = await send('PATCH', `/v1/alerts/${this.id}`, {...body, edit_id: unconfirmed.get(this.id).id});
+      unconfirmed.delete(this.id);
       if (body.note) {
         this.#draft.value = '';
         drafts.delete(this.id);

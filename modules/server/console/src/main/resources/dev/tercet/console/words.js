@@ -36,6 +36,6 @@ export function explain(problem) {
 }
 
 /** Without a clear refusal, a change may have been saved after all. */
-export const explainChange = problem => (problem.code === 'no_reply' || problem.code === 'in_doubt'
-  ? 'There was no reply, so this may or may not be saved. Check before you try again.'
+export const explainChange = problem => (['no_reply', 'in_doubt', 'no_quorum'].includes(problem.code)
+  ? 'There was no confirmation, so this may or may not be saved. Check before you try again.'
   : `Not saved: ${problem.message}.`);

@@ -111,10 +111,14 @@ final class AlertEndpoints {
 
     private Object edit(Exchange exchange, Parameters given) throws IOException {
         long id = id(given);
-        Map<String, String> fields = fields(exchange, "state", "owner", "note", "if_owner");
+        Map<String, String> fields = fields(exchange, "state", "owner", "note", "if_owner", "edit_id");
         String state = fields.get("state");
         Alerts.Edit edit = new Alerts.Edit(
-                state == null ? null : state(state), fields.get("owner"), fields.get("note"), fields.get("if_owner"));
+                state == null ? null : state(state),
+                fields.get("owner"),
+                fields.get("note"),
+                fields.get("if_owner"),
+                emptyAsNull(fields.get("edit_id")));
         Edited edited = new Edited(Long.toString(id), edit.state(), edit.owner(), edit.note() != null);
         audit.recordWithinQuota(exchange.token(), exchange.client(), "edit alert", edited);
         return shown(exchange, alerts.edit(id, edit, exchange.token().name()));

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -114,8 +115,11 @@ public abstract sealed class Requests implements Answers permits NodeClient, Ter
         return get("/v1/alerts/" + encoded(id), Alerts.Details.class);
     }
 
+    /** An edit without an id is given one, so that the retries at other nodes make it only once. */
     public Alerts.Details editAlert(String id, Alerts.Edit edit) {
-        return Json.read(change("PATCH", "/v1/alerts/" + encoded(id), Json.write(edit)), Alerts.Details.class);
+        Alerts.Edit named =
+                edit.editId() == null ? edit.withId(UUID.randomUUID().toString()) : edit;
+        return Json.read(change("PATCH", "/v1/alerts/" + encoded(id), Json.write(named)), Alerts.Details.class);
     }
 
     public Alerts.Numbers listed(Alerts.ListName list) {
