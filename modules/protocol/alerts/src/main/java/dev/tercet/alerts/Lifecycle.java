@@ -23,11 +23,13 @@ final class Lifecycle {
     private final Platform platform;
     private final AlertTuning tuning;
     private final AlertStore store;
+    private final Ages ages;
 
     Lifecycle(Platform platform, AlertStore store) {
         this.platform = platform;
         this.tuning = platform.tuning().alerts();
         this.store = store;
+        this.ages = new Ages(platform);
     }
 
     /**
@@ -94,9 +96,14 @@ final class Lifecycle {
         }
     }
 
-    /** Deletes the alerts that are too old by the given time, and the erasures that the scans have passed. */
-    void expire(long scannedThrough) {
-        long formedAfter = scannedThrough - tuning.keepMillis;
+    /** Deletes the alerts that are too old, and the erasures that the scans have passed. */
+    void expire(long watermark, long scannedThrough) {
+        long formedAfter = ages.keptFrom(
+                watermark,
+                () -> store.index().ranked().stream()
+                        .mapToLong(Summary::formed)
+                        .max()
+                        .orElse(watermark));
         store.change(draft -> {
             draft.base().pages().forEach((name, page) -> {
                 if (page.alerts().stream().anyMatch(alert -> alert.formed() < formedAfter)) {

@@ -80,7 +80,7 @@ final class Scanner {
     private void expireWithoutAScan(Detector detector) {
         try {
             detector.forget(store.index().lists().erasures());
-            lifecycle.expire(state.watermarkMillis() - historyMillis());
+            lifecycle.expire(state.watermarkMillis(), state.watermarkMillis() - historyMillis());
         } catch (TercetException e) {
             LOG.debug("Could not expire alerts: {}", e.getMessage());
         }
@@ -110,7 +110,7 @@ final class Scanner {
         }
         scannedThrough = position.change(old -> new Position(Math.max(old.scannedThrough, stamp))).scannedThrough;
         detector.forget(store.index().lists().erasures());
-        lifecycle.expire(scannedThrough);
+        lifecycle.expire(state.watermarkMillis(), scannedThrough);
     }
 
     /** Scans that have fallen behind stop overlapping, which doubles their speed. */

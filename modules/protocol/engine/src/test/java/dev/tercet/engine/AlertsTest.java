@@ -444,6 +444,32 @@ class AlertsTest {
         assertThat(engines.keySet()).allSatisfy(node -> assertThat(pages(node)).isEmpty());
     }
 
+    /** With tiny sizes an alert is kept for three minutes, and it has had one of them when the clocks leap. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAlertAgesOnlyByTimeThatANodeHasSeenPass(boolean allNodesRestart) {
+        tuning = CRAMPED;
+        start(18);
+        raise(0);
+        ask("a-1", alerts -> alerts.edit(1, new Alerts.Edit(State.FRAUD, null, "Reported.", null), "nils"));
+        world.runFor(45_000);
+        long leapMillis = allNodesRestart ? 365 * 86_400_000L : 240_000;
+        if (allNodesRestart) {
+            world.machines().forEach(Machine::losePower);
+        }
+        world.machines().forEach(machine -> machine.setClockOffset(leapMillis));
+        if (allNodesRestart) {
+            world.machines().forEach(this::launch);
+        }
+        world.runFor(60_000);
+
+        Alerts.Details details = ask("b-1", alerts -> alerts.get(1));
+        assertThat(details.watermark()).isGreaterThan(world.nowMillis() + leapMillis - SCANNED_MILLIS);
+        assertThat(details.notes()).hasSize(1);
+        world.runFor(120_000);
+        assertThat(list("b-1")).isEmpty();
+    }
+
     @Test
     void everyPageOfContactsIsAtOneWatermark() {
         start(12);

@@ -49,6 +49,12 @@ public final class AlertTuning extends DerivedSection {
     /** The promise: an alert is kept for 90 days after it formed. */
     public final long keepMillis = shrink(90 * DAY_MILLIS, 180_000L);
 
+    /** The time that has been seen to pass is written to the registry this often, and alerts expire as often. */
+    public final long ageingStepMillis = shrink(60_000L, 5_000L);
+
+    /** T may get this far ahead of a monotonic clock before that counts as a leap. A failover loses up to one step. */
+    public final long unseenMillis = 2 * ageingStepMillis;
+
     /** Each change copies one page to every site, so pages are small. */
     public final int alertsPerPage = shrink(32, 2);
 
