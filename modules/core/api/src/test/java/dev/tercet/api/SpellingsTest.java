@@ -2,6 +2,8 @@ package dev.tercet.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,9 +34,46 @@ class SpellingsTest {
     void findsANumberAsPeopleWriteIt(String spelling) {
         String note = "Rang " + spelling + ", 3 times";
         assertThat(SPELLINGS.redact(note)).isEqualTo("Rang [erased], 3 times");
-        assertThat(SPELLINGS.occurIn(Spellings.skeletonOf(note))).isTrue();
+        assertThat(SPELLINGS.mayOccurIn(Spellings.skeletonOf(note))).isTrue();
         assertThat(Spellings.numbersIn(Spellings.skeletonOf(note), List.of(4_790_000_001L)))
                 .contains(NUMBER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "+45 91234567",
+                "0045 912 34 567",
+                "011 45 91234567",
+                "(+45) 91 23 45 67",
+                "+44 (0)91234567",
+                "+34 66 1234567",
+                "+47 22 91234567",
+                "+1 479 123 4567",
+                "+1 (479) 123-4567",
+                "+91234567",
+                "EUR 1,234,567"
+            })
+    void leavesANumberThatOnlyEndsInTheSameDigits(String other) {
+        assertThat(SPELLINGS.redact("Paid to " + other + ".")).isEqualTo("Paid to " + other + ".");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"+45 12345678 ", "+45 123, ", "+45 123\n", "At 10:00 ", "At 10:00 12 ", "EUR 5 000 ", "+45 or "})
+    void findsANumberThatFollowsAnother(String before) {
+        assertThat(SPELLINGS.redact(before + "91234567")).isEqualTo(before + "[erased]");
+    }
+
+    /** A list of all their runs took 400 MB. */
+    @Test
+    void searchesTheMostDigitsThatAPageOfNotesCanHoldInLittleMemory() {
+        String page = "1 2 3 4 5 6 7 8 9 0 ".repeat(32_000);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+
+        assertThat(new Spellings(List.of(123L)).mayOccurIn(page)).isTrue();
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(200L << 20);
     }
 
     @Test

@@ -134,7 +134,7 @@ final class AlertStore {
         return scheduler.offload(() -> Index.of(wanted, lists, pages));
     }
 
-    private Page page(PageName name) {
+    Page page(PageName name) {
         return decode(name, Page.class);
     }
 

@@ -84,6 +84,8 @@ final class Draft {
         if (!after.equals(before)) {
             changed.put(page, after);
         }
+        // An erasure may go through more pages than the heap holds.
+        loaded.remove(page);
     }
 
     boolean hasChanged(long page) {

@@ -31,7 +31,10 @@ final class Erasures {
     }
 
     boolean touch(Page.Outline page) {
-        return spellings.occurIn(page.skeleton()) || page.members().anyMatch(this::include);
+        String skeleton = page.skeleton();
+        return skeleton == null
+                || spellings.mayOccurIn(skeleton)
+                || page.members().anyMatch(this::include);
     }
 
     String redact(String text) {

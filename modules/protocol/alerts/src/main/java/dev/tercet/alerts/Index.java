@@ -3,6 +3,7 @@ package dev.tercet.alerts;
 import dev.tercet.api.AlertArchive;
 import dev.tercet.cluster.Document;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -33,13 +34,21 @@ record Index(
         return manifest.value().lastId();
     }
 
-    /** Every number that the store may name, some more than once. */
+    /** Every number that the lists and the outlines may name, some more than once. */
     LongStream mentions() {
         return LongStream.concat(
                 new AlertArchive(List.of(), lists.allow(), lists.watch()).mentions(),
                 pages.values().stream()
-                        .flatMapToLong(
-                                page -> AlertArchive.mentions(page.members().toList(), Stream.of(page.skeleton()))));
+                        .flatMapToLong(page ->
+                                AlertArchive.mentions(page.members().toList(), Stream.ofNullable(page.skeleton()))));
+    }
+
+    /** The pages whose text has too many digits for an outline. */
+    List<PageName> withoutSkeleton() {
+        return pages.entrySet().stream()
+                .filter(page -> page.getValue().skeleton() == null)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** In the order in which they were raised. */

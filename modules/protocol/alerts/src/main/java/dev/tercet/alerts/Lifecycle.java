@@ -15,7 +15,10 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** How alerts are raised, grow, are erased from and expire. Doing any of it twice changes nothing more. */
@@ -56,6 +59,9 @@ final class Lifecycle {
     }
 
     void forget(List<Erasure> erasures) {
+        if (erasures.isEmpty()) {
+            return;
+        }
         Erasures erased = platform.scheduler().offload(() -> new Erasures(erasures));
         store.change(draft -> {
             forget(draft, erased);
@@ -70,13 +76,25 @@ final class Lifecycle {
             draft.setErasedThrough(through);
             return true;
         });
-        Index index = store.index();
-        forget(platform.scheduler()
-                .offload(() -> index.mentions()
+        Set<Long> erased = store.read(draft -> {
+            Set<Long> found = new TreeSet<>(erasedAmong(draft.base()::mentions, erasedAt));
+            for (PageName name : draft.base().withoutSkeleton()) {
+                found.addAll(erasedAmong(store.page(name)::mentions, erasedAt));
+            }
+            return found;
+        });
+        forget(erased.stream()
+                .map(number -> new Erasure(number, erasedAt.applyAsLong(number)))
+                .toList());
+    }
+
+    private List<Long> erasedAmong(Supplier<LongStream> numbers, LongUnaryOperator erasedAt) {
+        return platform.scheduler()
+                .offload(() -> numbers.get()
                         .filter(number -> erasedAt.applyAsLong(number) != 0)
                         .distinct()
-                        .mapToObj(number -> new Erasure(number, erasedAt.applyAsLong(number)))
-                        .toList()));
+                        .boxed()
+                        .toList());
     }
 
     private void forget(Draft draft, Erasures erased) {

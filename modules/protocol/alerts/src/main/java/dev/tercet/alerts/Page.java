@@ -1,32 +1,46 @@
 package dev.tercet.alerts;
 
+import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Spellings;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A few alerts with consecutive ids, as they are stored in one file. */
 record Page(List<StoredAlert> alerts) {
+    /** This keeps the skeletons of a full store within 32 MB. */
+    private static final int MAX_SKELETON_LENGTH = 4_000;
+
     /**
      * What is held in memory of a page.
      *
-     * @param skeleton the digits in its free text, so that an erasure reads only pages that name its number
+     * @param skeleton the digits in its free text, so that an erasure reads only pages that name its number; null if
+     *     there are too many to be held, so that every erasure reads the page
      * @param isUntouched whether no analyst has worked on any of its alerts
      */
-    record Outline(List<Summary> alerts, String skeleton, boolean isUntouched) {
+    record Outline(List<Summary> alerts, @Nullable String skeleton, boolean isUntouched) {
         Stream<Long> members() {
             return alerts.stream().flatMap(alert -> alert.members().stream());
         }
     }
 
+    /** Every number that it may name, some more than once. */
+    LongStream mentions() {
+        return alerts.stream()
+                .flatMapToLong(alert -> AlertArchive.mentions(alert.summary().members(), alert.texts()));
+    }
+
     Outline outline() {
+        String skeleton = alerts.stream()
+                .flatMap(StoredAlert::texts)
+                .map(Spellings::skeletonOf)
+                .collect(Collectors.joining("x"));
         return new Outline(
                 alerts.stream().map(StoredAlert::summary).toList(),
-                alerts.stream()
-                        .flatMap(StoredAlert::texts)
-                        .map(Spellings::skeletonOf)
-                        .collect(Collectors.joining("x")),
+                skeleton.length() > MAX_SKELETON_LENGTH ? null : skeleton,
                 alerts.stream()
                         .allMatch(alert -> alert.summary().state() == Alerts.State.NEW
                                 && alert.summary().owner() == null

@@ -310,6 +310,19 @@ class AlertsTest {
     }
 
     @Test
+    void aForgottenNumberLeavesAPageWithTooManyDigitsToBeHeldInMemory() {
+        start(19);
+        raise(0);
+        for (String text : List.of("1 ".repeat(1_000), "2 ".repeat(1_000), "3 ".repeat(1_000), "Rang 912 34 567.")) {
+            ask("a-1", alerts -> alerts.edit(1, note(text), "eve"));
+        }
+
+        world.machine("b-2").run(() -> engines.get("b-2").alerts().forget(List.of(4_791_234_567L), world.nowMillis()));
+
+        assertThat(ask("c-1", alerts -> alerts.get(1)).notes().getLast().text()).isEqualTo("Rang [erased].");
+    }
+
+    @Test
     void noEditsMakeAnAlertLarge() {
         start(16);
         raise(0);

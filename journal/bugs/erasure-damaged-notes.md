@@ -1,0 +1,15 @@
+# An erasure damaged notes about other people, and could stop every node
+
+After +47 91234567 was erased, a note read "The money went to +45 [erased] and +34 66 [erased]. The loss is EUR [erased]."
+And once an analyst had filled the notes of 32 alerts with "1 2 3 ...", any erasure ran nodes with 512 MB out of heap, again at each start.
+
+**Found by** two testers, on real processes.
+
+**Cause.** `Spellings` tried country codes of one, two and three digits, and matched the end of a longer number. It also made a list of all runs of digits in a page, which are twenty for each digit.
+
+**Fix.** It knows how long each country code is, and leaves digits that are the end of a number which begins with `+`, 00 or 011. It goes through the runs without keeping them.
+A node holds at most 4,000 characters of a page's digits in memory. A page with more is read at each erasure, one page at a time.
+
+**Test.** `SpellingsTest`, and `AlertsTest.aForgottenNumberLeavesAPageWithTooManyDigitsToBeHeldInMemory` in `engine`.
+
+**What cannot be told apart.** Digits without a country code that are the whole national number are taken out, even where they were a sum or a date. The pages that do name the number are still rewritten in one change, and so are in memory together.
