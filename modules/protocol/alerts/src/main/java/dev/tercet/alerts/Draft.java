@@ -2,11 +2,13 @@ package dev.tercet.alerts;
 
 import dev.tercet.platform.Wire;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -58,23 +60,38 @@ final class Draft {
                 .findFirst();
     }
 
-    boolean nextAlertNeedsAPage() {
-        return alertsOf(pageOf(lastId + 1)).isEmpty();
+    /** How many alerts there are. */
+    int size() {
+        return base.ranked().size()
+                + changed.keySet().stream()
+                        .mapToInt(page -> sizeOf(page) - sizeInBase(page))
+                        .sum();
     }
 
     StoredAlert add(Ring ring) {
         StoredAlert alert = StoredAlert.raise(++lastId, ring);
-        put(alert);
+        rewrite(PageName.pageOf(lastId, alertsPerPage), alerts -> Stream.concat(alerts, Stream.of(alert)));
         return alert;
     }
 
+    /** Replaces the alert that has the same id. */
     void put(StoredAlert alert) {
         long id = alert.summary().id();
-        rewrite(
-                pageOf(id),
-                alerts -> Stream.concat(alerts.filter(other -> other.summary().id() != id), Stream.of(alert))
-                        .sorted(Comparator.comparingLong(
-                                other -> other.summary().id())));
+        rewrite(pageOf(id), alerts -> alerts.map(other -> other.summary().id() == id ? alert : other));
+    }
+
+    /** Merges its page with a neighbour if they fit into one, so that pages are half full on average. */
+    void remove(long id) {
+        long page = pageOf(id);
+        rewrite(page, alerts -> alerts.filter(alert -> alert.summary().id() != id));
+        NavigableSet<Long> pages = pages();
+        pages.add(page);
+        Long earlier = pages.lower(page);
+        Long later = pages.higher(page);
+        long merged = earlier != null && merge(earlier, page) ? earlier : page;
+        if (later != null) {
+            merge(merged, later);
+        }
     }
 
     /** A page that is left empty goes. */
@@ -86,10 +103,6 @@ final class Draft {
         }
         // An erasure may go through more pages than the heap holds.
         loaded.remove(page);
-    }
-
-    boolean hasChanged(long page) {
-        return changed.containsKey(page);
     }
 
     boolean hasChanges() {
@@ -124,8 +137,40 @@ final class Draft {
         return loaded.computeIfAbsent(page, _ -> reader.apply(name).alerts());
     }
 
+    /** The page that new alerts go to stays where they will look for it. */
+    private boolean merge(long earlier, long later) {
+        if (sizeOf(earlier) + sizeOf(later) > alertsPerPage || later == PageName.pageOf(lastId + 1, alertsPerPage)) {
+            return false;
+        }
+        List<StoredAlert> moved = alertsOf(later);
+        rewrite(later, _ -> Stream.empty());
+        rewrite(earlier, alerts -> Stream.concat(alerts, moved.stream()));
+        return true;
+    }
+
+    /** The page that an alert was put on, or else the earlier one into which that was merged. */
     private long pageOf(long id) {
-        return PageName.pageOf(id, alertsPerPage);
+        long first = PageName.pageOf(id, alertsPerPage);
+        return sizeOf(first) > 0 ? first : Objects.requireNonNullElse(pages().floor(first), first);
+    }
+
+    /** Those that hold alerts. */
+    private NavigableSet<Long> pages() {
+        NavigableSet<Long> pages =
+                new TreeSet<>(names.tailMap(PageName.LISTS, false).navigableKeySet());
+        pages.addAll(changed.keySet());
+        changed.keySet().stream().filter(page -> sizeOf(page) == 0).forEach(pages::remove);
+        return pages;
+    }
+
+    private int sizeOf(long page) {
+        List<StoredAlert> alerts = changed.get(page);
+        return alerts == null ? sizeInBase(page) : alerts.size();
+    }
+
+    private int sizeInBase(long page) {
+        Page.Outline outline = base.pages().get(names.get(page));
+        return outline == null ? 0 : outline.alerts().size();
     }
 
     static PageFiles.Copy encode(long page, int version, Object content) {

@@ -7,7 +7,6 @@ import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +18,6 @@ import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** How alerts are raised, grow, are erased from and expire. Doing any of it twice changes nothing more. */
 final class Lifecycle {
@@ -169,20 +167,17 @@ final class Lifecycle {
         return ring.isPartOf(alert) && !(isDecided && alert.updated() < ring.formed() - tuning.memoryMillis);
     }
 
-    /** A full store drops its oldest page on which no analyst has worked. If there is none, the new alert is dropped. */
+    /** A full store drops its oldest alert on which no analyst has worked. If there is none, the new alert is dropped. */
     private boolean makeRoom(Draft draft) {
-        if (draft.base().pages().size() < tuning.maxPages || !draft.nextAlertNeedsAPage()) {
+        if (draft.size() < tuning.maxAlerts) {
             return true;
         }
-        var oldest = draft.base().pages().entrySet().stream()
-                .filter(page -> page.getValue().isUntouched()
-                        && !draft.hasChanged(page.getKey().page()))
-                .min(Comparator.comparingLong(page -> page.getKey().page()));
-        oldest.ifPresent(page -> draft.rewrite(page.getKey().page(), _ -> Stream.empty()));
-        int dropped = oldest.map(page -> page.getValue().alerts().size()).orElse(1);
-        for (int i = 0; i < dropped; i++) {
-            platform.counters().increment(Counter.ALERTS_DROPPED);
-        }
+        Optional<Long> oldest = draft.base().pages().values().stream()
+                .flatMap(page -> page.untouched().stream())
+                .filter(id -> draft.get(id).isPresent())
+                .findFirst();
+        oldest.ifPresent(draft::remove);
+        platform.counters().increment(Counter.ALERTS_DROPPED);
         return oldest.isPresent();
     }
 }

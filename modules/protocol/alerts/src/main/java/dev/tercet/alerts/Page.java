@@ -1,7 +1,6 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.AlertArchive;
-import dev.tercet.api.Alerts;
 import dev.tercet.api.Spellings;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -9,7 +8,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A few alerts with consecutive ids, as they are stored in one file. */
+/** A few alerts in the order of their ids, as they are stored in one file. */
 record Page(List<StoredAlert> alerts) {
     /** This keeps the skeletons of a full store within 32 MB. */
     private static final int MAX_SKELETON_LENGTH = 4_000;
@@ -19,9 +18,9 @@ record Page(List<StoredAlert> alerts) {
      *
      * @param skeleton the digits in its free text, so that an erasure reads only pages that name its number; null if
      *     there are too many to be held, so that every erasure reads the page
-     * @param isUntouched whether no analyst has worked on any of its alerts
+     * @param untouched the ids of the alerts on which no analyst has worked
      */
-    record Outline(List<Summary> alerts, @Nullable String skeleton, boolean isUntouched) {
+    record Outline(List<Summary> alerts, @Nullable String skeleton, List<Long> untouched) {
         Stream<Long> members() {
             return alerts.stream().flatMap(alert -> alert.members().stream());
         }
@@ -42,8 +41,8 @@ record Page(List<StoredAlert> alerts) {
                 alerts.stream().map(StoredAlert::summary).toList(),
                 skeleton.length() > MAX_SKELETON_LENGTH ? null : skeleton,
                 alerts.stream()
-                        .allMatch(alert -> alert.summary().state() == Alerts.State.NEW
-                                && alert.summary().owner() == null
-                                && alert.notes().isEmpty()));
+                        .filter(StoredAlert::isUntouched)
+                        .map(alert -> alert.summary().id())
+                        .toList());
     }
 }

@@ -95,6 +95,11 @@ record StoredAlert(
                 edits);
     }
 
+    /** Whether no analyst has worked on it. */
+    boolean isUntouched() {
+        return summary.state() == Alerts.State.NEW && summary.owner() == null && notes.isEmpty() && history.isEmpty();
+    }
+
     Stream<String> texts() {
         return AlertArchive.textsOf(summary.owner(), notes, history);
     }

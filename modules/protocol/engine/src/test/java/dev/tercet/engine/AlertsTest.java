@@ -450,11 +450,40 @@ class AlertsTest {
             page.alerts().forEach(alert -> ids.add(alert.id()));
             cursor = page.next();
         } while (cursor != null);
-        assertThat(ids).containsExactly("10", "9", "8", "7", "6", "5", "2", "1");
+        assertThat(ids).containsExactly("10", "9", "8", "7", "6", "5", "4", "1");
 
         world.runFor(tuning.alerts().keepMillis + SCANNED_MILLIS);
         assertThat(list("b-1")).isEmpty();
         assertThat(engines.keySet()).allSatisfy(node -> assertThat(pages(node)).isEmpty());
+    }
+
+    /** The store holds four pages of two alerts, and an analyst has worked on one alert of each. */
+    @Test
+    void aFullStoreDropsOldUntouchedAlertsFromAmongTouchedOnes() {
+        tuning = CRAMPED;
+        start(11);
+        for (int ring = 0; ring < 12; ring++) {
+            if (ring == 8) {
+                world.runFor(SCANNED_MILLIS);
+                for (long id : List.of(2L, 3L, 6L, 7L)) {
+                    ask("a-1", alerts -> alerts.edit(id, note("Looked at."), "nils"));
+                }
+            }
+            save(clique(ring(ring, 8 + ring)));
+            world.runFor(5_000);
+        }
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(ask("b-1", alerts -> alerts.feed(0, 100)).alerts())
+                .map(Alerts.Alert::id)
+                .containsExactly("2", "3", "6", "7", "9", "10", "11", "12");
+        for (long id : List.of(2L, 3L, 6L, 7L)) {
+            assertThat(ask("c-2", alerts -> alerts.edit(id, note("Again."), "nils"))
+                            .notes())
+                    .hasSize(2);
+        }
+        world.runFor(SCANNED_MILLIS);
+        assertThat(pages("a-1")).hasSize(4);
     }
 
     /** With tiny sizes an alert is kept for three minutes, and it has had one of them when the clocks leap. */

@@ -58,8 +58,8 @@ public final class AlertTuning extends DerivedSection {
     /** Each change copies one page to every site, so pages are small. */
     public final int alertsPerPage = shrink(32, 2);
 
-    /** The registry's list of pages then takes about 130 kB, and a node's index of the alerts about 80 MB. */
-    public final int maxPages = shrink(4_000, 4);
+    /** The registry's list of pages then takes 130 to 260 kB, and a node's index of the alerts about 80 MB. */
+    public final int maxAlerts = shrink(128_000, 8);
 
     /** How often a node fetches the pages that it lacks, deletes replaced ones, and checks one for damage. */
     public final long upkeepMillis = 10_000;
