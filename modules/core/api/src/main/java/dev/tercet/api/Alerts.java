@@ -1,8 +1,10 @@
 package dev.tercet.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.tercet.model.Edges;
 import java.util.List;
 import java.util.Locale;
@@ -60,9 +62,26 @@ public interface Alerts {
 
     record Note(String author, long stamp, String text) {}
 
-    /** @param history the latest changes of state and owner, in words */
+    /** A verdict that the ring has outgrown, with the members and the evidence that it rested on. */
+    record Verdict(State state, String author, long stamp, List<Long> members, List<Edge> edges) {}
+
+    /**
+     * @param history the latest changes of state and owner, in words
+     * @param verdicts the earlier ones, oldest first
+     */
     record Details(
-            long watermark, @JsonUnwrapped Alert alert, List<Edge> edges, List<Note> notes, List<Note> history) {}
+            long watermark,
+            @JsonUnwrapped Alert alert,
+            List<Edge> edges,
+            List<Note> notes,
+            List<Note> history,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<Verdict> verdicts) {
+        public Details(long watermark, Alert alert, List<Edge> edges, List<Note> notes, List<Note> history) {
+            this(watermark, alert, edges, notes, history, List.of());
+        }
+    }
 
     /** @param states empty for all */
     record Filter(long since, Set<State> states, @Nullable String owner) {}
@@ -85,6 +104,8 @@ public interface Alerts {
      *
      * @param owner empty for nobody
      * @param ifOwner the edit fails with CONFLICT unless this is the present owner; empty for nobody
+     * @param ifState the same, for the present state
+     * @param ifEdges the same, for the number of its edges, so that a verdict covers nothing that its author has not seen
      * @param editId any text that the client chooses anew for each edit, and sends again with its retries. Without it,
      *     each request counts as an edit of its own.
      */
@@ -93,13 +114,15 @@ public interface Alerts {
             @Nullable String owner,
             @Nullable String note,
             @Nullable String ifOwner,
+            @Nullable State ifState,
+            @Nullable Integer ifEdges,
             @Nullable String editId) {
         public Edit(@Nullable State state, @Nullable String owner, @Nullable String note, @Nullable String ifOwner) {
-            this(state, owner, note, ifOwner, null);
+            this(state, owner, note, ifOwner, null, null, null);
         }
 
         public Edit withId(String id) {
-            return new Edit(state, owner, note, ifOwner, id);
+            return new Edit(state, owner, note, ifOwner, ifState, ifEdges, id);
         }
     }
 

@@ -26,7 +26,18 @@ final class Erasures {
         return stamps.containsKey(number);
     }
 
-    boolean cover(Link link) {
+    List<Link> keep(List<Link> links) {
+        return links.stream().filter(link -> !cover(link)).toList();
+    }
+
+    /** A number stays a member only if it has edges from after its erasure. */
+    List<Long> keep(List<Long> members, List<Link> kept) {
+        return members.stream()
+                .filter(member -> !include(member) || kept.stream().anyMatch(link -> link.touches(member)))
+                .toList();
+    }
+
+    private boolean cover(Link link) {
         return link.stamp() <= Math.max(stamps.getOrDefault(link.low(), -1L), stamps.getOrDefault(link.high(), -1L));
     }
 

@@ -8,7 +8,6 @@ import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -29,10 +28,8 @@ final class Inbox implements Alerts {
     private static final int MAX_LISTED = 10_000;
     private static final int MAX_LABEL_LENGTH = 200;
 
-    /** Each edit copies the alert's whole page to every site. These keep the text of a page under 1 MB. */
+    /** Each edit copies the alert's whole page to every site. This keeps the text of a page under 1 MB. */
     private static final int MAX_NOTES_BYTES = 20_000;
-
-    private static final int MAX_HISTORY_BYTES = 4_000;
 
     private final Scheduler scheduler;
     private final Membership membership;
@@ -154,39 +151,44 @@ final class Inbox implements Alerts {
             throw new TercetException(
                     ErrorCode.CONFLICT, "this alert belongs to " + (oldOwner.isEmpty() ? "nobody" : oldOwner));
         }
+        if (edit.ifState() != null && edit.ifState() != before.state()) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "this alert has been marked as " + before.state().id() + " meanwhile");
+        }
+        if (edit.ifEdges() != null && edit.ifEdges() != alert.links().size()) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT, "this alert's evidence has changed meanwhile; look at it again");
+        }
         long now = membership.clock().nowMillis();
         List<Note> notes = new ArrayList<>(alert.notes());
         String text = edit.note();
         if (text != null && !text.isBlank()) {
             notes.add(new Note(author, now, text));
-            if (notes.size() > MAX_NOTES || bytesOf(notes) > MAX_NOTES_BYTES) {
+            if (notes.size() > MAX_NOTES || StoredAlert.bytesOf(notes) > MAX_NOTES_BYTES) {
                 throw new TercetException(
                         ErrorCode.CONFLICT,
                         "an alert holds at most " + MAX_NOTES + " notes, of " + MAX_NOTES_BYTES + " bytes together");
             }
         }
         State state = Objects.requireNonNullElse(edit.state(), before.state());
-        List<Note> history = new ArrayList<>(alert.history());
+        List<Note> history = new ArrayList<>();
         if (!owner.equals(oldOwner)) {
             history.add(new Note(author, now, owner.isEmpty() ? "Released" : "Assigned to " + owner));
         }
         if (state != before.state()) {
-            history.add(new Note(author, now, "Marked as " + state.id()));
-        }
-        while (history.size() > MAX_NOTES || bytesOf(history) > MAX_HISTORY_BYTES) {
-            history.removeFirst();
+            history.add(new Note(author, now, StoredAlert.markedAs(state)));
         }
         List<Long> edits = Stream.concat(Stream.of(fingerprint), alert.edits().stream())
                 .limit(MAX_REMEMBERED_EDITS)
                 .toList();
         return new StoredAlert(
-                before.edited(state, owner.isEmpty() ? null : owner, now), alert.links(), notes, history, edits);
-    }
-
-    private static int bytesOf(List<Note> notes) {
-        return notes.stream()
-                .mapToInt(note -> note.text().getBytes(StandardCharsets.UTF_8).length)
-                .sum();
+                before.edited(state, owner.isEmpty() ? null : owner, now),
+                alert.links(),
+                notes,
+                alert.historyWith(history),
+                edits,
+                alert.verdicts());
     }
 
     /** It covers what the edit says, so that an id which is used again by mistake hides nothing. */
@@ -213,11 +215,12 @@ final class Inbox implements Alerts {
         return new Details(
                 watermark(),
                 alert.summary().shown(draft.lists().numbers(ListName.WATCH)),
-                alert.links().stream()
-                        .map(link -> new Edge(List.of(link.low(), link.high()), link.stamp()))
-                        .toList(),
+                Link.shown(alert.links()),
                 alert.notes(),
-                alert.history());
+                alert.history(),
+                alert.verdicts().stream()
+                        .map(verdict -> verdict.shown(alert.links()))
+                        .toList());
     }
 
     private long watermark() {

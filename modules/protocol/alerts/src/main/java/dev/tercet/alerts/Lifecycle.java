@@ -1,12 +1,12 @@
 package dev.tercet.alerts;
 
-import dev.tercet.api.Alerts;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +18,7 @@ import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** How alerts are raised, grow, are erased from and expire. Doing any of it twice changes nothing more. */
 final class Lifecycle {
@@ -43,9 +44,11 @@ final class Lifecycle {
             NavigableMap<Long, Summary> known = platform.scheduler().offload(() -> overlapping(draft.base(), rings));
             for (Ring ring : rings) {
                 Optional<StoredAlert> same = known.values().stream()
-                        .filter(alert -> isSameRing(alert, ring))
-                        .findFirst()
-                        .flatMap(alert -> draft.get(alert.id()));
+                        .filter(ring::isPartOf)
+                        .sorted(Comparator.comparing(alert -> !alert.members().containsAll(ring.members())))
+                        .flatMap(alert -> draft.get(alert.id()).stream())
+                        .filter(alert -> takesIn(alert, ring))
+                        .findFirst();
                 if (same.isPresent() || makeRoom(draft)) {
                     StoredAlert alert = same.map(old -> old.grownBy(ring)).orElseGet(() -> draft.add(ring));
                     draft.put(alert);
@@ -161,10 +164,18 @@ final class Lifecycle {
         return found;
     }
 
-    /** An old verdict does not hide what those members do later. */
-    private boolean isSameRing(Summary alert, Ring ring) {
-        boolean isDecided = alert.state() == Alerts.State.FRAUD || alert.state() == Alerts.State.BENIGN;
-        return ring.isPartOf(alert) && !(isDecided && alert.updated() < ring.formed() - tuning.memoryMillis);
+    /**
+     * An alert that has long been quiet, or is near its end, does not hide what its members do later. Nor does a closed
+     * one hide members for whom it has no room.
+     */
+    private boolean takesIn(StoredAlert alert, Ring ring) {
+        Summary summary = alert.summary();
+        long members = Stream.concat(summary.members().stream(), ring.members().stream())
+                .distinct()
+                .count();
+        return alert.lastActive() >= ring.formed() - tuning.memoryMillis
+                && summary.formed() >= ring.formed() - tuning.keepMillis / 2
+                && !(summary.isClosed() && members > Ring.MAX_MEMBERS);
     }
 
     /** A full store drops its oldest alert on which no analyst has worked. If there is none, the new alert is dropped. */

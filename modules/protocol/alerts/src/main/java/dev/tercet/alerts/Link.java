@@ -2,7 +2,9 @@ package dev.tercet.alerts;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import dev.tercet.api.Alerts;
 import java.util.Comparator;
+import java.util.List;
 
 /** An edge between two members of a group, with its stamp or {@link #OLD}. */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -18,6 +20,17 @@ record Link(long low, long high, long stamp) {
         static Ends of(long one, long other) {
             return new Ends(Math.min(one, other), Math.max(one, other));
         }
+    }
+
+    static Link of(Alerts.Edge edge) {
+        return new Link(edge.members().getFirst(), edge.members().getLast(), edge.stamp());
+    }
+
+    static List<Alerts.Edge> shown(List<Link> links) {
+        return links.stream()
+                .sorted(OLDEST_FIRST)
+                .map(link -> new Alerts.Edge(List.of(link.low, link.high), link.stamp))
+                .toList();
     }
 
     Ends ends() {

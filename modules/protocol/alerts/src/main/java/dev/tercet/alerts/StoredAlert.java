@@ -5,6 +5,8 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Alerts;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
 /**
  * The whole of an alert.
  *
+ * @param links in the order in which they were added
  * @param edits the fingerprints of its latest edits, by which a retry is known
  */
 record StoredAlert(
@@ -24,7 +27,16 @@ record StoredAlert(
         List<Alerts.Note> history,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<Long> edits) {
+        List<Long> edits,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Verdict> verdicts) {
+    /** The author of what no analyst did. */
+    private static final String CLUSTER = "Tercet";
+
+    private static final int MAX_HISTORY_LINES = 100;
+    private static final int MAX_HISTORY_BYTES = 4_000;
+
     static StoredAlert raise(long id, Ring ring) {
         return new StoredAlert(
                 new Summary(
@@ -38,6 +50,7 @@ record StoredAlert(
                         Alerts.State.NEW,
                         null),
                 ring.links().stream().sorted(Link.OLDEST_FIRST).toList(),
+                List.of(),
                 List.of(),
                 List.of(),
                 List.of());
@@ -56,16 +69,49 @@ record StoredAlert(
                         alert.reason(),
                         alert.state(),
                         alert.owner()),
-                details.edges().stream()
-                        .map(edge -> new Link(
-                                edge.members().getFirst(), edge.members().getLast(), edge.stamp()))
+                Stream.concat(
+                                details.verdicts().stream().flatMap(verdict -> verdict.edges().stream()),
+                                details.edges().stream())
+                        .map(Link::of)
+                        .distinct()
                         .toList(),
                 details.notes(),
                 details.history(),
-                List.of());
+                List.of(),
+                details.verdicts().stream().map(Verdict::of).toList());
     }
 
-    /** Adds what a later scan saw of the same ring. The alert is unchanged if that was nothing new. */
+    /** The line of history that records a change to this state. */
+    static String markedAs(Alerts.State state) {
+        return "Marked as " + state.id();
+    }
+
+    static int bytesOf(List<Alerts.Note> notes) {
+        return notes.stream()
+                .mapToInt(note -> note.text().getBytes(StandardCharsets.UTF_8).length)
+                .sum();
+    }
+
+    /** Its history with these lines added, and without the oldest ones if it is then too long. */
+    List<Alerts.Note> historyWith(List<Alerts.Note> lines) {
+        List<Alerts.Note> all = new ArrayList<>(history);
+        all.addAll(lines);
+        while (all.size() > MAX_HISTORY_LINES || bytesOf(all) > MAX_HISTORY_BYTES) {
+            all.removeFirst();
+        }
+        return all;
+    }
+
+    /** When it last grew, or was closed if that was later. A note does not count. */
+    long lastActive() {
+        long grew = links.stream().mapToLong(Link::stamp).reduce(summary.formed(), Math::max);
+        return summary.isClosed() ? Math.max(grew, closing().stamp()) : grew;
+    }
+
+    /**
+     * Adds what a later scan saw of the same ring. The evidence under a verdict never changes: a closed alert takes
+     * nothing in unless its ring has gained members, and then it is new again and keeps the verdict as it was given.
+     */
     StoredAlert grownBy(Ring ring) {
         Set<Long> members = new TreeSet<>(summary.members());
         ring.members().stream()
@@ -75,9 +121,10 @@ record StoredAlert(
         Stream.concat(links.stream(), ring.links().stream())
                 .filter(link -> members.containsAll(Set.of(link.low(), link.high())))
                 .forEach(link -> all.putIfAbsent(link.ends(), link));
-        if (all.size() == links.size()) {
+        if (summary.isClosed() ? members.size() == summary.members().size() : all.size() == links.size()) {
             return this;
         }
+        StoredAlert open = summary.isClosed() ? reopened(Math.max(summary.updated(), ring.formed())) : this;
         return new StoredAlert(
                 new Summary(
                         summary.id(),
@@ -87,12 +134,37 @@ record StoredAlert(
                         Math.max(summary.score(), ring.score()),
                         Math.max(summary.closed(), ring.closed()),
                         ring.closed() >= summary.closed() ? ring.reason() : summary.reason(),
-                        summary.state(),
-                        summary.owner()),
-                all.values().stream().sorted(Link.OLDEST_FIRST).toList(),
+                        open.summary.state(),
+                        open.summary.owner()),
+                List.copyOf(all.values()),
                 notes,
-                history,
-                edits);
+                open.history,
+                edits,
+                open.verdicts);
+    }
+
+    private StoredAlert reopened(long stamp) {
+        Alerts.Note closing = closing();
+        Verdict verdict =
+                new Verdict(summary.state(), closing.author(), closing.stamp(), summary.members(), links.size());
+        String line = "Reopened, because the ring has gained members. The verdict of "
+                + summary.state().id() + " rested on " + summary.members().size() + " members and " + links.size()
+                + " links";
+        return new StoredAlert(
+                summary.edited(Alerts.State.NEW, null, stamp),
+                links,
+                notes,
+                historyWith(List.of(new Alerts.Note(CLUSTER, stamp, line))),
+                edits,
+                Stream.concat(verdicts.stream(), Stream.of(verdict)).toList());
+    }
+
+    /** Who gave the present verdict, and when. Many changes of owner can have pushed that out of the history. */
+    private Alerts.Note closing() {
+        return history.reversed().stream()
+                .filter(line -> line.text().equals(markedAs(summary.state())))
+                .findFirst()
+                .orElseGet(() -> new Alerts.Note("unknown", summary.formed(), ""));
     }
 
     /** Whether no analyst has worked on it. */
@@ -104,18 +176,15 @@ record StoredAlert(
         return AlertArchive.textsOf(summary.owner(), notes, history);
     }
 
-    /** A number stays a member only if it has edges from after its erasure. */
     StoredAlert without(Erasures erased) {
-        List<Link> kept = links.stream().filter(link -> !erased.cover(link)).toList();
-        List<Long> members = summary.members().stream()
-                .filter(member -> !erased.include(member) || kept.stream().anyMatch(link -> link.touches(member)))
-                .toList();
+        List<Link> kept = erased.keep(links);
         String owner = summary.owner();
         return new StoredAlert(
-                summary.with(members, owner == null ? null : erased.redact(owner)),
+                summary.with(erased.keep(summary.members(), kept), owner == null ? null : erased.redact(owner)),
                 kept,
                 erased.redact(notes),
                 erased.redact(history),
-                edits);
+                edits,
+                verdicts.stream().map(verdict -> verdict.without(erased, links)).toList());
     }
 }

@@ -35,6 +35,10 @@ record Summary(
                 members.stream().filter(watched::contains).toList());
     }
 
+    boolean isClosed() {
+        return state == Alerts.State.FRAUD || state == Alerts.State.BENIGN;
+    }
+
     Summary with(List<Long> others, @Nullable String newOwner) {
         return new Summary(id, others, formed, updated, score, closed, reason, state, newOwner);
     }

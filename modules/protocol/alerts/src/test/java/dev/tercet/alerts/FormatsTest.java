@@ -19,8 +19,8 @@ class FormatsTest {
     @Test
     void aPageOfAlerts() {
         assertBytes(
-                new Page(List.of(
-                        new StoredAlert(SUMMARY, List.of(new Link(2, 3, 4)), List.of(NOTE), List.of(NOTE), List.of()))),
+                new Page(List.of(new StoredAlert(
+                        SUMMARY, List.of(new Link(2, 3, 4)), List.of(NOTE), List.of(NOTE), List.of(), List.of()))),
                 "bf66616c6572747381bf6773756d6d617279bf62696401676d656d6265727382020366666f726d656404677570"
                         + "6461746564056573636f7265fb401a00000000000066636c6f7365640766726561736f6e617265737461746564"
                         + "6f70656e656f776e6572616fff656c696e6b73819f020304ff656e6f74657381bf66617574686f72616e657374"

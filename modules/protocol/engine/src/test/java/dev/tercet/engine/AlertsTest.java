@@ -37,6 +37,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whole engines on the simulated runtime. Node a-1 scans for rings while it is up. */
@@ -85,6 +86,68 @@ class AlertsTest {
         List<Alerts.Edge> edges = ask("c-1", alerts -> alerts.get(1)).edges();
         assertThat(edges).filteredOn(edge -> edge.stamp() == first).hasSize(15);
         assertThat(edges).filteredOn(edge -> edge.stamp() == second).hasSize(21);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"FRAUD", "BENIGN"})
+    void aClosedAlertThatGainsMembersIsNewAgainAndKeepsItsVerdict(State verdict) {
+        start(20);
+        raise(0);
+        Alerts.Details judged =
+                ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(verdict, "nils", null, null), "nils"));
+        long stamp = save(clique(ring(0, 16)));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("a-2")).singleElement().satisfies(alert -> {
+            assertThat(alert.members()).isEqualTo(ring(0, 16));
+            assertThat(alert.state()).isEqualTo(State.NEW);
+        });
+        assertThat(ask("c-1", alerts -> alerts.get(1)).verdicts())
+                .containsExactly(
+                        new Alerts.Verdict(verdict, "nils", judged.alert().updated(), ring(0, 8), judged.edges()));
+        Alerts.Edit unawares =
+                new Alerts.Edit(verdict, null, null, null, null, judged.edges().size(), null);
+        assertThatThrownBy(() -> ask("b-1", alerts -> alerts.edit(1, unawares, "nils")))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.CONFLICT);
+
+        long number = ring(0, 8).getFirst();
+        world.machine("b-2").run(() -> engines.get("b-2").alerts().forget(List.of(number), stamp));
+        assertThat(ask("c-1", alerts -> alerts.get(1)).verdicts())
+                .singleElement()
+                .satisfies(left -> {
+                    assertThat(left.members()).isEqualTo(ring(0, 8).subList(1, 8));
+                    assertThat(left.edges()).hasSize(21).isSubsetOf(judged.edges());
+                });
+    }
+
+    @Test
+    void theEvidenceOfAClosedAlertStaysAsItWasJudged() {
+        start(21);
+        List<Long> members = ring(0, 12);
+        Edges most = clique(members.subList(0, 11));
+        most.addAll(star(members.getLast(), members.subList(0, 8)));
+        save(most);
+        world.runFor(SCANNED_MILLIS);
+        Alerts.Details judged =
+                ask("b-1", alerts -> alerts.edit(1, new Alerts.Edit(State.FRAUD, null, null, null), "nils"));
+        save(clique(members));
+        world.runFor(SCANNED_MILLIS);
+
+        assertThat(list("a-1")).containsExactly(judged.alert());
+        assertThat(ask("c-1", alerts -> alerts.get(1)).edges()).isEqualTo(judged.edges());
+    }
+
+    /** With tiny sizes an alert is kept for three minutes. */
+    @Test
+    void anAlertNearItsEndDoesNotTakeANewRingWithIt() {
+        tuning = CRAMPED;
+        start(22);
+        raise(0);
+        world.runFor(140_000);
+        save(clique(ring(0, 20)));
+        world.runFor(60_000);
+
+        assertThat(list("a-1")).map(Alerts.Alert::members).containsExactly(ring(0, 20));
     }
 
     /** The scanning node dies at another point of each ring's scan, or is paused, or is cut off. */

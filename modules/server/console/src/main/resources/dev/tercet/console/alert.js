@@ -148,11 +148,13 @@ export class AlertPanel {
     return element('div', {className: 'actions'}, ...buttons);
   }
 
-  /** Succeeds only if the owner is still the one on the screen, so that nobody takes an alert from a colleague unawares. */
+  /** Succeeds only if the alert is still as the screen shows it, so that nobody overrules a colleague or judges new members unawares. */
   #change(change) {
     // A note that is typed but not yet added goes with a verdict, since it is usually the reason for it.
     const isVerdict = change.state === 'fraud' || change.state === 'benign';
-    this.#patch({...change, if_owner: this.#alert.owner ?? '', note: (isVerdict && this.#draft.value.trim()) || undefined});
+    const {owner, state, edges} = this.#alert;
+    const verdict = isVerdict && {if_edges: edges.length, note: this.#draft.value.trim() || undefined};
+    this.#patch({...change, if_owner: owner ?? '', if_state: state, ...verdict});
   }
 
   #addNote() {

@@ -32,6 +32,9 @@ final class AlertEndpoints {
     private static final String ALERT = "/v1/alerts/{id}";
     private static final String WEBHOOK = "/v1/alert-webhook";
 
+    /** The only field of a body that may be a number. */
+    private static final String IF_EDGES = "if_edges";
+
     /** An edit as the audit log has it. A note's text is left out, since no erasure would reach it there. */
     private record Edited(
             String alert,
@@ -111,13 +114,18 @@ final class AlertEndpoints {
 
     private Object edit(Exchange exchange, Parameters given) throws IOException {
         long id = id(given);
-        Map<String, String> fields = fields(exchange, "state", "owner", "note", "if_owner", "edit_id");
+        Map<String, String> fields =
+                fields(exchange, "state", "owner", "note", "if_owner", "if_state", IF_EDGES, "edit_id");
         String state = fields.get("state");
+        String ifState = fields.get("if_state");
+        String ifEdges = fields.get(IF_EDGES);
         Alerts.Edit edit = new Alerts.Edit(
                 state == null ? null : state(state),
                 fields.get("owner"),
                 fields.get("note"),
                 fields.get("if_owner"),
+                ifState == null ? null : state(ifState),
+                ifEdges == null ? null : (int) Parameters.parse(IF_EDGES, ifEdges, 0, Integer.MAX_VALUE),
                 emptyAsNull(fields.get("edit_id")));
         Edited edited = new Edited(Long.toString(id), edit.state(), edit.owner(), edit.note() != null);
         audit.recordWithinQuota(exchange.token(), exchange.client(), "edit alert", edited);
@@ -182,8 +190,9 @@ final class AlertEndpoints {
         Map<String, String> fields = new HashMap<>();
         object.properties().stream()
                 .filter(field -> List.of(known).contains(field.getKey()))
-                .filter(field ->
-                        field.getValue().isTextual() || field.getValue().isNull())
+                .filter(field -> field.getValue().isTextual()
+                        || field.getValue().isNull()
+                        || field.getKey().equals(IF_EDGES))
                 .forEach(field -> fields.put(field.getKey(), field.getValue().asText("")));
         if (!object.isObject() || fields.size() < object.size()) {
             throw Parameters.bad(

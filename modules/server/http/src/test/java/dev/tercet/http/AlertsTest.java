@@ -26,12 +26,19 @@ class AlertsTest extends Served {
     }
 
     @Test
+    void anEditCanHaveAnIdAndSayWhatItsAuthorSaw() throws IOException {
+        send("PATCH /v1/alerts/7", "{\"if_state\": \"open\", \"if_edges\": 45, \"edit_id\": \"x\"}");
+        assertThat(cluster.alerts.asked).containsExactly(new Alerts.Edit(null, null, null, null, State.OPEN, 45, "x"));
+    }
+
+    @Test
     void refusesAnEditThatItDoesNotWhollyUnderstand() throws IOException {
         for (String body : List.of(
                 "{\"state\": \"done\"}",
                 "{\"notes\": \"x\"}",
                 "{\"owner\": 3}",
                 "{\"note\": \"\\ud800\"}",
+                "{\"if_edges\": [3]}",
                 "[]",
                 "{")) {
             assertThat(send("PATCH /v1/alerts/7", body).status()).as(body).isEqualTo(400);

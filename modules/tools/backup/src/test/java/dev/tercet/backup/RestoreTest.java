@@ -293,13 +293,17 @@ class RestoreTest {
 
     private static Alerts.Details alert(long id) {
         List<Long> members = List.of(1_000 + id, 2_000 + id);
+        Alerts.Edge later = new Alerts.Edge(List.of(1_000 + id, 3_000 + id), 2);
         return new Alerts.Details(
                 0,
                 new Alerts.Alert(
                         Long.toString(id), members, 1, 2, 3.5, 4, "why", Alerts.State.FRAUD, "kari", List.of()),
-                List.of(new Alerts.Edge(members, 1)),
+                List.of(new Alerts.Edge(members, 1), later),
                 List.of(new Alerts.Note("kari", 2, "a note")),
-                List.of(new Alerts.Note("kari", 2, "Marked as fraud")));
+                List.of(new Alerts.Note("kari", 2, "Marked as fraud")),
+                id % 2 == 0
+                        ? List.of()
+                        : List.of(new Alerts.Verdict(Alerts.State.BENIGN, "ola", 2, later.members(), List.of(later))));
     }
 
     private <T> T askAlerts(String node, Function<Alerts, T> request) {

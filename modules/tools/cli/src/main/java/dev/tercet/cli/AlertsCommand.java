@@ -136,6 +136,11 @@ final class AlertsCommand implements Callable<Void> {
                         Words.numbers(edge.members())));
         return headline(alert) + "\nState: " + alert.state().id() + ". Owner: "
                 + Words.printable(Objects.requireNonNullElse(alert.owner(), "nobody")) + ".\n\n" + edges
+                + details.verdicts().stream()
+                        .map(verdict -> "\nEarlier, " + verdict.author() + " marked "
+                                + verdict.members().size() + " of these members as "
+                                + verdict.state().id() + ". See --json for that evidence.")
+                        .collect(Collectors.joining())
                 + details.notes().stream()
                         .map(note -> "\n" + note.author() + ": " + Words.printable(note.text()))
                         .collect(Collectors.joining());
