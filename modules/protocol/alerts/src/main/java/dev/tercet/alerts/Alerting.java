@@ -36,7 +36,7 @@ public final class Alerting {
         backfills = new Backfills(platform, membership);
         Graph graph = new CountedGraph(membership.state(), answerer);
         scanner = new Scanner(platform, membership, graph, store, lifecycle, backfills);
-        inbox = new Inbox(platform, membership, store, lifecycle, backfills, deliveries);
+        inbox = new Inbox(platform, membership, store, lifecycle, backfills, deliveries, answerer::watermark);
     }
 
     public Alerts alerts() {

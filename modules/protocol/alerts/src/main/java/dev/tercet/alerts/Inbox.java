@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -37,6 +38,7 @@ final class Inbox implements Alerts {
     private final Lifecycle lifecycle;
     private final Backfills backfills;
     private final Deliveries deliveries;
+    private final LongSupplier confirmedWatermark;
 
     Inbox(
             Platform platform,
@@ -44,20 +46,22 @@ final class Inbox implements Alerts {
             AlertStore store,
             Lifecycle lifecycle,
             Backfills backfills,
-            Deliveries deliveries) {
+            Deliveries deliveries,
+            LongSupplier confirmedWatermark) {
         this.scheduler = platform.scheduler();
         this.membership = membership;
         this.store = store;
         this.lifecycle = lifecycle;
         this.backfills = backfills;
         this.deliveries = deliveries;
+        this.confirmedWatermark = confirmedWatermark;
     }
 
     @Override
     public Alerts.Page list(Filter filter, int limit, @Nullable String cursor) {
         Predicate<Summary> follows = cursor == null ? _ -> true : after(cursor);
+        long watermark = confirmedWatermark.getAsLong();
         Index index = store.index();
-        long watermark = watermark();
         return scheduler.offload(() -> {
             List<Summary> found = index.ranked().stream()
                     .filter(follows.and(alert -> matches(filter, alert)))
@@ -85,7 +89,8 @@ final class Inbox implements Alerts {
 
     @Override
     public Details get(long id) {
-        return store.read(draft -> details(find(draft, id), draft));
+        long watermark = confirmedWatermark.getAsLong();
+        return store.read(draft -> details(find(draft, id), draft, watermark));
     }
 
     @Override
@@ -95,11 +100,12 @@ final class Inbox implements Alerts {
         requireShort("an edit's id", edit.editId(), MAX_LABEL_LENGTH);
         // The store may work a change out again after a write whose reply was lost, so every edit needs a fingerprint.
         long fingerprint = edit.editId() == null ? scheduler.random().nextLong() : fingerprintOf(edit, author);
+        long watermark = confirmedWatermark.getAsLong();
         return store.change(draft -> {
             StoredAlert found = find(draft, id);
             StoredAlert alert = found.edits().contains(fingerprint) ? found : edited(found, edit, author, fingerprint);
             draft.put(alert);
-            return details(alert, draft);
+            return details(alert, draft, watermark);
         });
     }
 
@@ -211,9 +217,9 @@ final class Inbox implements Alerts {
         });
     }
 
-    private Details details(StoredAlert alert, Draft draft) {
+    private static Details details(StoredAlert alert, Draft draft, long watermark) {
         return new Details(
-                watermark(),
+                watermark,
                 alert.summary().shown(draft.lists().numbers(ListName.WATCH)),
                 Link.shown(alert.links()),
                 alert.notes(),
@@ -221,10 +227,6 @@ final class Inbox implements Alerts {
                 alert.verdicts().stream()
                         .map(verdict -> verdict.shown(alert.links()))
                         .toList());
-    }
-
-    private long watermark() {
-        return membership.state().watermarkMillis();
     }
 
     private static List<Alert> shown(List<Summary> alerts, Index index) {

@@ -216,6 +216,22 @@ class AlertsTest {
     }
 
     @Test
+    void theWatermarkOfAlertsIsNeverBehindAnEarlierAnswer() {
+        start(23);
+        raise(0);
+        for (int round = 0; round < 40; round++) {
+            world.runFor(37);
+            long counted = world.machine("a-1")
+                    .call(() -> engines.get("a-1").answers().count(Moment.LATEST))
+                    .watermark();
+            long shown = round % 2 == 0
+                    ? ask("c-2", alerts -> alerts.list(ALL, 1, null)).watermark()
+                    : ask("c-2", alerts -> alerts.get(1)).watermark();
+            assertThat(shown).isGreaterThanOrEqualTo(counted);
+        }
+    }
+
+    @Test
     void anEditIsRefusedUnlessASecondSiteHasIt() {
         start(5);
         raise(0);

@@ -105,6 +105,11 @@ public final class Answerer implements Answers {
         return new ContactLister(watermarks, contacts).page(number, limit, cursor, moment);
     }
 
+    /** T as a default answer would have it now, also while the tallies disagree. Fails with NO_QUORUM. */
+    public long watermark() {
+        return watermarks.confirmedStamp();
+    }
+
     public Contacts contacts() {
         return contacts;
     }

@@ -47,6 +47,10 @@ final class Watermarks {
                 : new Mark(settings.epochAt(moment.at()), moment.at());
     }
 
+    long confirmedStamp() {
+        return state.record().settings().stampOf(barrier.confirm(0, 0).watermark());
+    }
+
     /** A cluster that was founded on a graph knows nothing of the time before. */
     long firstStamp() {
         ClusterRecord record = state.record();
