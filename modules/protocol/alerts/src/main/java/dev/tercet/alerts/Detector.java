@@ -49,6 +49,7 @@ final class Detector {
     private final Offload offload;
     private final Pace pace = new Pace();
     private final Memory memory;
+    private boolean wasCutShort;
 
     Detector(Graph graph, AlertTuning tuning, Offload offload) {
         this.graph = graph;
@@ -74,17 +75,24 @@ final class Detector {
 
         Neighbourhood neighbourhood = new Neighbourhood(leftOut);
         List<Group> groups = List.of();
+        wasCutShort = false;
         List<Answers.Subscriber> unread = new Suspects(graph, tuning, offload).at(stamp, pace, leftOut, watched);
         for (int reads = 1; !unread.isEmpty(); reads++) {
             read(neighbourhood, unread, stamp, since, backfills);
-            groups = offload.run(() -> new GroupSearch(neighbourhood, pace)
-                    .groups(windowStart).stream()
-                            .filter(group -> group.surprise().digits() >= PROMISING)
-                            .toList());
+            GroupSearch search = new GroupSearch(neighbourhood, pace);
+            groups = offload.run(() -> search.groups(windowStart).stream()
+                    .filter(group -> group.surprise().digits() >= PROMISING)
+                    .toList());
+            wasCutShort |= offload.run(search::wasCutShort);
             unread = reads == MAX_READS ? List.of() : graph.counts(stamp, toRead(groups, watched, neighbourhood));
         }
         List<Group> found = groups;
         return offload.run(() -> judge(found, neighbourhood, watched, stamp));
+    }
+
+    /** Whether the last scan left out suspects or edges, because they cost too much. */
+    boolean wasCutShort() {
+        return wasCutShort;
     }
 
     void forget(List<Erasure> erasures) {
@@ -108,6 +116,11 @@ final class Detector {
             } else if (one.contacts() <= room) {
                 room -= one.contacts();
                 numbers.add(one.subscriber());
+            } else if (one.contacts() <= tuning.contactsPerRead / tuning.suspects) {
+                // Each suspect is sure of an even share, so that busy ones cannot hide the others.
+                numbers.add(one.subscriber());
+            } else {
+                wasCutShort = true;
             }
         }
         List<List<Graph.Contact>> rows = graph.contacts(stamp, since, numbers, tuning.hubContacts);

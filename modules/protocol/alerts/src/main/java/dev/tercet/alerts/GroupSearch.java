@@ -1,10 +1,13 @@
 package dev.tercet.alerts;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -26,50 +29,110 @@ final class GroupSearch {
 
     private static final int GROWTH_ROUNDS = 3;
 
-    /** The search stops after looking at this many edges. The most suspicious numbers have been searched by then. */
+    /** The search follows the order of suspicion for this many edges, and then shares as many again among those left. */
     private static final long MAX_STEPS = 3_000_000;
+
+    /** Each number is sure of this many, whatever the others cost. A ring of twelve takes about a thousand. */
+    private static final long FIRST_SHARE = 10_000;
+
+    /** Ends the search of a group that needs more steps than its number has left. */
+    private static final class OutOfSteps extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        OutOfSteps() {
+            super(null, null, false, false);
+        }
+    }
 
     private final Neighbourhood neighbourhood;
     private final Pace pace;
     private final Set<Link.Ends> searched = new HashSet<>();
+    private final List<Group> groups = new ArrayList<>();
+
+    /** By number, the other ends of its new edges from which no search has finished yet. */
+    private final Map<Long, Deque<Long>> waiting = new LinkedHashMap<>();
+
     private long steps;
+    private long lastStep = Long.MAX_VALUE;
 
     GroupSearch(Neighbourhood neighbourhood, Pace pace) {
         this.neighbourhood = neighbourhood;
         this.pace = pace;
     }
 
-    /** The groups that have gained an edge after the stamp. */
+    /** The groups that have gained an edge after the stamp. A costly group cannot hide the cheaper ones. */
     List<Group> groups(long after) {
-        List<Group> groups = new ArrayList<>();
         for (long number : neighbourhood.read()) {
+            Deque<Long> others = new ArrayDeque<>();
             neighbourhood.recentOf(number).forEach((other, stamp) -> {
-                if (stamp > after && steps < MAX_STEPS && searched.add(Link.Ends.of(number, other))) {
-                    Group group = around(number, other);
-                    if (!group.members().isEmpty()) {
-                        groups.add(group);
-                    }
+                if (stamp > after) {
+                    others.add(other);
                 }
             });
+            waiting.put(number, others);
+        }
+        waiting.forEach((number, others) -> search(number, others, MAX_STEPS));
+        long end = steps + MAX_STEPS;
+        for (long share = FIRST_SHARE; wasCutShort() && steps < end; share *= 4) {
+            for (var entry : waiting.entrySet()) {
+                if (share == FIRST_SHARE || steps < end) {
+                    lastStep = steps + share;
+                    search(entry.getKey(), entry.getValue(), lastStep);
+                }
+            }
         }
         return groups;
     }
 
+    /** Whether some new edges were left unsearched. */
+    boolean wasCutShort() {
+        return waiting.entrySet().stream()
+                .anyMatch(entry -> entry.getValue().stream()
+                        .anyMatch(other -> !searched.contains(Link.Ends.of(entry.getKey(), other))));
+    }
+
+    private void search(long number, Deque<Long> others, long untilStep) {
+        try {
+            for (; !others.isEmpty() && steps < untilStep; others.remove()) {
+                Link.Ends ends = Link.Ends.of(number, others.element());
+                if (!searched.contains(ends)) {
+                    Group group = around(number, others.element());
+                    searched.add(ends);
+                    if (!group.members().isEmpty()) {
+                        groups.add(group);
+                    }
+                }
+            }
+        } catch (OutOfSteps e) {
+            steps = lastStep;
+        }
+    }
+
+    private void spend(long more) {
+        steps += more;
+        if (steps > lastStep) {
+            throw new OutOfSteps();
+        }
+    }
+
     private Group around(long one, long other) {
         NavigableSet<Long> members = start(one, other);
+        List<Link> covered = List.of();
         if (!members.isEmpty()) {
             peel(members, recentLinks(members));
             for (int round = 0; round < GROWTH_ROUNDS && grow(members); round++) {
                 peel(members, recentLinks(members));
             }
-            recentLinks(members).forEach(link -> searched.add(link.ends()));
+            covered = recentLinks(members);
             while (members.size() > Ring.MAX_MEMBERS) {
                 members.removeLast();
             }
             // This drops the friends and services that a ring's members have in common by chance.
             peel(members, judge(members).surprise().sudden());
         }
-        return judge(members);
+        Group group = judge(members);
+        covered.forEach(link -> searched.add(link.ends()));
+        return group;
     }
 
     /** The corners of the triangles on this edge, or none if they formed at a usual pace, as those of friends do. */
@@ -94,7 +157,7 @@ final class GroupSearch {
     }
 
     private Group judge(NavigableSet<Long> members) {
-        steps += (long) members.size() * members.size();
+        spend((long) members.size() * members.size());
         List<Link> links = neighbourhood.linksAmong(members);
         return new Group(List.copyOf(members), links, Surprise.of(links, pace));
     }
@@ -105,14 +168,14 @@ final class GroupSearch {
         if (fewer.size() > more.size()) {
             return shared(other, one);
         }
-        steps += fewer.size();
+        spend(fewer.size());
         return new TreeSet<>(fewer.stream().filter(more::contains).toList());
     }
 
     private boolean grow(NavigableSet<Long> members) {
         Map<Long, Integer> ties = new HashMap<>();
         for (long member : members) {
-            steps += neighbourhood.recentOf(member).size();
+            spend(neighbourhood.recentOf(member).size());
             neighbourhood.recentOf(member).keySet().forEach(other -> ties.merge(other, 1, Integer::sum));
         }
         ties.values().removeIf(count -> count < tiesNeeded(members.size()));
@@ -128,7 +191,7 @@ final class GroupSearch {
             ties.computeIfAbsent(link.high(), _ -> new HashSet<>()).add(link.low());
         }
         while (!ties.isEmpty()) {
-            steps += ties.size();
+            spend(ties.size());
             var loosest = Collections.min(
                     ties.entrySet(),
                     Comparator.comparingInt(member -> member.getValue().size()));
@@ -144,7 +207,7 @@ final class GroupSearch {
     }
 
     private List<Link> recentLinks(NavigableSet<Long> members) {
-        steps += (long) members.size() * members.size();
+        spend((long) members.size() * members.size());
         List<Link> links = new ArrayList<>();
         for (long low : members) {
             for (long high : members.tailSet(low, false)) {

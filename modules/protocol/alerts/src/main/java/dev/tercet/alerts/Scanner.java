@@ -105,6 +105,10 @@ final class Scanner {
         List<Ring> rings = detector.scan(stamp, oldest, store.index().lists(), loads::old).stream()
                 .map(loads::qualified)
                 .toList();
+        if (detector.wasCutShort()) {
+            LOG.debug("The scan for rings at {} left out what cost too much", stamp);
+            platform.counters().increment(Counter.ALERT_SCANS_CUT_SHORT);
+        }
         if (!rings.isEmpty()) {
             lifecycle.raise(rings, stamp);
         }

@@ -12,6 +12,8 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DetectorTest {
     private static final AlertTuning TUNING = Tuning.SHIPPED.alerts();
@@ -39,6 +41,27 @@ class DetectorTest {
         }
         connect(traffic, SIX, START + 60_000, 2_000);
         assertThat(found(traffic)).containsExactly(SIX);
+    }
+
+    /** One pair uses up the search's steps, and twenty-five also use up the room for contacts. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 25})
+    void pairsWhoCallTheSameCrowdHideNoRing(int pairs) {
+        Traffic traffic = strangers(5);
+        for (long one = 100; one < 100 + 2 * pairs; one += 2) {
+            traffic.call(one, one + 1, START + 1_000);
+            for (long person = 0; person < 1_999; person++) {
+                traffic.call(one, 10_000 * one + person, START + 1_000);
+                traffic.call(one + 1, 10_000 * one + person, START + 1_000);
+            }
+        }
+        connect(traffic, numbers(1, 12), START + 3_000, 500);
+        Detector detector = new Detector(new ReplayedGraph(traffic), TUNING, Supplier::get);
+
+        assertThat(detector.scan(START + 5_000, START - 600_000, Lists.EMPTY, _ -> Set.of()))
+                .map(Ring::members)
+                .contains(numbers(1, 12));
+        assertThat(detector.wasCutShort()).isEqualTo(pairs > 1);
     }
 
     @Test

@@ -34,7 +34,7 @@ public final class AlertTuning extends DerivedSection {
     /** A number with more contacts is a hub, and never a member of a ring. */
     public final int hubContacts = 4_096;
 
-    /** One read of contacts fetches at most this many, which is room for several rings whose members call widely. */
+    /** One read of contacts has room for this many, which is enough for several rings whose members call widely. */
     public final int contactsPerRead = 100_000;
 
     /** The stages of a ring are put together if they are at most this far apart. */
