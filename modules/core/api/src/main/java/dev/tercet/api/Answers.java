@@ -10,6 +10,10 @@ public interface Answers {
     int MAX_SUBSCRIBERS = 1_000;
     int MAX_WINDOW_S = 900;
     int MAX_LIMIT = 1_000;
+
+    /** How far down a node can rank surges, to find those who are no hubs. A client gets {@link #MAX_LIMIT} at most. */
+    int MAX_RANKED = 10_000;
+
     int MAX_EXPORT_ROWS = 100_000;
 
     record Count(long watermark, long triangles, long edges) {}
@@ -41,7 +45,16 @@ public interface Answers {
 
     record Surge(long subscriber, long closed) {}
 
-    record Surges(long watermark, long since, List<Surge> subscribers) {}
+    /** @param cutShort the list is the exact beginning of the ranking, but ends early, so others may have closed triangles */
+    record Surges(
+            long watermark,
+            long since,
+            List<Surge> subscribers,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean cutShort) {
+        public Surges(long watermark, long since, List<Surge> subscribers) {
+            this(watermark, since, subscribers, false);
+        }
+    }
 
     /** @param closed how many triangles among the members closed in the window */
     record Ring(List<Long> members, long closed) {}

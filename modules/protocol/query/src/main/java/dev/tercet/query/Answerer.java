@@ -117,7 +117,7 @@ public final class Answerer implements Answers {
     @Override
     public Surges surges(int windowS, int limit, Moment moment) {
         requireWithin("window_s", windowS, 1, MAX_WINDOW_S);
-        requireWithin("limit", limit, 1, MAX_LIMIT);
+        requireWithin("limit", limit, 1, MAX_RANKED);
         return topSurges(windowS, limit, moment);
     }
 

@@ -21,7 +21,10 @@ export const surgeTable = new Table(byId('surges'), [{title: 'Number', cell: row
 export const showRings = answer => show(ringTable, 'rings', answer.rings, answer, 'No ring closed');
 export const showSurges = answer => show(surgeTable, 'surges', answer.subscribers, answer, 'No triangle closed');
 
-function show(table, name, rows, {since, watermark}, nothing) {
-  const empty = `${nothing} in the last ${span(currentView().window)}.`;
-  table.show({rows, name, context: {since, watermark}, note: `${clock(since)} to ${clock(watermark)}`, empty});
+function show(table, name, rows, {since, watermark, cut_short: isCutShort}, nothing) {
+  const empty = isCutShort
+    ? 'So many hubs closed triangles that nobody else could be ranked. Tick Hubs, or choose a shorter window.'
+    : `${nothing} in the last ${span(currentView().window)}.`;
+  const note = `${clock(since)} to ${clock(watermark)}${isCutShort ? ', cut short by hubs' : ''}`;
+  table.show({rows, name, context: {since, watermark}, note, empty});
 }

@@ -8,6 +8,7 @@ import dev.tercet.api.Role;
 import dev.tercet.api.TriangleCursor;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -182,25 +183,44 @@ final class AnswerEndpoints {
         return surges;
     }
 
-    /** The hubs are taken out of the longest ranking that there is, so the rest is exact but may be short. */
+    /** The hubs are taken out of the ranking as far down as it can be followed, so the rest is exact but may be cut short. */
     private Answers.Surges surgesWithoutHubs(
             Exchange exchange, int windowS, int limit, long maxContacts, Moment moment) {
         Answers.Surges top = answers(exchange).surges(windowS, Answers.MAX_LIMIT, moment);
-        List<Answers.Subscriber> counts = answers(exchange)
-                .subscribers(
-                        top.subscribers().stream()
-                                .map(Answers.Surge::subscriber)
-                                .toList(),
-                        new Moment(moment.local(), 0, top.watermark(), moment.timeoutMs()))
-                .subscribers();
+        Moment same = new Moment(moment.local(), 0, top.watermark(), moment.timeoutMs());
+        List<Answers.Surge> found = new ArrayList<>(withoutHubs(exchange, top.subscribers(), maxContacts, same));
+        boolean hasMore = top.subscribers().size() == Answers.MAX_LIMIT;
+        try {
+            if (hasMore && found.size() < limit) {
+                List<Answers.Surge> all = answers(exchange)
+                        .surges(windowS, Answers.MAX_RANKED, same)
+                        .subscribers();
+                for (int from = Answers.MAX_LIMIT;
+                        from < all.size() && found.size() < limit;
+                        from += Answers.MAX_SUBSCRIBERS) {
+                    int to = Math.min(all.size(), from + Answers.MAX_SUBSCRIBERS);
+                    found.addAll(withoutHubs(exchange, all.subList(from, to), maxContacts, same));
+                }
+                hasMore = all.size() == Answers.MAX_RANKED;
+            }
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.TOO_COSTLY) {
+                throw e;
+            }
+        }
         return new Answers.Surges(
-                top.watermark(),
-                top.since(),
-                IntStream.range(0, counts.size())
-                        .filter(i -> counts.get(i).contacts() <= maxContacts)
-                        .limit(limit)
-                        .mapToObj(top.subscribers()::get)
-                        .toList());
+                top.watermark(), top.since(), found.stream().limit(limit).toList(), hasMore && found.size() < limit);
+    }
+
+    private List<Answers.Surge> withoutHubs(
+            Exchange exchange, List<Answers.Surge> surges, long maxContacts, Moment moment) {
+        List<Answers.Subscriber> counts = answers(exchange)
+                .subscribers(surges.stream().map(Answers.Surge::subscriber).toList(), moment)
+                .subscribers();
+        return IntStream.range(0, counts.size())
+                .filter(i -> counts.get(i).contacts() <= maxContacts)
+                .mapToObj(surges::get)
+                .toList();
     }
 
     private Object rings(Exchange exchange, Parameters given, Moment moment) {

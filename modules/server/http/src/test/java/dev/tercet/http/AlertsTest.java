@@ -2,8 +2,10 @@ package dev.tercet.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tercet.api.Alerts;
 import dev.tercet.api.Alerts.State;
+import dev.tercet.api.Answers;
 import dev.tercet.api.Role;
 import dev.tercet.model.Json;
 import java.io.IOException;
@@ -77,6 +79,17 @@ class AlertsTest extends Served {
     void surgesCanLeaveOutHubs() throws IOException {
         assertThat(get("/v1/surges?max_contacts=4").json().get("subscribers")).hasSize(1);
         assertThat(get("/v1/surges?max_contacts=3").json().get("subscribers")).isEmpty();
+    }
+
+    @Test
+    void surgesLookPastTheHubsOrSayThatTheyWereCutShort() throws IOException {
+        cluster.hubs = 2_020;
+        JsonNode whole = get("/v1/surges?max_contacts=4").json();
+        assertThat(whole.get("subscribers")).hasSize(1);
+        assertThat(whole.has("cut_short")).isFalse();
+
+        cluster.hubs = Answers.MAX_RANKED;
+        assertThat(get("/v1/surges?max_contacts=4").field("cut_short")).isEqualTo("true");
     }
 
     private Wiretap.Reply send(String request, String json) throws IOException {

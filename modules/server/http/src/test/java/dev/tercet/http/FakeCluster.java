@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** A backend whose answers are plain functions of the watermark, so that a test can tell at which one each was made. */
 final class FakeCluster implements Ingest, Answers, Operations {
@@ -35,6 +36,10 @@ final class FakeCluster implements Ingest, Answers, Operations {
     volatile boolean talliesReachable = true;
     volatile boolean ready = true;
     volatile String nextTriangles = "more";
+
+    /** This many numbers with five contacts rank above the one that has four. */
+    volatile int hubs;
+
     private long watermark = START;
     private long reservedRecords;
 
@@ -107,7 +112,7 @@ final class FakeCluster implements Ingest, Answers, Operations {
         return new Subscribers(
                 at,
                 numbers.stream()
-                        .map(number -> new Subscriber(number, at + number, 4, 0.5))
+                        .map(number -> new Subscriber(number, at + number, number < 0 ? 5 : 4, 0.5))
                         .toList());
     }
 
@@ -125,7 +130,13 @@ final class FakeCluster implements Ingest, Answers, Operations {
     @Override
     public Surges surges(int windowS, int limit, Moment moment) {
         long at = resolve(moment);
-        return new Surges(at, at - 1000L * windowS, List.of(new Surge(71, limit)));
+        return new Surges(
+                at,
+                at - 1000L * windowS,
+                LongStream.rangeClosed(-hubs, 0)
+                        .limit(limit)
+                        .mapToObj(place -> new Surge(place == 0 ? 71 : place, limit - place))
+                        .toList());
     }
 
     @Override
