@@ -40,9 +40,10 @@ record Group(List<Long> members, List<Link> links, Surprise surprise) {
                 .filter(member -> neighbourhood.contactsOf(member)
                         == links.stream().filter(link -> link.touches(member)).count())
                 .count();
-        return size + " numbers made " + sudden.size() + " of their " + size * (size - 1) / 2 + " possible links "
+        return size + " numbers made " + sudden.size() + " of their " + size * (size - 1) / 2
+                + " possible links, whose first records were received "
                 + (stages == 1 ? "within " + span : "in " + stages + " bursts over " + span)
-                + ", while the rest of the network made "
+                + ", while the rest of the network gained "
                 + (share < 0.001 ? "under 0.1" : String.format(Locale.ROOT, "%.1f", 100 * share)) + "% of its links. "
                 + (newcomers == 0
                         ? "All of them have other contacts too."

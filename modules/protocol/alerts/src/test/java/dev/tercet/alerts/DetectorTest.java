@@ -71,7 +71,8 @@ class DetectorTest {
         connect(traffic, numbers(5, 8), START + 1_900_000, 500);
         connect(traffic, numbers(1, 8), START + 3_900_000, 500);
         assertThat(scan(traffic).getLast().reason())
-                .startsWith("8 numbers made 28 of their 28 possible links in 3 bursts");
+                .startsWith(
+                        "8 numbers made 28 of their 28 possible links, whose first records were received in 3 bursts");
     }
 
     @Test

@@ -107,7 +107,7 @@ export class AlertPanel {
     const exports = element('div', {className: 'exports'},
       button('Share', () => copyLink(linkToAlert(this.id)), {title: 'Copy this alert’s address. It holds no token.'}),
       button('Report', () => saveReport(this.#alert), {id: 'save-report', title: 'One file with the picture, every link, and the notes'}),
-      button('CSV', () => savePairs(this.#alert), {id: 'save-pairs', title: 'Every link, and the time of its first call'}));
+      button('CSV', () => savePairs(this.#alert), {id: 'save-pairs', title: 'Every link, and when its first record was received'}));
     const form = element('form', {onsubmit: event => (event.preventDefault(), this.#addNote())},
       this.#draft, element('button', {id: 'add-note'}, 'Add'));
     this.#box.replaceChildren(

@@ -33,7 +33,7 @@ export function savePairs(alert) {
     alert: alert.id,
     a,
     b,
-    first_in_touch: stamp ? new Date(stamp).toISOString() : '',
+    first_received: stamp ? new Date(stamp).toISOString() : '',
     state: alert.state,
     exported_by: me(),
     exported: exported.toISOString(),
@@ -60,11 +60,11 @@ export function saveReport(alert) {
       element('table', {}, ...Object.entries(facts).map(([name, value]) =>
         element('tr', {}, element('th', {}, name), element('td', {}, value)))),
       drawAlert({formation, width: 760, height: 440}).node(),
-      element('p', {}, 'A link joins two numbers that have been in touch, in either direction. A dashed one is older than the ring.'),
+      element('p', {}, 'A link joins two numbers that have been in touch, in either direction. A dashed one is older than the ring. Its time is when its first record was received, which can be long after the call.'),
       ...section('Notes and history', ['Time', 'By', 'What'], diary(alert).map(({stamp, author, text}) => [instant(stamp), author, text])),
-      ...section('Members', ['', 'Number', 'Links in the ring', 'First new link'],
+      ...section('Members', ['', 'Number', 'Links in the ring', 'First new link received'],
         formation.members.map(({place, number, ties, joined}) => [place, phone(number), whole(ties), joined ? instant(joined) : 'none'])),
-      ...section('Links', ['First in touch', 'Number', 'Number', 'Triangles by then'],
+      ...section('Links', ['First received', 'Number', 'Number', 'Triangles by then'],
         formation.edges.map(({a, b, stamp, triangles}) => [stamp ? instant(stamp) : EARLIER, phone(a), phone(b), whole(triangles)]))));
   download(`alert-${alert.id}.html`, 'text/html', `<!doctype html>\n<meta charset="utf-8">\n${page.outerHTML}\n`);
 }

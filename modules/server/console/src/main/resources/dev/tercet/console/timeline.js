@@ -1,4 +1,4 @@
-// A slider over the time in which a ring formed, above bars that show when its pairs were first in touch.
+// A slider over the time in which a ring formed, above bars that show when the first records of its pairs were received.
 
 import {button, element} from './dom.js';
 import {clock, plural} from './words.js';

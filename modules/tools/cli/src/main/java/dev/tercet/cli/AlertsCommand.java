@@ -129,7 +129,7 @@ final class AlertsCommand implements Callable<Void> {
 
     private static String describe(Alerts.Details details) {
         Alerts.Alert alert = details.alert();
-        Table edges = new Table("FIRST IN TOUCH", "MEMBERS");
+        Table edges = new Table("FIRST RECEIVED", "MEMBERS");
         details.edges()
                 .forEach(edge -> edges.row(
                         edge.stamp() == 0 ? "earlier" : Instant.ofEpochMilli(edge.stamp()),

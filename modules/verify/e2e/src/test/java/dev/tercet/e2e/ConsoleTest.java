@@ -216,7 +216,7 @@ class ConsoleTest {
     private void theEvidenceIsExported() throws IOException {
         browser.click("#save-pairs");
         List<String> csv = browser.awaitDownload("alert-" + alert + ".csv");
-        assertThat(csv.getFirst()).isEqualTo("alert,a,b,first_in_touch,state,exported_by,exported");
+        assertThat(csv.getFirst()).isEqualTo("alert,a,b,first_received,state,exported_by,exported");
         List<String[]> rows = csv.stream().skip(1).map(line -> line.split(",")).toList();
         assertThat(rows.stream().map(row -> Set.of(row[1], row[2])))
                 .containsExactlyInAnyOrderElementsOf(RING.lines().stream()
