@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
  *
  * A step waits because it cannot be undone once an epoch is sealed, and because the last reading of a clock that has
  * since been corrected could add up to a quorum with those that are wrong now.
+ *
+ * <p>A wrong step ahead stops ingest for as long as it was large. So unless another node's time is already there, as
+ * when only this machine was suspended, it waits in proportion to its size, and a very large one is never taken.
  */
 public final class AgreedClock {
     private static final Logger LOG = LoggerFactory.getLogger(AgreedClock.class);
@@ -36,6 +39,14 @@ public final class AgreedClock {
     private long offsetMillis;
     private long steppingSinceMillis;
     private long steppingUntilMillis = Long.MIN_VALUE;
+
+    /** How long the step that is in doubt must wait. */
+    private long stepDelayMillis;
+
+    /** The latest time that another node has told lately, as an offset from the monotonic clock. */
+    private long toldOffsetMillis;
+
+    private long toldUntilMillis = Long.MIN_VALUE;
 
     AgreedClock(Platform platform) {
         this.scheduler = platform.scheduler();
@@ -67,14 +78,29 @@ public final class AgreedClock {
             return ClockState.UNKNOWN;
         }
         if (isStepping()) {
-            return ClockState.STEPPING;
+            return stepDelayMillis == Long.MAX_VALUE ? ClockState.LEAPT : ClockState.STEPPING;
         }
         return openStamp - nowMillis() > tuning.clockErrorMillis ? ClockState.BEHIND_SEALS : ClockState.AGREED;
     }
 
-    /** Whether another node may take its time from this one. */
+    /** Whether the time is known and beyond doubt. */
     public boolean isTrusted() {
         return known && !isStepping();
+    }
+
+    /** Whether another node may take its time from this one. One that restarts during a leap must not follow it alone. */
+    boolean mayBeTold() {
+        return isTrusted() || (isStepping() && stepDelayMillis > tuning.clockStepDelayMillis);
+    }
+
+    /** Notes another node's time, and adopts it if this node has none yet. */
+    void told(long agreedMillis, long roundTripMillis) {
+        adopt(agreedMillis, roundTripMillis);
+        long monotonic = scheduler.monotonicMillis();
+        if (monotonic >= toldUntilMillis || agreedMillis - monotonic >= toldOffsetMillis - tuning.clockErrorMillis) {
+            toldOffsetMillis = agreedMillis - monotonic;
+            toldUntilMillis = monotonic + tuning.clockReadingLifeMillis;
+        }
     }
 
     /** Takes a time that has been agreed, if this node has none yet. */
@@ -93,7 +119,11 @@ public final class AgreedClock {
         if (Math.abs(corrected - now) > tuning.clockErrorMillis) {
             steppingSinceMillis = isStepping() ? steppingSinceMillis : monotonic;
             steppingUntilMillis = monotonic + tuning.clockReadingLifeMillis;
-            if (monotonic - steppingSinceMillis < tuning.clockStepDelayMillis) {
+            long seen = monotonic < toldUntilMillis ? Math.max(now, monotonic + toldOffsetMillis) : now;
+            stepDelayMillis = corrected - seen > tuning.largestClockStepMillis
+                    ? Long.MAX_VALUE
+                    : Math.max(tuning.clockStepDelayMillis, (corrected - seen) / tuning.clockStepPerWait);
+            if (monotonic - steppingSinceMillis < stepDelayMillis) {
                 return;
             }
             LOG.warn("Most clocks have jumped, so the agreed time steps by {} ms", corrected - now);

@@ -145,6 +145,8 @@ final class Blockers {
             case AGREED, STEPPING -> null;
             case UNKNOWN ->
                 "start the nodes that are down, compare `date -u` on all machines, and set wrong clocks right";
+            case LEAPT ->
+                "compare `date -u` on all machines; set wrong clocks right, or if they are right, stop all nodes and then start them";
             case BEHIND_SEALS -> "let the true time pass the newest seal in `tercet status --all`; T cannot go back";
         };
     }

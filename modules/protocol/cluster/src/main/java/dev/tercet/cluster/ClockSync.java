@@ -14,7 +14,7 @@ final class ClockSync {
     /**
      * @param clocksMillis the node's wall clock, and for a caller at another site, also those of its neighbours
      * @param ageMillis how long ago the oldest of those clocks was read
-     * @param agreedMillis null while the time is in doubt
+     * @param agreedMillis null while the time is in doubt, unless that is because most clocks have leapt ahead
      * @param bounds only from a site leader that hears a quorum of clocks, and only for its own site
      */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
@@ -47,7 +47,7 @@ final class ClockSync {
         return new Time(
                 isNeighbour ? List.of(scheduler.wallMillis()) : readings.ownSiteMillis(),
                 isNeighbour ? 0 : readings.ownSiteAgeMillis(),
-                clock.isTrusted() ? clock.nowMillis() : null,
+                clock.mayBeTold() ? clock.nowMillis() : null,
                 isNeighbour && isSiteLeader ? readings.bounds(state.record()).orElse(null) : null);
     }
 
@@ -58,7 +58,7 @@ final class ClockSync {
             readings.heardSite(site, time.clocksMillis, time.ageMillis, roundTripMillis);
         }
         if (time.agreedMillis != null) {
-            clock.adopt(time.agreedMillis, roundTripMillis);
+            clock.told(time.agreedMillis, roundTripMillis);
         }
         if (time.bounds != null && clock.isKnown()) {
             clock.keepWithin(time.bounds.after(roundTripMillis));

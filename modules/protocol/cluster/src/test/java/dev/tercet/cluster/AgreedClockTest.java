@@ -217,13 +217,33 @@ class AgreedClockTest {
         try (Gossipers cluster = new Gossipers(3, 2, Map.of())) {
             cluster.world.machines().forEach(machine -> machine.setClockOffset(HOUR_MILLIS));
             cluster.world.runFor(1_000);
-            assertThat(cluster.running()).allMatch(node -> node.clock().state(0) == ClockState.STEPPING);
-            cluster.world.runFor(8_000);
+            cluster.throughout(
+                    34_000,
+                    () -> assertThat(cluster.running())
+                            .allMatch(node -> node.clock().state(0) == ClockState.STEPPING));
+            cluster.world.runFor(2_500);
             assertThat(cluster.running()).allSatisfy(node -> {
                 assertThat(node.clock().state(0)).isEqualTo(ClockState.AGREED);
                 assertThat(node.clock().nowMillis() - cluster.world.nowMillis() - HOUR_MILLIS)
                         .isBetween(-100L, 100L);
             });
+        }
+    }
+
+    /** Its monotonic clock stood still, but the others have seen the time pass. */
+    @Test
+    void oneMachineThatWasSuspendedForADayFollowsTheOthers() {
+        try (Gossipers cluster = new Gossipers(3, 1, Map.of())) {
+            AgreedClock clock = new AgreedClock(cluster.world.machine("a-1").platform());
+            clock.adopt(cluster.world.nowMillis() - 24 * HOUR_MILLIS, 0);
+            for (int second = 0; second < 9; second++) {
+                long now = cluster.world.nowMillis();
+                clock.told(now, 0);
+                clock.told(clock.nowMillis(), 0);
+                clock.keepWithin(new ClockReadings.Bounds(now, now));
+                cluster.world.runFor(1_000);
+            }
+            assertThat(clock.nowMillis()).isEqualTo(cluster.world.nowMillis());
         }
     }
 

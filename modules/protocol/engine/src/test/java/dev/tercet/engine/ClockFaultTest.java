@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Status;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
 import dev.tercet.model.Edges;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What wrong clocks do to stamps, to T and to status. */
 class ClockFaultTest {
@@ -69,6 +72,50 @@ class ClockFaultTest {
             assertRefusedForTheClock(cluster, "behind epochs that were sealed");
 
             cluster.awaitWhole();
+            assertStampsTrueTime(cluster, "a-1");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3_600_000, YEAR_MILLIS})
+    void batchesAreTakenAsSoonAsClocksThatLeaptAreRightAgain(long leapMillis) {
+        try (Cluster cluster = new Cluster().startAll()) {
+            World world = cluster.world;
+            setClocks(world.machines(), leapMillis);
+            world.runFor(5_000);
+            world.machines(1).forEach(cluster::start);
+            world.runFor(20_000);
+
+            setClocks(world.machines(), 0);
+            world.runFor(5_000);
+            List.of("a-1", "b-1", "c-1").forEach(node -> assertStampsTrueTime(cluster, node));
+        }
+    }
+
+    @Test
+    void aTrueLeapOfADayWaitsUntilAllNodesAreRestarted() {
+        try (Cluster cluster = new Cluster().startAll()) {
+            World world = cluster.world;
+            setClocks(world.machines(), YEAR_MILLIS / 365);
+            world.runFor(20_000);
+            assertRefusedForTheClock(cluster, "leapt hours ahead");
+
+            world.machines().forEach(Machine::kill);
+            cluster.startAll().awaitWhole();
+            assertThat(save(cluster, "a-1")).isGreaterThan(world.nowMillis() + YEAR_MILLIS / 365 - 2_000);
+        }
+    }
+
+    @Test
+    @KnownBug(page = "cold-start-with-clocks-ahead", failsWith = "behind epochs that were sealed")
+    void batchesAreTakenOnceClocksThatWereAheadAtAColdStartAreRight() {
+        try (Cluster cluster = new Cluster().startAll()) {
+            cluster.world.machines().forEach(Machine::losePower);
+            setClocks(cluster.world.machines(), YEAR_MILLIS / 365);
+            cluster.startAll();
+
+            setClocks(cluster.world.machines(), 0);
+            cluster.world.runFor(20_000);
             assertStampsTrueTime(cluster, "a-1");
         }
     }

@@ -50,7 +50,9 @@ class OldAgeTest {
             cluster.grow(20);
             long old = cluster.lastStamp();
 
+            cluster.world.machines().forEach(Machine::kill);
             cluster.world.machines().forEach(machine -> machine.setClockOffset(3 * 86_400_000));
+            cluster.startAll();
             cluster.world.runFor(30_000);
             cluster.grow(5);
             cluster.world.runFor(40_000);

@@ -71,6 +71,12 @@ public final class ClusterTuning extends DerivedSection {
     /** A step waits until every older reading has expired: at its own site, on the way, and at the site that heard it. */
     public final long clockStepDelayMillis = 2 * clockReadingLifeMillis + clockRoundTripMillis;
 
+    /** A step ahead that no node has seen pass also waits for one part in this many of its size, so 36 s for an hour. */
+    public final long clockStepPerWait = 100;
+
+    /** Running nodes never take a larger one. It allows for a wrong hour of summer time. */
+    public final long largestClockStepMillis = 2 * 3_600_000;
+
     /** Tallies gossip their fingerprints from this far before T, so that a replica a little behind is still compared. */
     public final int comparedEpochsBeforeT = 4;
 
