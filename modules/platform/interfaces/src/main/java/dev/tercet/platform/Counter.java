@@ -82,6 +82,7 @@ public enum Counter {
     ALERT_SCAN_RETRIES("Scans for rings that failed, and were tried again"),
     ALERT_SCAN_GAPS("Stretches of time that were not scanned for rings, because their history was about to go"),
     ALERT_SCANS_CUT_SHORT("Scans for rings that left out some suspects or edges, because they cost too much"),
+    ALERT_SCAN_TAKEOVERS("Times that this node took over the scans for rings, because they stood still"),
     ALERT_PAGES_FETCHED("Pages of alerts that this node lacked or found damaged, and fetched from another"),
     ALERTS_DROPPED("Alerts that were deleted early, or not raised, because the store was full"),
     INTERRUPTED_ERASURES("Erasures that a lane had saved, but that the node which took them did not finish in time"),

@@ -72,8 +72,13 @@ public final class Alerting {
         platform.scope().spawn("alert upkeep", this::keepTidy);
     }
 
-    /** The first live node of the cluster scans and delivers. It holds no lock, and two for a moment do no harm. */
+    /** The first live node scans and delivers, or its stand-in. It holds no lock, and two for a moment do no harm. */
     private boolean isInCharge() {
+        String standIn = scanner.standIn();
+        return standIn == null ? isFirst() : standIn.equals(membership.state().self());
+    }
+
+    private boolean isFirst() {
         Peers peers = membership.peers();
         return peers.isSettled()
                 && peers.isSiteLeader()
@@ -86,6 +91,9 @@ public final class Alerting {
             platform.scheduler().sleep(platform.tuning().alerts().upkeepMillis);
             backfills.tidy();
             try {
+                if (membership.peers().isSiteLeader()) {
+                    scanner.watch(isFirst());
+                }
                 store.deleteReplaced();
                 store.tidy(membership.peers().isSiteLeader());
             } catch (TercetException e) {

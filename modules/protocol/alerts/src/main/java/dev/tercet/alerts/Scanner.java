@@ -9,7 +9,9 @@ import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.tuning.AlertTuning;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +22,8 @@ import org.slf4j.LoggerFactory;
 final class Scanner {
     private static final Logger LOG = LoggerFactory.getLogger(Scanner.class);
 
-    record Position(long scannedThrough) {}
+    /** @param standIn the node that scans in place of the cluster's first live one, if any */
+    record Position(long scannedThrough, @Nullable String standIn) {}
 
     private final Platform platform;
     private final Scheduler scheduler;
@@ -32,6 +35,9 @@ final class Scanner {
     private final Backfills backfills;
     private final Document<Position> position;
     private long scannedThrough;
+    private @Nullable String standIn;
+    private @Nullable Position watched;
+    private int stillRounds;
 
     Scanner(
             Platform platform,
@@ -48,7 +54,7 @@ final class Scanner {
         this.store = store;
         this.lifecycle = lifecycle;
         this.backfills = backfills;
-        this.position = new Document<>(platform, "alerts-scanned", Position.class, new Position(0));
+        this.position = new Document<>(platform, "alerts-scanned", Position.class, new Position(0, null));
     }
 
     void run(BooleanSupplier isInCharge) {
@@ -69,6 +75,36 @@ final class Scanner {
                 }
             }
         }
+    }
+
+    /** As last read. */
+    @Nullable
+    String standIn() {
+        return standIn;
+    }
+
+    /**
+     * A node can be alive and yet unable to scan. So each site's leader calls this at every upkeep, and takes the work
+     * over once the scans have been due and have stood still for too long. Later sites wait longer.
+     *
+     * @param isFirst whether this is the cluster's first live node, which needs no mention to be in charge
+     */
+    void watch(boolean isFirst) {
+        Position seen = learn(position.read().value());
+        stillRounds = seen.equals(watched) && isDue() ? stillRounds + 1 : 0;
+        watched = seen;
+        String self = isFirst ? null : state.self();
+        if (stillRounds >= tuning.standInRounds + state.site() && !Objects.equals(seen.standIn, self)) {
+            LOG.warn("The scans for rings stand still at {}, so this node takes them over", seen.scannedThrough);
+            platform.counters().increment(Counter.ALERT_SCAN_TAKEOVERS);
+            learn(position.change(old -> old.equals(seen) ? new Position(old.scannedThrough, self) : old));
+        }
+    }
+
+    private Position learn(Position latest) {
+        scannedThrough = latest.scannedThrough;
+        standIn = latest.standIn;
+        return latest;
     }
 
     /** Whether every scan from now on is of a later moment. */
@@ -95,7 +131,7 @@ final class Scanner {
     }
 
     private void scanNext(Detector detector) {
-        scannedThrough = position.read().value().scannedThrough;
+        learn(position.read().value());
         if (!isDue()) {
             return;
         }
@@ -112,7 +148,7 @@ final class Scanner {
         if (!rings.isEmpty()) {
             lifecycle.raise(rings, stamp);
         }
-        scannedThrough = position.change(old -> new Position(Math.max(old.scannedThrough, stamp))).scannedThrough;
+        learn(position.change(old -> new Position(Math.max(old.scannedThrough, stamp), old.standIn)));
         detector.forget(store.index().lists().erasures());
         lifecycle.expire(state.watermarkMillis(), scannedThrough);
     }

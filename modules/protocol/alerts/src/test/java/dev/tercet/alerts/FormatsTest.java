@@ -49,7 +49,8 @@ class FormatsTest {
                 new Manifest(1, 2, 3, List.of(NAME)),
                 "{'format':1,'last_id':2,'erased_through':3,'pages':['1-5-4bf5122f344554c5']}");
         assertJson(new Ages.Seen(3, List.of(new Ages.Gap(2, 1))), "{'through':3,'gaps':[{'through':2,'millis':1}]}");
-        assertJson(new Scanner.Position(4), "{'scanned_through':4}");
+        assertJson(new Scanner.Position(4, null), "{'scanned_through':4}");
+        assertJson(new Scanner.Position(4, "n"), "{'scanned_through':4,'stand_in':'n'}");
         assertJson(
                 new Backfills.Spans(List.of(new Backfills.Span(100, 900, null)))
                         .with(new Backfills.Loader("n", 1), List.of(9_000L, 200L, 1_000L)),

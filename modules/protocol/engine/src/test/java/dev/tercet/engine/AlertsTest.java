@@ -200,6 +200,28 @@ class AlertsTest {
     }
 
     @Test
+    void ringsAreRaisedAndDeliveredWhileTheScanningNodeHasLostTheOtherSites() {
+        start(24);
+        ask("b-1", alerts -> alerts.setWebhook(new Alerts.Webhook("https://hooks.example/secret", null)));
+        Machine lonely = world.machine("a-1");
+        world.machines().stream().filter(other -> other.site() != 0).forEach(other -> {
+            lonely.lose(other);
+            other.lose(lonely);
+        });
+        world.runFor(15_000);
+        raise(0);
+        world.runFor(30_000);
+        assertThat(delivered).containsExactly("1");
+
+        world.machines().forEach(Machine::reconnect);
+        world.runFor(SCANNED_MILLIS);
+        world.machine("b-1").kill();
+        raise(1);
+        world.runFor(45_000);
+        assertThat(delivered).containsExactly("1", "2");
+    }
+
+    @Test
     void anEditSurvivesTheLossOfItsSiteAtTheMomentOfTheReply() {
         start(4);
         raise(0);

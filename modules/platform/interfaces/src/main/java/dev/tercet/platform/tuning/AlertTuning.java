@@ -64,6 +64,9 @@ public final class AlertTuning extends DerivedSection {
     /** How often a node fetches the pages that it lacks, deletes replaced ones, and checks one for damage. */
     public final long upkeepMillis = 10_000;
 
+    /** The first site's leader takes over scans that have stood still for this many of those rounds. */
+    public final int standInRounds = 2;
+
     /** A page is tens of kilobytes, so a copy that takes this long has failed. */
     public final long copyTimeoutMillis = deadlines.lateMillis;
 
