@@ -154,6 +154,13 @@ groups:
         annotations:
           summary: "Alerts are not reaching the webhook; `tercet webhook` says how many are waiting."
 
+      - alert: TercetScansLate
+        expr: sum(increase(tercet_late_alert_scan_checks_total[2m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The scans for rings are minutes behind T, so alerts come late."
+
       - alert: TercetScansSkipped
         expr: sum(increase(tercet_alert_scan_gaps_total[1h])) > 0
         labels: {severity: ticket}

@@ -80,7 +80,9 @@ public enum Counter {
 
     // Alerts.
     ALERT_SCAN_RETRIES("Scans for rings that failed, and were tried again"),
-    ALERT_SCAN_GAPS("Stretches of time that were not scanned for rings, because their history was about to go"),
+    ALERT_SCAN_GAPS(
+            "Stretches of time that were not scanned for rings, because their history was about to go or cost too much"),
+    LATE_ALERT_SCAN_CHECKS("Checks which found the scans for rings more than two minutes behind T"),
     ALERT_SCANS_CUT_SHORT("Scans for rings that left out some suspects or edges, because they cost too much"),
     ALERT_SCAN_TAKEOVERS("Times that this node took over the scans for rings, because they stood still"),
     ALERT_PAGES_FETCHED("Pages of alerts that this node lacked or found damaged, and fetched from another"),

@@ -34,7 +34,8 @@ public final class Alerting {
         deliveries = new Deliveries(platform, store);
         lifecycle = new Lifecycle(platform, store);
         backfills = new Backfills(platform, membership);
-        Graph graph = new CountedGraph(membership.state(), answerer);
+        Graph graph =
+                new CountedGraph(membership.state(), answerer, platform.tuning().alerts());
         scanner = new Scanner(platform, membership, graph, store, lifecycle, backfills);
         inbox = new Inbox(platform, membership, store, lifecycle, backfills, deliveries, answerer::watermark);
     }

@@ -4,12 +4,13 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.model.Settings;
+import dev.tercet.platform.tuning.AlertTuning;
 import dev.tercet.query.Answerer;
 import java.util.List;
 import java.util.stream.Stream;
 
 /** The cluster's own graph, reached by the queries that analysts use. */
-record CountedGraph(ClusterState state, Answerer answerer) implements Graph {
+record CountedGraph(ClusterState state, Answerer answerer, AlertTuning tuning) implements Graph {
     @Override
     public List<Answers.Point> growth(long stamp, int seconds) {
         return answerer.history(0, seconds, seconds + 1, Moment.asOf(stamp)).points();
@@ -28,6 +29,16 @@ record CountedGraph(ClusterState state, Answerer answerer) implements Graph {
     @Override
     public List<Answers.Subscriber> counts(long stamp, List<Long> numbers) {
         return answerer.manySubscribers(numbers, Moment.asOf(stamp)).subscribers();
+    }
+
+    @Override
+    public List<Answers.Subscriber> latestCounts(List<Long> numbers) {
+        return answerer.manySubscribers(numbers, Moment.LATEST).subscribers();
+    }
+
+    @Override
+    public boolean isLongAgo(long stamp) {
+        return state.watermarkMillis() - stamp > tuning.behindMillis;
     }
 
     @Override

@@ -84,7 +84,8 @@ final class Detector {
                     .filter(group -> group.surprise().digits() >= PROMISING)
                     .toList());
             wasCutShort |= offload.run(search::wasCutShort);
-            unread = reads == MAX_READS ? List.of() : graph.counts(stamp, toRead(groups, watched, neighbourhood));
+            List<Long> more = reads == MAX_READS ? List.of() : toRead(groups, watched, neighbourhood);
+            unread = graph.isLongAgo(stamp) ? graph.latestCounts(more) : graph.counts(stamp, more);
         }
         List<Group> found = groups;
         return offload.run(() -> judge(found, neighbourhood, watched, stamp));

@@ -19,6 +19,12 @@ interface Graph {
     /** In the order asked. */
     List<Answers.Subscriber> counts(long stamp, List<Long> numbers);
 
+    /** The same at the latest moment that is known, which costs least. */
+    List<Answers.Subscriber> latestCounts(List<Long> numbers);
+
+    /** Whether the stamp is so far behind T that counts there cost much more than those of a scan on time. */
+    boolean isLongAgo(long stamp);
+
     /** In the order asked, each list ascending. */
     List<List<Contact>> contacts(long stamp, long since, List<Long> numbers, int limit);
 }

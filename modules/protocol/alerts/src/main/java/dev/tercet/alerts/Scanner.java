@@ -3,6 +3,7 @@ package dev.tercet.alerts;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Document;
 import dev.tercet.cluster.Membership;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Counter;
 import dev.tercet.platform.Platform;
@@ -38,6 +39,7 @@ final class Scanner {
     private @Nullable String standIn;
     private @Nullable Position watched;
     private int stillRounds;
+    private int costlyFailures;
 
     Scanner(
             Platform platform,
@@ -70,6 +72,7 @@ final class Scanner {
                 } catch (TercetException e) {
                     LOG.debug("A scan for rings failed: {}", e.getMessage());
                     platform.counters().increment(Counter.ALERT_SCAN_RETRIES);
+                    costlyFailures += e.code() == ErrorCode.TOO_COSTLY ? 1 : 0;
                     scheduler.sleep(tuning.stepMillis);
                     expireWithoutAScan(detector);
                 }
@@ -93,6 +96,9 @@ final class Scanner {
         Position seen = learn(position.read().value());
         stillRounds = seen.equals(watched) && isDue() ? stillRounds + 1 : 0;
         watched = seen;
+        if (seen.scannedThrough > 0 && newest() - seen.scannedThrough > tuning.lateMillis) {
+            platform.counters().increment(Counter.LATE_ALERT_SCAN_CHECKS);
+        }
         String self = isFirst ? null : state.self();
         if (stillRounds >= tuning.standInRounds + state.site() && !Objects.equals(seen.standIn, self)) {
             LOG.warn("The scans for rings stand still at {}, so this node takes them over", seen.scannedThrough);
@@ -102,6 +108,7 @@ final class Scanner {
     }
 
     private Position learn(Position latest) {
+        costlyFailures = latest.scannedThrough == scannedThrough ? costlyFailures : 0;
         scannedThrough = latest.scannedThrough;
         standIn = latest.standIn;
         return latest;
@@ -161,6 +168,11 @@ final class Scanner {
         }
         long next = Math.min(newest, scannedThrough + tuning.windowS * 1000L);
         long oldest = newest - historyMillis() * 2 / 3 / tuning.stepMillis * tuning.stepMillis;
+        if (graph.isLongAgo(next)) {
+            // Each run of failures halves the way back.
+            long wayBack = (newest - next) >> Math.min(costlyFailures / tuning.costlyAttempts, Integer.SIZE);
+            oldest = Math.max(oldest, newest - wayBack / tuning.stepMillis * tuning.stepMillis);
+        }
         if (next < oldest) {
             LOG.warn("The time from {} to {} is not scanned for rings", scannedThrough, oldest);
             platform.counters().increment(Counter.ALERT_SCAN_GAPS);

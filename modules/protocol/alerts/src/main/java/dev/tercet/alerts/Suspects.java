@@ -26,8 +26,9 @@ record Suspects(Graph graph, AlertTuning tuning, Detector.Offload offload) {
                 .filter(surge -> !leftOut.contains(surge.subscriber()))
                 .toList();
         List<Long> numbers = surges.stream().map(Answers.Surge::subscriber).toList();
-        List<Answers.Subscriber> before = graph.counts(windowStart, numbers);
-        List<Answers.Subscriber> now = graph.counts(stamp, numbers);
+        boolean isLate = graph.isLongAgo(stamp);
+        List<Answers.Subscriber> now = isLate ? graph.latestCounts(numbers) : graph.counts(stamp, numbers);
+        List<Answers.Subscriber> before = isLate ? guessedBefore(surges, now) : graph.counts(windowStart, numbers);
         double growth = Math.max(MIN_GROWTH, pace.share(windowStart + 1, stamp, 0));
         return offload.run(() -> IntStream.range(0, numbers.size())
                 .filter(i -> now.get(i).contacts() <= tuning.hubContacts)
@@ -40,6 +41,17 @@ record Suspects(Graph graph, AlertTuning tuning, Detector.Offload offload) {
                 .limit(tuning.suspects)
                 .map(Suspect::counts)
                 .toList());
+    }
+
+    /** Past counts serve only to rank the suspects. A late scan that read them would fall ever further behind. */
+    private static List<Answers.Subscriber> guessedBefore(List<Answers.Surge> surges, List<Answers.Subscriber> now) {
+        return IntStream.range(0, now.size())
+                .mapToObj(i -> new Answers.Subscriber(
+                        now.get(i).subscriber(),
+                        Math.max(0, now.get(i).triangles() - surges.get(i).closed()),
+                        now.get(i).contacts(),
+                        0))
+                .toList();
     }
 
     /** Triangles grow three times as fast as edges, since any of their three edges may be the last. */

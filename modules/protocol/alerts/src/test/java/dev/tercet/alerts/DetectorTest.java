@@ -65,6 +65,19 @@ class DetectorTest {
     }
 
     @Test
+    void aLateScanFindsARingWithoutPastCounts() {
+        Traffic traffic = strangers(5);
+        connect(traffic, numbers(1, 12), START + 3_000, 500);
+        ReplayedGraph graph = new ReplayedGraph(traffic);
+        graph.isLate = true;
+
+        assertThat(new Detector(graph, TUNING, Supplier::get)
+                        .scan(START + 5_000, START - 600_000, Lists.EMPTY, _ -> Set.of()))
+                .map(Ring::members)
+                .containsExactly(numbers(1, 12));
+    }
+
+    @Test
     void stagesThatAreFurtherApartThanTheGraphRemembersAreOneRing() {
         Traffic traffic = strangers(4_000);
         connect(traffic, numbers(1, 4), START + 10_000, 500);

@@ -1,6 +1,8 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.Answers;
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.TercetException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -22,6 +24,9 @@ final class ReplayedGraph implements Graph {
     private final NavigableMap<Long, Long> sizes = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
     private long edges;
     long contactsRead;
+
+    /** Whether every scan is long after its window, so that past counts cost too much. */
+    boolean isLate;
 
     ReplayedGraph(Traffic traffic) {
         coming = new ArrayDeque<>(traffic.calls.stream()
@@ -58,7 +63,24 @@ final class ReplayedGraph implements Graph {
     }
 
     @Override
+    public List<Answers.Subscriber> latestCounts(List<Long> numbers) {
+        return countsAt(Long.MAX_VALUE, numbers);
+    }
+
+    @Override
+    public boolean isLongAgo(long stamp) {
+        return isLate;
+    }
+
+    @Override
     public List<Answers.Subscriber> counts(long stamp, List<Long> numbers) {
+        if (isLate) {
+            throw new TercetException(ErrorCode.TOO_COSTLY, "the way back is too long");
+        }
+        return countsAt(stamp, numbers);
+    }
+
+    private List<Answers.Subscriber> countsAt(long stamp, List<Long> numbers) {
         Map<Long, Long> later = closedAfter(stamp);
         return numbers.stream()
                 .map(number -> new Answers.Subscriber(

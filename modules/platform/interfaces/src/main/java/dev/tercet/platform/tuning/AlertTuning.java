@@ -13,6 +13,15 @@ public final class AlertTuning extends DerivedSection {
     /** Scans stay this far behind T, which leaves time to record that a batch was a backfill. */
     public final long trailMillis = deadlines.lateMillis;
 
+    /** A scan that is further behind T than this does without past counts, whose cost grows with their age. */
+    public final long behindMillis = 3 * windowS * 1000L;
+
+    /** A late window is given up once it has cost too much this often in a row, since it only grows costlier. */
+    public final int costlyAttempts = 3;
+
+    /** The scans are reported as late when they are this far behind T. */
+    public final long lateMillis = 120_000;
+
     /** The graph knows the stamps of edges for this long. */
     public final int lookBackS = 900;
 
