@@ -1,6 +1,7 @@
 package dev.tercet.query;
 
 import dev.tercet.api.Answers;
+import dev.tercet.platform.Read;
 import dev.tercet.reads.GraphCalls;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,8 +10,11 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tightly knit groups in a small graph of suspects.
@@ -19,8 +23,10 @@ import java.util.stream.Stream;
  * links is dropped from it, again and again, until everyone left is linked to most of the others. So is anyone for whom
  * the group is a tiny share of their contacts, such as a voicemail number that all members call. The rest is a ring if
  * at least half of its triangles closed in the window. Otherwise it is an old group that has gained a link or two.
+ *
+ * <p>A dense graph can take minutes, so the search is a job of small steps, each about one edge or one member.
  */
-final class DenseGroups {
+final class DenseGroups implements Read.Job {
     private static final int MIN_MEMBERS = 5;
     /** Five strangers who all call each other close ten triangles. Households often close fewer than that. */
     private static final long MIN_CLOSED = 10;
@@ -28,11 +34,24 @@ final class DenseGroups {
     private static final double MIN_SHARE_OF_GROUP = 0.6;
     private static final double MIN_SHARE_OF_CONTACTS = 0.01;
 
+    /** What looking at one edge or member counts for in a slice. */
+    private static final int VISIT_BYTES = 16;
+
     private final long[] numbers;
     private final long[] contacts;
     private final BitSet[] linked;
     private final BitSet[] recent;
     private final List<GraphCalls.Flip> newestFirst;
+    private final List<Answers.Ring> rings = new ArrayList<>();
+
+    /** The clusters that have not been peeled yet. */
+    private final Deque<BitSet> open = new ArrayDeque<>();
+
+    /** Does one step of the present stage, and starts the next stage when that was the last. */
+    private @Nullable Runnable stage;
+
+    /** About how much the present step has gone through. */
+    private long bytes;
 
     /** @param numbers ascending, with each one's number of contacts beside it */
     DenseGroups(long[] numbers, long[] contacts, List<GraphCalls.Edge> edges, List<GraphCalls.Flip> flips) {
@@ -54,28 +73,25 @@ final class DenseGroups {
             recent[a].set(b, edge.recent());
             recent[b].set(a, edge.recent());
         }
-    }
-
-    /** Most triangles closed first. */
-    List<Answers.Ring> rings() {
-        List<Answers.Ring> rings = new ArrayList<>();
         BitSet everyone = new BitSet();
         everyone.set(0, numbers.length);
-        Deque<BitSet> open = new ArrayDeque<>(clusters(everyone));
-        while (!open.isEmpty()) {
-            BitSet cluster = open.pop();
-            BitSet core = core(cluster);
-            if (core.cardinality() >= MIN_MEMBERS) {
-                long closed = count(core, (a, b) -> apexes(a, b, core));
-                if (closed >= MIN_CLOSED
-                        && 2 * closed >= count(core, (a, b) -> both(both(linked[a], linked[b]), core))) {
-                    rings.add(new Answers.Ring(
-                            core.stream().mapToObj(member -> numbers[member]).toList(), closed + reopened(core)));
-                }
-                cluster.andNot(core);
-                open.addAll(clusters(cluster));
-            }
-        }
+        stage = new Clustering(everyone);
+    }
+
+    @Override
+    public long step(int threads) {
+        bytes = VISIT_BYTES;
+        Objects.requireNonNull(stage).run();
+        return bytes;
+    }
+
+    @Override
+    public boolean isDone() {
+        return stage == null;
+    }
+
+    /** Once it is done. Most triangles closed first. */
+    List<Answers.Ring> rings() {
         rings.sort(Comparator.comparingLong(Answers.Ring::closed)
                 .reversed()
                 .thenComparing(ring -> ring.members().getFirst()));
@@ -87,6 +103,7 @@ final class DenseGroups {
         BitSet[] then = Stream.of(linked).map(row -> both(row, group)).toArray(BitSet[]::new);
         BitSet[] lasting = Stream.of(then).map(BitSet::clone).toArray(BitSet[]::new);
         long reopened = 0;
+        bytes += (long) VISIT_BYTES * newestFirst.size();
         for (GraphCalls.Flip flip : newestFirst) {
             int a = Arrays.binarySearch(numbers, flip.low());
             int b = Arrays.binarySearch(numbers, flip.high());
@@ -104,71 +121,149 @@ final class DenseGroups {
         return reopened;
     }
 
-    /** The members of each set of newly closed triangles that are connected through shared edges. */
-    private List<BitSet> clusters(BitSet within) {
-        List<BitSet> clusters = new ArrayList<>();
-        BitSet[] seen = Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);
-        within.stream()
-                .forEach(a -> both(linked[a], within).stream()
-                        .filter(b -> b > a)
-                        .forEach(b -> {
-                            BitSet cluster = new BitSet();
-                            Deque<int[]> edges = new ArrayDeque<>();
-                            visit(a, b, seen, edges);
-                            while (!edges.isEmpty()) {
-                                int[] edge = edges.pop();
-                                cluster.set(edge[0]);
-                                cluster.set(edge[1]);
-                                apexes(edge[0], edge[1], within).stream().forEach(apex -> {
-                                    visit(edge[0], apex, seen, edges);
-                                    visit(edge[1], apex, seen, edges);
-                                });
-                            }
-                            if (cluster.cardinality() >= MIN_MEMBERS) {
-                                clusters.add(cluster);
-                            }
-                        }));
-        return clusters;
+    private void peelNext() {
+        stage = open.isEmpty() ? null : new Peeling(open.pop());
     }
 
-    private static void visit(int a, int b, BitSet[] seen, Deque<int[]> edges) {
-        if (!seen[Math.min(a, b)].get(Math.max(a, b))) {
-            seen[Math.min(a, b)].set(Math.max(a, b));
-            edges.push(new int[] {a, b});
+    /** Opens the members of each set of newly closed triangles that are connected through shared edges. */
+    private final class Clustering implements Runnable {
+        private final BitSet within;
+        private final BitSet[] seen =
+                Stream.generate(BitSet::new).limit(numbers.length).toArray(BitSet[]::new);
+        private final Deque<int[]> edges = new ArrayDeque<>();
+        private BitSet cluster = new BitSet();
+
+        /** The edge from which the present cluster began. */
+        private int low;
+
+        private int high;
+
+        Clustering(BitSet within) {
+            this.within = within;
+            low = within.nextSetBit(0);
+            high = low;
+            bytes += (long) VISIT_BYTES * numbers.length;
         }
-    }
 
-    private BitSet core(BitSet cluster) {
-        BitSet core = (BitSet) cluster.clone();
-        int[] ties = new int[numbers.length];
-        core.stream()
-                .forEach(member -> ties[member] = both(linked[member], core).cardinality());
-        while (!core.isEmpty()) {
-            int loosest = core.stream()
-                    .filter(member -> ties[member] < MIN_SHARE_OF_CONTACTS * contacts[member])
-                    .findFirst()
-                    .orElseGet(() -> core.stream()
-                            .reduce((a, b) -> ties[b] < ties[a] ? b : a)
-                            .orElseThrow());
-            if (ties[loosest]
-                    >= Math.max(
-                            MIN_SHARE_OF_GROUP * (core.cardinality() - 1), MIN_SHARE_OF_CONTACTS * contacts[loosest])) {
-                break;
+        @Override
+        public void run() {
+            if (!edges.isEmpty()) {
+                int[] edge = edges.pop();
+                cluster.set(edge[0]);
+                cluster.set(edge[1]);
+                apexes(edge[0], edge[1], within).stream().forEach(apex -> {
+                    visit(edge[0], apex);
+                    visit(edge[1], apex);
+                });
+            } else if (!cluster.isEmpty()) {
+                if (cluster.cardinality() >= MIN_MEMBERS) {
+                    open.add(cluster);
+                }
+                cluster = new BitSet();
+            } else if (low < 0) {
+                peelNext();
+            } else {
+                high = linked[low].nextSetBit(high + 1);
+                if (high < 0) {
+                    low = within.nextSetBit(low + 1);
+                    high = low;
+                } else if (within.get(high)) {
+                    visit(low, high);
+                }
             }
-            core.clear(loosest);
-            linked[loosest].stream().forEach(other -> ties[other]--);
         }
-        return core;
+
+        private void visit(int a, int b) {
+            bytes += VISIT_BYTES;
+            if (!seen[Math.min(a, b)].get(Math.max(a, b))) {
+                seen[Math.min(a, b)].set(Math.max(a, b));
+                edges.push(new int[] {a, b});
+            }
+        }
     }
 
-    /** The triangles of the group, given their third members on each of its edges. */
-    private long count(BitSet group, BiFunction<Integer, Integer, BitSet> thirds) {
-        return group.stream()
-                        .mapToLong(a -> both(linked[a], group).stream()
-                                .mapToLong(b -> thirds.apply(a, b).cardinality())
-                                .sum())
-                        .sum()
-                / 6;
+    /** Drops one member of a cluster in each step, until its core is left. */
+    private final class Peeling implements Runnable {
+        private final BitSet cluster;
+        private final BitSet core;
+        private final int[] ties = new int[numbers.length];
+        private final NavigableSet<Long> loosestFirst = new TreeSet<>();
+
+        Peeling(BitSet cluster) {
+            this.cluster = cluster;
+            core = (BitSet) cluster.clone();
+            core.stream().forEach(member -> {
+                ties[member] = both(linked[member], core).cardinality();
+                loosestFirst.add(rank(member));
+            });
+        }
+
+        @Override
+        public void run() {
+            if (loosestFirst.size() < MIN_MEMBERS) {
+                peelNext();
+                return;
+            }
+            int loosest = loosestFirst.first().intValue();
+            if (!isThin(loosest) && ties[loosest] >= MIN_SHARE_OF_GROUP * (loosestFirst.size() - 1)) {
+                stage = new Judging(cluster, core);
+                return;
+            }
+            loosestFirst.pollFirst();
+            core.clear(loosest);
+            both(linked[loosest], core).stream().forEach(other -> {
+                bytes += 16 * VISIT_BYTES;
+                loosestFirst.remove(rank(other));
+                ties[other]--;
+                loosestFirst.add(rank(other));
+            });
+        }
+
+        /** The member itself is in the lower half. */
+        private long rank(int member) {
+            return (isThin(member) ? 0 : 1L + ties[member]) << Integer.SIZE | member;
+        }
+
+        private boolean isThin(int member) {
+            return ties[member] < MIN_SHARE_OF_CONTACTS * contacts[member];
+        }
+    }
+
+    /** Counts a core's triangles, one member in each step, and then clusters what is left beside it. */
+    private final class Judging implements Runnable {
+        private final BitSet cluster;
+        private final BitSet core;
+        private int member;
+
+        /** Each triangle is counted six times. */
+        private long closed;
+
+        private long all;
+
+        Judging(BitSet cluster, BitSet core) {
+            this.cluster = cluster;
+            this.core = core;
+            member = core.nextSetBit(0);
+        }
+
+        @Override
+        public void run() {
+            if (member >= 0) {
+                BitSet near = both(linked[member], core);
+                near.stream().forEach(other -> {
+                    closed += apexes(member, other, core).cardinality();
+                    all += both(near, linked[other]).cardinality();
+                });
+                member = core.nextSetBit(member + 1);
+                return;
+            }
+            if (closed / 6 >= MIN_CLOSED && 2 * closed >= all) {
+                rings.add(new Answers.Ring(
+                        core.stream().mapToObj(index -> numbers[index]).toList(), closed / 6 + reopened(core)));
+            }
+            cluster.andNot(core);
+            stage = new Clustering(cluster);
+        }
     }
 
     /** The third members of the triangles on this edge that closed in the window. */
@@ -183,7 +278,8 @@ final class DenseGroups {
         return apexes;
     }
 
-    private static BitSet both(BitSet a, BitSet b) {
+    private BitSet both(BitSet a, BitSet b) {
+        bytes += a.size() / Byte.SIZE;
         BitSet both = (BitSet) a.clone();
         both.and(b);
         return both;

@@ -5,6 +5,7 @@ import dev.tercet.api.Moment;
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.FanOut;
 import dev.tercet.platform.Platform;
+import dev.tercet.platform.Read;
 import dev.tercet.platform.ReadBudget;
 import dev.tercet.reads.GraphCalls;
 import dev.tercet.reads.GraphClient;
@@ -84,8 +85,10 @@ final class RingFinder {
                 lists.stream().flatMap(list -> list.edges().stream()).toList();
         List<GraphCalls.Flip> flips =
                 lists.stream().flatMap(list -> list.flips().stream()).toList();
-        return budget.begin(platform.tuning().query().graphTimeoutMillis)
-                .offload(() -> new DenseGroups(numbers, contacts, edges, flips).rings());
+        Read read = budget.begin(platform.tuning().query().graphTimeoutMillis);
+        DenseGroups groups = read.offload(() -> new DenseGroups(numbers, contacts, edges, flips));
+        read.run(List.of(groups));
+        return groups.rings();
     }
 
     /** A search from before a dispute may rest on the replica that was wrong. */

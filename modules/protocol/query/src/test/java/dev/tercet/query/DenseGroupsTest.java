@@ -3,10 +3,13 @@ package dev.tercet.query;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.api.Answers;
+import dev.tercet.platform.tuning.QueryTuning;
+import dev.tercet.platform.tuning.Tuning;
 import dev.tercet.reads.GraphCalls;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +56,28 @@ class DenseGroupsTest {
         assertThat(rings()).extracting(Answers.Ring::closed).containsExactly(20L, 10L);
     }
 
+    /** Each of a thousand numbers has called the next twelve. */
+    @Test
+    void aLongSearchComesInStepsThatEachFitIntoASlice() {
+        long[] town = LongStream.range(0, 1_000).toArray();
+        for (int number = 0; number < town.length; number++) {
+            link(true, number, Arrays.copyOfRange(town, Math.max(0, number - 12), number));
+        }
+        DenseGroups groups =
+                new DenseGroups(town, LongStream.of(town).map(_ -> 24).toArray(), edges, List.of());
+        LongSummaryStatistics steps = new LongSummaryStatistics();
+        while (!groups.isDone()) {
+            steps.accept(groups.step(1));
+        }
+
+        QueryTuning tuning = Tuning.SHIPPED.query();
+        assertThat(steps.getMax()).isLessThan(tuning.sliceBytes);
+        assertThat(steps.getSum())
+                .as("enough to count as costly")
+                .isGreaterThan(tuning.ordinarySlices * tuning.sliceBytes);
+        assertThat(groups.rings()).hasSizeGreaterThan(30);
+    }
+
     private void clique(boolean recent, long... members) {
         for (int i = 0; i < members.length; i++) {
             link(recent, members[i], Arrays.copyOf(members, i));
@@ -64,6 +89,10 @@ class DenseGroupsTest {
     }
 
     private List<Answers.Ring> rings() {
-        return new DenseGroups(LongStream.range(0, 40).toArray(), contacts, edges, List.of()).rings();
+        DenseGroups groups = new DenseGroups(LongStream.range(0, 40).toArray(), contacts, edges, List.of());
+        while (!groups.isDone()) {
+            groups.step(1);
+        }
+        return groups.rings();
     }
 }
