@@ -2,13 +2,16 @@ package dev.tercet.reads;
 
 import dev.tercet.cluster.ClusterState;
 import dev.tercet.cluster.Membership;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
 import dev.tercet.model.Plan;
+import dev.tercet.model.TercetException;
 import dev.tercet.platform.Network;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Read;
 import dev.tercet.platform.ReadBudget;
+import dev.tercet.platform.tuning.QueryTuning;
 import dev.tercet.store.PartStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,8 +65,7 @@ public final class GraphReads {
                         .anyMatch(other -> plan.edgeCounter(homes.of(low), other) == ask.duty()))
                 .toArray();
         Read read = begin();
-        List<Row> rows = new DutyRows(platform, read, client, ask.duty(), ask.since(), ask.epoch())
-                .among(lows, lows, ask.numbers());
+        List<Row> rows = rowsAmong(ask, lows, read);
         return read.offload(() -> {
             List<GraphCalls.Edge> edges = new ArrayList<>();
             List<GraphCalls.Flip> flips = new ArrayList<>();
@@ -84,6 +86,28 @@ public final class GraphReads {
             }
             return new GraphCalls.EdgeList(edges, flips);
         });
+    }
+
+    /** A few rows at a time, so that too many edges are refused before they are all in memory. */
+    private List<Row> rowsAmong(GraphCalls.ListEdges ask, long[] lows, Read read) {
+        QueryTuning tuning = platform.tuning().query();
+        long room = platform.heapBytes() / tuning.heapBytesPerListedEdge;
+        int rowsAtOnce = Math.clamp(room / tuning.listedEdgesPerRow, 1, Math.max(1, lows.length));
+        DutyRows duty = new DutyRows(platform, read, client, ask.duty(), ask.since(), ask.epoch());
+        List<Row> rows = new ArrayList<>();
+        for (int from = 0; from < lows.length; from += rowsAtOnce) {
+            long[] some = Arrays.copyOfRange(lows, from, Math.min(lows.length, from + rowsAtOnce));
+            for (Row row : duty.among(some, some, ask.numbers())) {
+                rows.add(row);
+                room -= row.neighbours().length + row.events().length / 2;
+            }
+            if (room < 0) {
+                throw new TercetException(
+                        ErrorCode.TOO_COSTLY,
+                        "those who surged are too densely linked to be searched in this node's heap");
+            }
+        }
+        return rows;
     }
 
     private GraphCalls.ContactLists contacts(GraphCalls.ListContacts ask) {

@@ -1,7 +1,9 @@
 package dev.tercet.reads;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Homes;
 import dev.tercet.model.Part;
 import dev.tercet.platform.Counter;
@@ -92,6 +94,23 @@ class GraphReadsTest {
                 assertThat(rig.hubs()).isNotEmpty();
                 SplittableRandom random = new SplittableRandom(1);
                 LongStream.of(2, 9, 12).forEach(epoch -> check(rig, random, Rig.ORIGIN + epoch, 1_000));
+            });
+        }
+    }
+
+    /** This heap has room for a thousand edges, which are read two rows at a time. */
+    @Test
+    void tooManyEdgesForTheHeapAreRefused() {
+        try (Rig rig = new Rig(1, 600, false, machine -> machine.setHeapBytes(2 << 20))) {
+            rig.machine.run(() -> {
+                IntStream.range(0, 10).forEach(_ -> rig.nextEpoch());
+                long[] few = LongStream.of(rig.people).limit(40).sorted().toArray();
+                checkEdgesAmong(rig, new GraphCalls.ListEdges(Rig.DUTY, Rig.ORIGIN, rig.logged(), few));
+
+                long[] all = LongStream.of(rig.people).sorted().toArray();
+                assertThatThrownBy(() ->
+                                rig.client.edges(new GraphCalls.ListEdges(Rig.DUTY, Rig.ORIGIN, rig.logged(), all)))
+                        .hasFieldOrPropertyWithValue("code", ErrorCode.TOO_COSTLY);
             });
         }
     }

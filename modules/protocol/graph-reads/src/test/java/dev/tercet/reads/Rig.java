@@ -82,9 +82,14 @@ final class Rig implements AutoCloseable {
     private final Grouping grouping;
 
     Rig(long seed, int population, boolean cramped) {
+        this(seed, population, cramped, _ -> {});
+    }
+
+    Rig(long seed, int population, boolean cramped, Consumer<Machine> beforeBoot) {
         Topology topology = Topologies.of(3, 1, new Settings(100, 1, null, 600, null).withParts(PARTS, 2));
         world = new World(seed, topology);
         machine = world.machine("a-1");
+        beforeBoot.accept(machine);
         random = new SplittableRandom(seed);
         people = LongStream.generate(() -> random.nextLong(100_000_000_000_000L, 400_000_000_000_000L))
                 .limit(population)

@@ -65,6 +65,15 @@ public final class QueryTuning extends DerivedSection {
     /** Shared work goes on this long without a question. That is time for a client that was told to ask again. */
     public final long unwantedMillis = deadlines.freshMillis;
 
+    /**
+     * A duty lists one edge or change among a search's suspects for this much of the heap. Each takes about 100 bytes
+     * on its way, and the node that asked holds those of all duties.
+     */
+    public final long heapBytesPerListedEdge = 2_048;
+
+    /** Rows are read in lots that fill that room if each has this many. None has more than eight times as many. */
+    public final int listedEdgesPerRow = 512;
+
     /** A slice of a read goes through about this much data on each thread, which takes a few milliseconds. */
     public final long sliceBytes = shrink(1L << 20, 64L << 10);
 
