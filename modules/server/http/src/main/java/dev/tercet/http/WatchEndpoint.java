@@ -75,8 +75,8 @@ final class WatchEndpoint {
         try (Quota.Share _ = watchers.take(exchange.token().id(), 1 + numbers.size() / NUMBERS_PER_WATCHER)) {
             audit.lookUp(exchange.token(), exchange.client(), "watch", numbers);
             // The ticker's last count may be older than an answer that the client has had, so the first is asked for
-            // anew.
-            Ticker.Reading<Answers.Count> first = Ticker.read(answers::count, moment);
+            // anew. Without a quorum it may be older too, so it is local only if the client has asked for that.
+            Ticker.Reading<Answers.Count> first = new Ticker.Reading<>(answers.count(moment), moment.local());
             try (OutputStream out = exchange.stream("text/event-stream")) {
                 out.write(": watching\n\n".getBytes(StandardCharsets.UTF_8));
                 new Watch(out, numbers, first.answer().watermark(), resumed).run(first, () -> isStillAllowed(exchange));

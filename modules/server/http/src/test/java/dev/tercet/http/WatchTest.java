@@ -51,12 +51,27 @@ class WatchTest extends Served {
 
     @Test
     void saysWhatHoldsTBackAndGoesOnWithoutAQuorum() throws Exception {
-        cluster.quorum = false;
         try (Wiretap wire = watch(operator)) {
+            cluster.quorum = false;
             JsonNode frozen = next(wire, "frozen");
             assertThat(frozen.get("watermark").asLong()).isEqualTo(START);
             assertThat(frozen.at("/held_back_by/0/name").asText()).isEqualTo("lagos");
+            // The ticker's first question may have begun while there was a quorum.
             cluster.advance(100);
+            next(wire, "advance");
+            cluster.advance(100);
+            assertThat(next(wire, "advance").get("local").asBoolean()).isTrue();
+        }
+    }
+
+    @Test
+    void beginsWithoutAQuorumOnlyIfItAsksForLocalAnswers() throws Exception {
+        cluster.quorum = false;
+        try (Wiretap wire = connect().send(Wiretap.head("GET /v1/watch", operator))) {
+            assertThat(wire.replyHead().status()).isEqualTo(503);
+        }
+        try (Wiretap wire = connect().send(Wiretap.head("GET /v1/watch?consistency=local", operator))) {
+            wire.replyHead();
             assertThat(next(wire, "advance").get("local").asBoolean()).isTrue();
         }
     }

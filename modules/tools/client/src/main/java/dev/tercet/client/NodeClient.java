@@ -185,9 +185,10 @@ public final class NodeClient extends Requests {
     }
 
     /** @param lastEventId 0 to start at the present */
-    InputStream events(List<Long> numbers, long lastEventId, long minWatermark) throws IOException {
+    InputStream events(List<Long> numbers, long lastEventId, long minWatermark, boolean local) throws IOException {
         String parameters = (numbers.isEmpty() ? "" : "&numbers=" + joined(numbers))
-                + (minWatermark > lastEventId ? "&min_watermark=" + minWatermark : "");
+                + (minWatermark > lastEventId ? "&min_watermark=" + minWatermark : "")
+                + (local ? "&consistency=local" : "");
         HttpRequest.Builder request = request(
                         "/v1/watch" + parameters.replaceFirst("&", "?"),
                         REPLY_TIMEOUT.plusMillis(Moment.DEFAULT_TIMEOUT_MS))

@@ -90,7 +90,7 @@ public final class Watch implements AutoCloseable {
         Connection open = connection;
         if (open == null) {
             node = nodes.fromCurrent().getFirst();
-            InputStream stream = node.events(numbers, last, client.watermark());
+            InputStream stream = connect();
             open = new Connection(stream, new BufferedReader(new InputStreamReader(stream, StandardCharsets.UTF_8)));
             connection = open;
         }
@@ -108,6 +108,17 @@ public final class Watch implements AutoCloseable {
                 leaveIfAnotherIsPast(frozen.watermark());
                 return frozen;
             }
+        }
+    }
+
+    private InputStream connect() throws IOException {
+        try {
+            return node.events(numbers, last, client.watermark(), false);
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.NO_QUORUM) {
+                throw e;
+            }
+            return node.events(numbers, last, client.watermark(), true);
         }
     }
 

@@ -233,6 +233,17 @@ class TercetClientTest {
     }
 
     @Test
+    void aWatchTurnsToLocalAnswersAtANodeWithoutAQuorum() throws IOException {
+        ScriptedNode oslo = node(count(900), problem(ErrorCode.NO_QUORUM, null), ok(advance(900)));
+        TercetClient client = client(oslo.at("oslo"));
+        client.count(Moment.LATEST);
+        try (Watch watch = client.watch(List.of(), 0)) {
+            watch.next();
+        }
+        assertThat(oslo.targets().getLast()).isEqualTo("/v1/watch?min_watermark=900&consistency=local");
+    }
+
+    @Test
     void aWatchLeavesAFrozenNodeForOneWhoseWatermarkHasMovedOn() throws IOException, InterruptedException {
         int frozenEvents = 500;
         ScriptedNode isolated =
