@@ -9,6 +9,7 @@ import dev.tercet.api.Alerts.State;
 import dev.tercet.api.Answers;
 import dev.tercet.api.Ingest;
 import dev.tercet.api.Moment;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.fakes.World;
@@ -611,6 +612,25 @@ class AlertsTest {
         assertThat(details.notes()).hasSize(1);
         world.runFor(120_000);
         assertThat(list("b-1")).isEmpty();
+    }
+
+    @Test
+    @KnownBug(page = "surges-name-an-erased-number", failsWith = "those who surged")
+    void surgesDoNotNameAnErasedNumber() {
+        start(25);
+        long number = ring(0, 8).getFirst();
+        save(clique(ring(0, 8)));
+        Engine engine = engines.get("b-2");
+        long stamp = world.machine("b-2")
+                .call(() -> engine.privacy().erase(List.of(number)))
+                .stamp();
+
+        assertThat(world.machine("b-2")
+                        .call(() -> engine.answers().surges(60, 20, Moment.atLeast(stamp)))
+                        .subscribers())
+                .map(Answers.Surge::subscriber)
+                .as("those who surged")
+                .doesNotContain(number);
     }
 
     @Test
