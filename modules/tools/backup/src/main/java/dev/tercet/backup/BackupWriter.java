@@ -7,7 +7,9 @@ import dev.tercet.model.Json;
 import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes a cluster's edges and counts at one watermark, in any order, and stores them as a backup. It stores only their
  * difference from the cluster's newest earlier backup, which it verifies as it compares.
+ *
+ * <p>Several writers may be at one watermark at once, and a place offers no lock. So each has file names of its own, and
+ * any of their manifests may be the one that stays. See also {@link Manifest#publish}.
  */
 public final class BackupWriter implements AutoCloseable {
     /** A restore holds one file of each backup of a chain in memory. */
@@ -36,8 +41,8 @@ public final class BackupWriter implements AutoCloseable {
     /** The hashes of all edges' ends, according to the subscribers' contacts. */
     private long endHashes;
 
-    /** Files are numbered from here, so that none of a backup which is being replaced is overwritten. */
-    private int firstFileNumber;
+    /** Ends the name of each file, unless this writer has made the folder, so that no file of another backup is ever overwritten. */
+    private String fileSuffix = "";
 
     /**
      * Fails with CONFLICT if the location is another cluster's.
@@ -94,20 +99,15 @@ public final class BackupWriter implements AutoCloseable {
      */
     public Manifest finish(long watermark, boolean full, Consumer<String> warnings) {
         requireEdgesToMatchContacts();
-        Optional<Manifest> replaced = catalogue.at(watermark, countChecksum());
-        firstFileNumber = replaced.map(Manifest::nextFileNumber).orElse(0);
-        try {
-            if (replaced.isPresent() && (!full || replaced.get().previous() == null)) {
-                return storeAlertsBeside(replaced.get());
+        long countChecksum = countChecksum();
+        while (true) {
+            Optional<Manifest> replaced = catalogue.at(watermark, countChecksum);
+            Manifest manifest = storeFiles(watermark, full, replaced, warnings);
+            // If another backup has appeared there meanwhile, a later one may be building on it already.
+            if (catalogue.at(watermark, countChecksum).equals(replaced)) {
+                manifest.publish(location);
+                return manifest;
             }
-            return store(
-                    watermark, full ? Optional.empty() : catalogue.base(watermark, ageCode.retentionS()), replaced);
-        } catch (TercetException e) {
-            if (e.code() != ErrorCode.CORRUPT) {
-                throw e;
-            }
-            warnings.accept("Taking a full backup instead of building on an earlier one, since " + e.getMessage());
-            return store(watermark, Optional.empty(), replaced);
         }
     }
 
@@ -144,47 +144,76 @@ public final class BackupWriter implements AutoCloseable {
         return own.checksum();
     }
 
-    /** Analysts go on working while T is frozen, so the alerts may have changed although the graph has not. */
-    private Manifest storeAlertsBeside(Manifest replaced) {
-        Backup.open(location, replaced.watermark()).verify(progress);
-        return publish(
-                replaced.watermark(),
-                replaced.previous(),
-                replaced.retentionS(),
-                replaced.edgeTable(),
-                replaced.countTable(),
-                alerts.isEmpty() ? replaced.alertFiles() : storeAlerts(replaced.watermark()));
-    }
-
-    private Manifest store(long watermark, Optional<Backup> base, Optional<Manifest> replaced) {
-        progress.begin("storing the backup", ends / 2 + 2 * subscribers);
-        Manifest.Table edgeTable =
-                store(watermark, "edges", ageCode.join(edges.sorted(), ages.sorted()), Manifest::edgeTable, base);
-        // A second reading can give the edges other ages.
+    private Manifest storeFiles(long watermark, boolean full, Optional<Manifest> replaced, Consumer<String> warnings) {
+        fileSuffix = location.claim(Long.toString(watermark))
+                ? ""
+                : "." + HexFormat.of().toHexDigits(new SecureRandom().nextLong());
+        try {
+            return replaced.isPresent()
+                    ? storeAgain(Backup.open(location, watermark), full)
+                    : store(watermark, full ? Optional.empty() : catalogue.base(watermark, ageCode.retentionS()));
+        } catch (TercetException e) {
+            if (e.code() != ErrorCode.CORRUPT) {
+                throw e;
+            }
+            warnings.accept("Taking a full backup instead of building on an earlier one, since " + e.getMessage());
+        }
+        Manifest whole = store(watermark, Optional.empty());
         if (replaced.isPresent()
-                && replaced.get().edgeTable().checksum() != edgeTable.checksum()
+                && replaced.get().edgeTable().checksum() != whole.edgeTable().checksum()
                 && catalogue.isBuiltOn(watermark)) {
             throw new TercetException(
                     ErrorCode.CONFLICT,
                     "a later backup builds on the one at " + watermark + ", so it cannot be replaced");
         }
-        return publish(
+        return whole;
+    }
+
+    /**
+     * The stored edges are kept, since a second reading can give them other ages, and a later backup may build on them.
+     * The alerts are new, since analysts go on working while T is frozen.
+     */
+    private Manifest storeAgain(Backup stored, boolean full) {
+        stored.verify(progress);
+        Manifest replaced = stored.manifest();
+        long watermark = replaced.watermark();
+        boolean joinsChain = full && replaced.previous() != null;
+        progress.begin("storing the backup", ends / 2 + 2 * subscribers);
+        return manifest(
+                watermark,
+                full ? null : replaced.previous(),
+                replaced.retentionS(),
+                joinsChain ? storeWhole(stored, "edges", Manifest::edgeTable) : replaced.edgeTable(),
+                joinsChain ? storeWhole(stored, "counts", Manifest::countTable) : replaced.countTable(),
+                alerts.isEmpty() ? replaced.alertFiles() : storeAlerts(watermark));
+    }
+
+    private Manifest.Table storeWhole(Backup stored, String name, Function<Manifest, Manifest.Table> table) {
+        Checksummed pairs = stored.pairs(table, new Progress());
+        Manifest.Table whole = store(stored.manifest().watermark(), name, pairs, table, Optional.empty());
+        stored.requireAll(table, pairs);
+        return whole;
+    }
+
+    private Manifest store(long watermark, Optional<Backup> base) {
+        progress.begin("storing the backup", ends / 2 + 2 * subscribers);
+        return manifest(
                 watermark,
                 base.map(earlier -> earlier.manifest().watermark()).orElse(null),
                 ageCode.retentionS(),
-                edgeTable,
+                store(watermark, "edges", ageCode.join(edges.sorted(), ages.sorted()), Manifest::edgeTable, base),
                 store(watermark, "counts", counts.sorted(), Manifest::countTable, base),
                 storeAlerts(watermark));
     }
 
-    private Manifest publish(
+    private Manifest manifest(
             long watermark,
             @Nullable Long previous,
             long retentionS,
             Manifest.Table edgeTable,
             Manifest.Table countTable,
             List<Manifest.File> alertFiles) {
-        Manifest manifest = new Manifest(
+        return new Manifest(
                 Manifest.FORMAT,
                 watermark,
                 corners / 3,
@@ -196,8 +225,6 @@ public final class BackupWriter implements AutoCloseable {
                 alertFiles,
                 catalogue.cluster().name(),
                 System.currentTimeMillis());
-        location.write(Manifest.name(watermark), manifest.encode());
-        return manifest;
     }
 
     private Manifest.Table store(
@@ -223,8 +250,7 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     private void storeFile(long watermark, String kind, byte[] bytes, List<Manifest.File> files) {
-        files.add(
-                new Manifest.File(kind + "-" + (firstFileNumber + files.size()), bytes.length, Manifest.sha256(bytes)));
+        files.add(new Manifest.File(kind + "-" + files.size() + fileSuffix, bytes.length, Manifest.sha256(bytes)));
         location.write(watermark + "/" + files.getLast().name(), bytes);
     }
 

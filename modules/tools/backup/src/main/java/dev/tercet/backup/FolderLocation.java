@@ -3,25 +3,42 @@ package dev.tercet.backup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /** Backups in a folder. The folders that it creates are closed to other users, since a backup says who called whom. */
 record FolderLocation(Path root) implements Location {
+    private static final FileAttribute<?> PRIVATE =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));
+
+    @Override
+    public boolean claim(String folder) {
+        try {
+            Files.createDirectory(Files.createDirectories(root, PRIVATE).resolve(folder), PRIVATE);
+            return true;
+        } catch (FileAlreadyExistsException taken) {
+            return false;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     @Override
     public void write(String name, byte[] bytes) {
         Path file = root.toAbsolutePath().resolve(name);
         Path folder = file.resolveSibling("");
         try {
-            Files.createDirectories(
-                    folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-            Path draft = Files.write(folder.resolve(file.getFileName() + ".partial"), bytes);
+            Files.createDirectories(folder, PRIVATE);
+            Path draft = Files.write(folder.resolve(file.getFileName() + "." + UUID.randomUUID() + ".partial"), bytes);
             sync(draft);
             Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
             sync(folder);

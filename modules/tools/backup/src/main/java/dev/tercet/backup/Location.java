@@ -14,6 +14,11 @@ public interface Location extends AutoCloseable {
     /** The file appears whole or not at all, and is durable once this returns. */
     void write(String name, byte[] bytes);
 
+    /** Returns true only if this call has made the folder, which then no other caller is told. A store may never know. */
+    default boolean claim(String folder) {
+        return false;
+    }
+
     Optional<byte[]> read(String name);
 
     List<String> folders();

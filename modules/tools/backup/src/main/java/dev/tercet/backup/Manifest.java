@@ -39,8 +39,10 @@ public record Manifest(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<File> alertFiles,
         @Nullable String cluster,
         @Nullable Long taken) {
-    /** Format 2 added ages and alerts, and format 3 the cluster's name. All three are read. */
-    static final int FORMAT = 3;
+    /** Format 2 added ages and alerts, format 3 the cluster's name, and format 4 the files' suffixes. All are read. */
+    static final int FORMAT = 4;
+
+    private static final String FULL_COPY = "/full.json";
 
     /** Clocks that are right differ by less than this. */
     private static final long CLOCK_ERROR_MILLIS = 300_000;
@@ -49,7 +51,7 @@ public record Manifest(
     public record Table(long checksum, List<File> files) {}
 
     public record File(String name, int bytes, String sha256) {
-        private static final String NAME = "(edges|counts|alerts)-\\d{1,9}";
+        private static final String NAME = "(edges|counts|alerts)-\\d{1,9}(\\.[0-9a-f]{16})?";
     }
 
     private record Sealed(String sha256, Manifest backup) {}
@@ -69,13 +71,6 @@ public record Manifest(
                 .sum();
     }
 
-    /** Files with this number or a higher one can be written into its folder without harming it. */
-    int nextFileNumber() {
-        return files().mapToInt(file -> Integer.parseInt(file.name.replaceAll("\\D", "")) + 1)
-                .max()
-                .orElse(0);
-    }
-
     /** Whether the cluster's clocks had leapt ahead when it was taken. */
     boolean isFromTheFuture(long nowMillis) {
         return watermark > Math.min(nowMillis, Objects.requireNonNullElse(taken, nowMillis)) + CLOCK_ERROR_MILLIS;
@@ -93,9 +88,29 @@ public record Manifest(
         return watermark + "/manifest.json";
     }
 
+    /**
+     * Once a full backup is reported, earlier ones may be deleted. An incremental one that is taken at the same moment
+     * may still overwrite its manifest. So it keeps a copy under a name that only full backups use, and that copy wins.
+     */
+    void publish(Location location) {
+        location.write(name(watermark), encode());
+        if (previous == null && Backup.watermarks(location).stream().anyMatch(other -> other < watermark)) {
+            location.write(watermark + FULL_COPY, encode());
+        }
+    }
+
     static Manifest read(Location location, long watermark) {
         String name = name(watermark);
         byte[] bytes = location.read(name).orElseThrow(() -> refusal(location, name, "is missing"));
+        Manifest last = decode(location, name, watermark, bytes);
+        return last.previous == null
+                ? last
+                : location.read(watermark + FULL_COPY)
+                        .map(copy -> decode(location, watermark + FULL_COPY, watermark, copy))
+                        .orElse(last);
+    }
+
+    private static Manifest decode(Location location, String name, long watermark, byte[] bytes) {
         Manifest manifest = parse(bytes);
         if (manifest != null && (manifest.format < 1 || manifest.format > FORMAT)) {
             throw refusal(location, name, "is damaged, or has a format that this release cannot read");

@@ -56,6 +56,43 @@ class BackupTest {
     }
 
     @Test
+    void aFullBackupStaysWholeAndFullWhateverAnotherAtItsWatermarkIsDoing() throws IOException {
+        graph.grow(1_000);
+        long watermark = 0;
+        for (String overtakenAt : List.of("edges", "counts", "manifest")) {
+            for (boolean fullIsFirst : List.of(true, false)) {
+                long earlier = watermark + 100;
+                long both = watermark += 200;
+                graph.backUp(location, earlier, scratch);
+                graph.grow(10);
+                Runnable other = () -> graph.backUp(location, both, scratch, fullIsFirst);
+                graph.alerts.add(watching(both));
+                graph.backUp(new Intercepted(location, overtakenAt, other), both, scratch, !fullIsFirst);
+
+                Files.delete(folder.resolve(earlier + "/manifest.json"));
+                assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
+                graph.grow(10);
+            }
+        }
+    }
+
+    @Test
+    void aSecondReadingWithOtherAgesDoesNotBreakABackupThatIsBuildingOnTheFirst() {
+        graph.grow(1_000);
+        graph.retentionS = 86_400;
+        graph.backUp(location, 1_000_000_000, scratch);
+        graph.backUp(location, 1_000_001_000, scratch);
+        Runnable secondReading = () -> {
+            graph.lastSeen = 1_000_000_000 - 40_000_000;
+            graph.backUp(location, 1_000_001_000, scratch, true);
+        };
+        assertThat(graph.backUp(new Intercepted(location, "manifest", secondReading), 1_000_002_000, scratch)
+                        .previous())
+                .isEqualTo(1_000_001_000);
+        Backup.open(location, null).verify(new Progress());
+    }
+
+    @Test
     void aChainEndsOnceItsDifferencesOutgrowItsFullBackup() {
         graph.grow(100);
         graph.backUp(location, 100, scratch);
@@ -212,9 +249,11 @@ class BackupTest {
         graph.backUp(location, 100, scratch);
         graph.grow(10);
         graph.backUp(location, 200, scratch);
-        Files.createDirectory(folder.resolve("200/manifest.json.partial"));
+        Location failing = new Intercepted(location, "manifest", () -> {
+            throw new UncheckedIOException(new IOException("the disk is full"));
+        });
 
-        assertThatThrownBy(() -> graph.backUp(location, 200, scratch, true)).isInstanceOf(UncheckedIOException.class);
+        assertThatThrownBy(() -> graph.backUp(failing, 200, scratch, true)).isInstanceOf(UncheckedIOException.class);
         assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
     }
 

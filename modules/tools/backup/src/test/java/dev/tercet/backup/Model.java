@@ -3,6 +3,8 @@ package dev.tercet.backup;
 import dev.tercet.api.AlertArchive;
 import dev.tercet.api.Operations;
 import dev.tercet.model.Edges;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** A small graph with naive counts. Some of its numbers have no site's prefix. */
 final class Model {
@@ -20,6 +23,8 @@ final class Model {
     final List<AlertArchive> alerts = new ArrayList<>();
     final List<String> warnings = new ArrayList<>();
     Operations.Identity cluster = new Operations.Identity("first", 0);
+    long retentionS;
+    long lastSeen = Long.MAX_VALUE;
     private final Random random = new Random(1);
 
     Edges grow(int records) {
@@ -75,6 +80,10 @@ final class Model {
         try (BackupWriter writer = new BackupWriter(location, cluster, scratch, new Progress())) {
             edges().reversed().forEach(edge -> writer.toggleEdge(edge.getFirst(), edge.getLast()));
             rows.forEach((number, row) -> writer.addSubscriber(number, triangles(number), row.size()));
+            if (retentionS > 0) {
+                writer.keepAges(watermark, retentionS);
+                edges().forEach(edge -> writer.addAge(edge.getFirst(), edge.getLast(), Math.min(lastSeen, watermark)));
+            }
             alerts.forEach(writer::addAlerts);
             return writer.finish(watermark, full, warnings::add);
         }
@@ -86,6 +95,16 @@ final class Model {
         backup.read(
                 new Progress(), (smaller, packed) -> edges.add(List.of(smaller, ages.number(packed))), (_, _) -> {});
         return edges;
+    }
+
+    /** The one file whose name begins so. */
+    static Path file(Path folder, String name) throws IOException {
+        Path wanted = folder.resolve(name);
+        try (Stream<Path> files = Files.list(wanted.getParent())) {
+            return files.filter(file -> file.toString().startsWith(wanted.toString()))
+                    .findFirst()
+                    .orElseThrow();
+        }
     }
 
     static long number(int person) {

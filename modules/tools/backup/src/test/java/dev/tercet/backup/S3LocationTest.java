@@ -80,9 +80,16 @@ class S3LocationTest {
             assertThat(graph.backUp(location, 200, folder).previous()).isEqualTo(100);
             assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
 
-            Files.delete(folder.resolve("objects/bucket/some/prefix/100/edges-0"));
+            Files.delete(Model.file(folder, "objects/bucket/some/prefix/100/edges-0"));
             assertThatThrownBy(() -> Backup.open(location, null).verify(new Progress()))
-                    .hasMessageContaining("s3://bucket/some/prefix/100/edges-0 is missing");
+                    .hasMessageContainingAll("s3://bucket/some/prefix/100/edges-0", " is missing");
+
+            graph.backUp(location, 300, folder, true);
+            graph.grow(50);
+            Runnable full = () -> graph.backUp(location, 400, folder, true);
+            graph.backUp(new Intercepted(location, "manifest", full), 400, folder);
+            assertThat(Backup.open(location, null).chain()).hasSize(1);
+            assertThat(Model.edgesOf(Backup.open(location, null))).isEqualTo(graph.edges());
         }
         try (Location location = open("s3://bucket/some/prefix", "wrong")) {
             assertThatThrownBy(location::folders).hasMessageContaining("403");
