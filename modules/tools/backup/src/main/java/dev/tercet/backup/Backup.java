@@ -6,6 +6,7 @@ import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,16 @@ public final class Backup {
                         .isEmpty())
                 .findFirst()
                 .orElse(all.getLast());
+    }
+
+    /** The newest earlier backup in the place that is of another cluster, such as the one that this was restored from. */
+    public Optional<Manifest> lastOfAnotherCluster() {
+        return watermarks(location).reversed().stream()
+                .filter(watermark -> watermark < manifest().watermark())
+                .flatMap(watermark -> Manifest.find(location, watermark).stream())
+                .filter(other -> other.cluster() != null
+                        && !other.cluster().equals(manifest().cluster()))
+                .findFirst();
     }
 
     /** Of all backups there, whole or not, ascending. */

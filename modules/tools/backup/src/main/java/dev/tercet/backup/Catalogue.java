@@ -3,6 +3,7 @@ package dev.tercet.backup;
 import dev.tercet.api.Operations;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -21,6 +22,27 @@ record Catalogue(Location location, Operations.Identity cluster) {
                 throw foreign(found);
             });
         }
+        finished()
+                .filter(found -> isOrigin(found) && found.cluster() != null && !isOwn(found))
+                .findFirst()
+                .ifPresent(this::requireGone);
+    }
+
+    /** A restored cluster may take over the place of a lost one. One that was restored for a drill may not. */
+    private void requireGone(Manifest origin) {
+        long nowMillis = System.currentTimeMillis();
+        long tookOver = finished()
+                .filter(this::isOwn)
+                .mapToLong(Manifest::watermark)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        finished()
+                .filter(found -> found.watermark() > tookOver && !found.isFromTheFuture(nowMillis))
+                .filter(found -> Objects.equals(found.cluster(), origin.cluster()))
+                .findFirst()
+                .ifPresent(found -> {
+                    throw foreign(found);
+                });
     }
 
     /** The backup with this watermark, if T has not moved since that was taken. */

@@ -272,6 +272,25 @@ class BackupTest {
     }
 
     @Test
+    void aDrillMayNotGoOnHidingTheBackupsOfAClusterThatIsAlive() {
+        graph.grow(1_000);
+        graph.backUp(location, 100, scratch);
+        Operations.Identity production = graph.cluster;
+        Operations.Identity drill = new Operations.Identity("drill", 100);
+        graph.cluster = drill;
+        graph.backUp(location, 2_000, scratch);
+        graph.backUp(location, 2_500, scratch);
+        assertThat(Backup.open(location, null).lastOfAnotherCluster().map(Manifest::watermark))
+                .hasValue(100L);
+
+        graph.cluster = production;
+        graph.backUp(location, 3_000, scratch);
+        graph.cluster = drill;
+        assertThatThrownBy(() -> graph.backUp(location, 4_000, scratch)).hasMessageContaining("a place of its own");
+        assertThat(Backup.open(location, null).manifest().cluster()).isEqualTo(production.name());
+    }
+
+    @Test
     void aBackupFromTheFutureHidesNoOtherAlsoOnceItsTimeHasCome() {
         long tomorrow = System.currentTimeMillis() + 86_400_000;
         graph.grow(100);

@@ -127,6 +127,13 @@ final class BackupCommand implements Callable<Void> {
                     "The backups " + later
                             + " are passed over, because their watermarks were in the future. To use one, name it with --watermark.");
         }
+        if (watermark == null) {
+            backup.lastOfAnotherCluster()
+                    .ifPresent(other -> output.note("The newest backup is of cluster "
+                            + backup.manifest().cluster()
+                            + ". This place also has backups of cluster " + other.cluster()
+                            + ". If that is the one you want, give --watermark " + other.watermark() + "."));
+        }
         return backup;
     }
 

@@ -1,0 +1,13 @@
+# A drill's backups could hide the real cluster's
+
+A cluster that was restored for a drill may back up to the place that it came from, since a cluster that replaces a lost one must be able to.
+Its backups then alternated with the real cluster's, and a restore silently took whichever was the newest.
+
+**Found by** a code review.
+
+**Cause.** Nothing told a drill from a replacement.
+
+**Fix.** A backup by the original cluster after the restored one's first shows that the original is alive. From then on the restored cluster is refused there.
+Until then nothing in the place can tell the two cases apart. So a restore or a verification that picks the newest backup names both clusters, and the watermark that chooses the other.
+
+**Test.** `BackupTest.aDrillMayNotGoOnHidingTheBackupsOfAClusterThatIsAlive`.
