@@ -8,8 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.stream.Stream;
 
 /** An exported list of erasures. Once its cluster is lost it is the only copy, so no export may take anything out of it. */
@@ -32,8 +30,8 @@ record ErasureFile(Path path) {
         Path draft =
                 Files.createTempFile(path.toAbsolutePath().resolveSibling(""), path.getFileName() + ".", ".partial");
         try {
-            Files.write(draft, json, StandardOpenOption.SYNC);
-            Files.move(draft, path, StandardCopyOption.ATOMIC_MOVE);
+            Files.write(draft, json);
+            Drafts.publish(draft, path);
         } finally {
             Files.deleteIfExists(draft);
         }

@@ -7,7 +7,6 @@ import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -71,7 +70,7 @@ final class ExportCommand implements Callable<Void> {
                 }
                 copy.into(file);
             }
-            Files.move(partial, out, StandardCopyOption.ATOMIC_MOVE);
+            Drafts.publish(partial, out);
         } finally {
             Files.deleteIfExists(partial);
         }

@@ -10,6 +10,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,22 @@ class ExportCommandTest {
 
         assertThat(out).hasContent("earlier");
         assertThat(out.getParent().toFile().list()).hasSize(1);
+    }
+
+    @Test
+    void theFileIsSyncedBeforeItGetsItsNameAndItsFolderAfterwards() throws IOException {
+        Path events = folder.resolve("events.jfr");
+        try (Recording recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            export(folder.resolve("counts.csv"));
+            recording.dump(events);
+        }
+        assertThat(RecordingFile.readAllEvents(events))
+                .map(event -> event.getString("path"))
+                .satisfiesExactly(
+                        draft -> assertThat(draft).endsWith(".partial"),
+                        parent -> assertThat(parent).isEqualTo(folder.toString()));
     }
 
     private Run export(Path out) {
