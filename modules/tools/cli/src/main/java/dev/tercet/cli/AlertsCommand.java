@@ -76,7 +76,8 @@ final class AlertsCommand implements Callable<Void> {
                 throw new TercetException(ErrorCode.BAD_REQUEST, "--to-kafka needs --bootstrap-server");
             }
             Map<String, String> settings = KafkaCommand.settings(config, Map.of("bootstrap.servers", brokers));
-            try (AlertTopic sink = new AlertTopic(settings, topic)) {
+            try (AlertTopic sink =
+                    new AlertTopic(settings, topic, target.client(FOR_EVER).identity())) {
                 follow(Math.max(after, sink.lastId()), sink);
             }
         } else if (follow) {

@@ -1,6 +1,7 @@
 package dev.tercet.kafka;
 
 import dev.tercet.api.Alerts;
+import dev.tercet.api.Operations;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
 import dev.tercet.model.TercetException;
@@ -20,6 +21,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
@@ -27,18 +29,21 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
  * A Kafka topic of alerts, each as JSON with its id as the key.
  *
  * <p>An alert is sent only once the one before it is acknowledged. So the highest key in the topic is where to resume
- * after a crash, and no other state is needed.
+ * after a crash, and no other state is needed. A header names the cluster, since a new one's ids begin again at 1.
  */
 public final class AlertTopic implements AutoCloseable {
+    private static final String CLUSTER = "tercet.cluster";
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     private final Map<String, Object> settings;
     private final String topic;
+    private final Operations.Identity cluster;
     private final Producer<byte[], byte[]> producer;
 
     /** @param kafka client settings, which must name {@code bootstrap.servers} */
-    public AlertTopic(Map<String, String> kafka, String topic) {
+    public AlertTopic(Map<String, String> kafka, String topic, Operations.Identity cluster) {
+        this.cluster = cluster;
         this.settings = new HashMap<>(kafka);
         this.topic = topic;
         settings.put(ProducerConfig.ACKS_CONFIG, "all");
@@ -65,7 +70,7 @@ public final class AlertTopic implements AutoCloseable {
             long last = 0;
             while (ends.entrySet().stream().anyMatch(end -> consumer.position(end.getKey()) < end.getValue())) {
                 for (ConsumerRecord<byte[], byte[]> message : consumer.poll(POLL)) {
-                    last = Math.max(last, idOf(message));
+                    last = Math.max(last, idOf(message, cluster));
                 }
             }
             return last;
@@ -77,8 +82,9 @@ public final class AlertTopic implements AutoCloseable {
     /** Returns once all replicas have it. */
     public void send(Alerts.Alert alert) throws InterruptedException {
         try {
-            producer.send(new ProducerRecord<>(topic, alert.id().getBytes(StandardCharsets.UTF_8), Json.write(alert)))
-                    .get();
+            var message = new ProducerRecord<>(topic, alert.id().getBytes(StandardCharsets.UTF_8), Json.write(alert));
+            message.headers().add(CLUSTER, cluster.name().getBytes(StandardCharsets.UTF_8));
+            producer.send(message).get();
         } catch (KafkaException | ExecutionException e) {
             throw failure(e);
         }
@@ -89,7 +95,18 @@ public final class AlertTopic implements AutoCloseable {
         producer.close(CLOSE_TIMEOUT);
     }
 
-    private long idOf(ConsumerRecord<byte[], byte[]> message) {
+    /** A restored cluster numbers its alerts above all earlier ones, so it may go on in its origin's topic. */
+    static long idOf(ConsumerRecord<byte[], byte[]> message, Operations.Identity cluster) {
+        String topic = message.topic();
+        Header author = message.headers().lastHeader(CLUSTER);
+        if (author != null
+                && cluster.firstStamp() == 0
+                && !cluster.name().equals(new String(author.value(), StandardCharsets.UTF_8))) {
+            throw new TercetException(
+                    ErrorCode.CONFLICT,
+                    "the topic " + topic + " has another cluster's alerts, whose ids would hide this one's; give this"
+                            + " cluster a topic of its own");
+        }
         String key = message.key() == null ? "" : new String(message.key(), StandardCharsets.UTF_8);
         if (!key.matches("\\d{1,18}")) {
             throw new TercetException(ErrorCode.CONFLICT, "the topic " + topic + " holds something other than alerts");

@@ -1,0 +1,22 @@
+package dev.tercet.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.api.Operations.Identity;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.Test;
+
+class AlertTopicTest {
+    @Test
+    void aNewlyFoundedClusterDoesNotResumeAfterAnotherClustersAlert() {
+        var last = new ConsumerRecord<>("alerts", 0, 0, "500".getBytes(UTF_8), new byte[0]);
+        last.headers().add("tercet.cluster", "first".getBytes(UTF_8));
+
+        assertThat(AlertTopic.idOf(last, new Identity("first", 0))).isEqualTo(500);
+        assertThat(AlertTopic.idOf(last, new Identity("restored", 1_000))).isEqualTo(500);
+        assertThatThrownBy(() -> AlertTopic.idOf(last, new Identity("new", 0)))
+                .hasMessageContaining("a topic of its own");
+    }
+}
