@@ -7,8 +7,15 @@ import org.jspecify.annotations.Nullable;
 public interface Ingest {
     int MAX_RECORDS = 1_000_000;
 
-    /** @param producer null if the batch will not be resent under a name and sequence */
-    record Batch(@Nullable String producer, long sequence, Edges records) {}
+    /**
+     * @param producer null if the batch will not be resent under a name and sequence
+     * @param token the id of the token that sent it, or empty for a batch that came by no token
+     */
+    record Batch(@Nullable String producer, long sequence, Edges records, String token) {
+        public Batch(@Nullable String producer, long sequence, Edges records) {
+            this(producer, sequence, records, "");
+        }
+    }
 
     record Receipt(long stamp, int records) {}
 

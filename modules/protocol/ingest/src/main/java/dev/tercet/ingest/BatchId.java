@@ -28,6 +28,14 @@ record BatchId(long producer, long batch) {
         return (Math.floorMod(of(producer, 0).producer, lanes) + Math.floorMod(sequence, lanes)) % lanes;
     }
 
+    /** A token, reduced to the 16 bits by which its receipts are counted. Zero stands for none, or an unknown one. */
+    static char senderOf(String token) {
+        return token.isEmpty()
+                ? 0
+                : ByteBuffer.wrap(sha256(token.getBytes(StandardCharsets.UTF_8)))
+                        .getChar();
+    }
+
     private static byte[] sha256(byte[] bytes) {
         try {
             return MessageDigest.getInstance("SHA-256").digest(bytes);

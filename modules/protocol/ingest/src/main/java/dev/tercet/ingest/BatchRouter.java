@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** Encodes a batch, and hands it to the leader of its lane, which is this node or another of the same site. */
 final class BatchRouter {
     /** @param remainingMillis what is left of the batch's time */
-    record Delivery(LaneId lane, byte[] batch, long remainingMillis) {}
+    record Delivery(LaneId lane, byte[] batch, int sender, long remainingMillis) {}
 
     record Saved(long stamp) {}
 
@@ -162,7 +162,7 @@ final class BatchRouter {
         if (leader.equals(state.self())) {
             return leadership.lane(id).save(batch, deadline);
         }
-        Delivery delivery = new Delivery(id, batch.bytes(), deadline.remainingMillis());
+        Delivery delivery = new Delivery(id, batch.bytes(), batch.sender(), deadline.remainingMillis());
         CompletableFuture<Saved> reply =
                 network.call(leader, SAVE, delivery, delivery.remainingMillis + tuning.hopMillis);
         CompletableFuture<Boolean> ended = reply.handle((_, _) -> true);
@@ -190,7 +190,9 @@ final class BatchRouter {
 
     private Saved receive(Delivery delivery) {
         Deadline deadline = Deadline.after(scheduler, delivery.remainingMillis);
-        return new Saved(leadership.lane(delivery.lane).save(StoredBatch.decode(delivery.batch), deadline));
+        return new Saved(leadership
+                .lane(delivery.lane)
+                .save(StoredBatch.decode(delivery.batch).from((char) delivery.sender), deadline));
     }
 
     private boolean wouldRefuse(LaneId id, @Nullable BatchId batch) {

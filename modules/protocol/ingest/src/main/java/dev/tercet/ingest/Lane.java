@@ -217,7 +217,7 @@ final class Lane {
         }
         BatchId batchId = batch.id();
         if (batchId != null) {
-            receipts().checkRoomFor(batchId);
+            receipts().checkRoomFor(batchId, batch.sender());
         }
         Stamper.Append append = stamper.stamp(batch, epoch);
         gate.stamped(append.epoch(), batch.records());

@@ -1,20 +1,24 @@
 package dev.tercet.ingest;
 
+import dev.tercet.model.Numbers;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deduplicates resends. It is a ring of receipts in the order of their epochs, 48 bytes each with the index.
+ * Deduplicates resends. It is a ring of receipts in the order of their epochs, 50 bytes each with the index.
  *
  * <p>Receipts are numbered from 1. Each names the one before it in its hash bucket, so forgetting the oldest needs no
  * unlinking: a chain simply ends at a number that is too low.
  *
  * <p>A producer may hold at most eight times the room that is still free, as a port may in a switch's shared buffer.
- * So one alone can fill eight ninths of the table, and those that hold less than it does always find room.
+ * So one alone can fill eight ninths of the table, and those that hold less than it does always find room. Since
+ * the sender chooses a producer's name, its token has such a share too. That is twice as large, so that a producer that
+ * runs wild leaves room for the others on its token.
  */
 final class ReceiptTable {
-    record Receipt(BatchId id, long contentHash, long epoch) {}
+    /** @param sender see {@link BatchId#senderOf} */
+    record Receipt(BatchId id, long contentHash, long epoch, char sender) {}
 
     private static final int PRODUCER = 0;
     private static final int BATCH = 1;
@@ -24,27 +28,39 @@ final class ReceiptTable {
     private static final int FIELDS = 5;
 
     private static final int SHARE_OF_FREE_ROOM = 8;
+    private static final int SENDERS_SHARE_OF_FREE_ROOM = 2 * SHARE_OF_FREE_ROOM;
 
     /** Producers are counted by 16 bits of their hash, so that a new name for each batch costs no memory. */
     private final int[] sizeByProducer = new int[1 << Character.SIZE];
 
+    private final int[] sizeBySender = new int[1 << Character.SIZE];
     private final int capacity;
+    private final long salt;
     private long[] buckets = new long[64];
     private long[] ring = new long[FIELDS * buckets.length];
+    private char[] senders = new char[buckets.length];
     private long oldest = 1;
     private long end = 1;
 
-    ReceiptTable(int capacity) {
+    /** @param salt unknown to producers, who could otherwise choose sequences that all fall into one bucket */
+    ReceiptTable(int capacity, long salt) {
+        this.salt = salt;
         this.capacity = capacity;
     }
 
     /** Whether the batch's producer may add a receipt. */
-    boolean hasRoomFor(BatchId id) {
-        return sizeOfProducer(id) < SHARE_OF_FREE_ROOM * (capacity - size());
+    boolean hasRoomFor(BatchId id, char sender) {
+        int free = capacity - size();
+        return sizeOfProducer(id, sender) < SHARE_OF_FREE_ROOM * free
+                && sizeOfSender(sender) < SENDERS_SHARE_OF_FREE_ROOM * free;
     }
 
-    int sizeOfProducer(BatchId id) {
-        return sizeByProducer[slot(id.producer())];
+    int sizeOfProducer(BatchId id, char sender) {
+        return sizeByProducer[slot(id.producer(), sender)];
+    }
+
+    int sizeOfSender(char sender) {
+        return sizeBySender[sender];
     }
 
     int size() {
@@ -66,7 +82,9 @@ final class ReceiptTable {
     /** The newest receipt with that id, or null. */
     @Nullable
     Receipt find(BatchId id) {
-        for (long number = buckets[bucket(id.batch())]; number >= oldest; number = ring[cell(number) + PREVIOUS]) {
+        for (long number = buckets[bucket(id.producer(), id.batch())];
+                number >= oldest;
+                number = ring[cell(number) + PREVIOUS]) {
             if (ring[cell(number) + BATCH] == id.batch() && ring[cell(number) + PRODUCER] == id.producer()) {
                 return receipt(number);
             }
@@ -83,45 +101,68 @@ final class ReceiptTable {
         ring[cell + BATCH] = receipt.id().batch();
         ring[cell + CONTENT_HASH] = receipt.contentHash();
         ring[cell + EPOCH] = receipt.epoch();
+        senders[cell / FIELDS] = receipt.sender();
+        count(end, 1);
         link(end++);
-        sizeByProducer[slot(receipt.id().producer())]++;
     }
 
     void forgetBelow(long epoch) {
         while (oldest < end && ring[cell(oldest) + EPOCH] < epoch) {
-            sizeByProducer[slot(ring[cell(oldest++) + PRODUCER])]--;
+            count(oldest++, -1);
         }
+    }
+
+    private void count(long number, int change) {
+        char sender = senders[cell(number) / FIELDS];
+        sizeByProducer[slot(ring[cell(number) + PRODUCER], sender)] += change;
+        sizeBySender[sender] += change;
     }
 
     private Receipt receipt(long number) {
         int cell = cell(number);
         return new Receipt(
-                new BatchId(ring[cell + PRODUCER], ring[cell + BATCH]), ring[cell + CONTENT_HASH], ring[cell + EPOCH]);
+                new BatchId(ring[cell + PRODUCER], ring[cell + BATCH]),
+                ring[cell + CONTENT_HASH],
+                ring[cell + EPOCH],
+                senders[cell / FIELDS]);
     }
 
     private void link(long number) {
-        int bucket = bucket(ring[cell(number) + BATCH]);
+        int bucket = bucket(ring[cell(number) + PRODUCER], ring[cell(number) + BATCH]);
         ring[cell(number) + PREVIOUS] = buckets[bucket];
         buckets[bucket] = number;
     }
 
     private void grow() {
         long[] old = ring;
+        char[] oldSenders = senders;
         int oldMask = buckets.length - 1;
         buckets = new long[2 * buckets.length];
         ring = new long[FIELDS * buckets.length];
+        senders = new char[buckets.length];
         for (long number = oldest; number < end; number++) {
+            senders[cell(number) / FIELDS] = oldSenders[(int) (number & oldMask)];
             System.arraycopy(old, FIELDS * (int) (number & oldMask), ring, cell(number), FIELDS);
             link(number);
         }
     }
 
-    private static int slot(long producer) {
-        return (int) (producer >>> (Long.SIZE - Character.SIZE));
+    /** A token that uses another's producer name does not use up that one's share. */
+    private int slot(long producer, char sender) {
+        return (int) (Numbers.hash(producer + sender, salt) >>> (Long.SIZE - Character.SIZE));
     }
 
-    private int bucket(long batch) {
-        return (int) batch & (buckets.length - 1);
+    private int bucket(long producer, long batch) {
+        return (int) Numbers.hash(Numbers.hash(batch, salt) + producer, ~salt) & (buckets.length - 1);
+    }
+
+    /** For tests: how many receipts a search for the id may have to pass. */
+    int chainOf(BatchId id) {
+        int length = 0;
+        for (long number = buckets[bucket(id.producer(), id.batch())]; number >= oldest; length++) {
+            number = ring[cell(number) + PREVIOUS];
+        }
+        return length;
     }
 
     private int cell(long number) {

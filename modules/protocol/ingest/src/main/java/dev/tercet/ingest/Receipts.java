@@ -27,14 +27,17 @@ import org.slf4j.LoggerFactory;
  * the receipts, then the lane's log from that mark on; and the lane is never trimmed past the mark.
  *
  * <pre>
- * record = version (1 byte) | (id (16) | content hash (8) | epoch (8))*
+ * record = version (1 byte) | (id (16) | content hash (8) | sender (2) | epoch (6))*
  *        | nothing, which says that receipts through the record's mark are lost
  * </pre>
+ *
+ * <p>Version 1 had no sender, and zeros in its place.
  */
 final class Receipts {
     private static final Logger LOG = LoggerFactory.getLogger(Receipts.class);
-    private static final byte VERSION = 1;
+    private static final byte VERSION = 2;
     private static final int RECEIPT_BYTES = 32;
+    private static final int EPOCH_BITS = 48;
 
     private final Scheduler scheduler;
     private final IngestTuning tuning;
@@ -59,7 +62,7 @@ final class Receipts {
         this.retryMillis = platform.tuning().deadlines().retryMillis;
         this.counters = platform.counters();
         this.waitingFor = waitingFor;
-        this.table = new ReceiptTable(tuning.maxReceipts);
+        this.table = new ReceiptTable(tuning.maxReceipts, scheduler.random().nextLong());
         this.log = log;
         readAll(log.read(ReplicatedLog.NO_MARK), record -> {
             if (record.bytes().length == 0) {
@@ -102,18 +105,19 @@ final class Receipts {
     void add(StoredBatch batch, long epoch) {
         BatchId id = batch.id();
         if (id != null) {
-            add(new ReceiptTable.Receipt(id, batch.contentHash(), epoch));
+            add(new ReceiptTable.Receipt(id, batch.contentHash(), epoch, batch.sender()));
         }
     }
 
-    /** Fails if the batch's producer has used up its share of the table. */
-    void checkRoomFor(BatchId id) {
-        if (!table.hasRoomFor(id)) {
+    /** Fails if the batch's producer or its token has used up its share of the table. */
+    void checkRoomFor(BatchId id, char sender) {
+        if (!table.hasRoomFor(id, sender)) {
             throw new TercetException(
                     ErrorCode.BUFFERS_FULL,
                     "this producer has no room for another receipt: of the " + table.size()
                             + " batches that its lane remembers from the last two hours, it sent "
-                            + table.sizeOfProducer(id) + "; send fewer and larger batches, or leave out the producer");
+                            + table.sizeOfProducer(id, sender) + ", and its token " + table.sizeOfSender(sender)
+                            + "; send fewer and larger batches, or leave out the producer");
         }
     }
 
@@ -154,7 +158,9 @@ final class Receipts {
     }
 
     private void add(ReceiptTable.Receipt receipt) {
-        if (!receipt.equals(table.find(receipt.id()))) {
+        // The same batch may be found again in the lane's own log, which does not say who sent it.
+        ReceiptTable.Receipt known = table.find(receipt.id());
+        if (known == null || known.epoch() != receipt.epoch() || known.contentHash() != receipt.contentHash()) {
             table.add(receipt);
         }
     }
@@ -196,19 +202,23 @@ final class Receipts {
             out.putLong(receipt.id().producer())
                     .putLong(receipt.id().batch())
                     .putLong(receipt.contentHash())
-                    .putLong(receipt.epoch());
+                    .putLong((long) receipt.sender() << EPOCH_BITS | receipt.epoch());
         }
         return out.array();
     }
 
     static List<ReceiptTable.Receipt> decode(byte[] record) {
         ByteBuffer in = ByteBuffer.wrap(record);
-        if (record.length % RECEIPT_BYTES != 1 || in.get() != VERSION) {
-            throw new TercetException(ErrorCode.CORRUPT, "not a list of receipts of version " + VERSION);
+        if (record.length % RECEIPT_BYTES != 1 || record[0] < 1 || in.get() > VERSION) {
+            throw new TercetException(ErrorCode.CORRUPT, "not a list of receipts of a version up to " + VERSION);
         }
         List<ReceiptTable.Receipt> receipts = new ArrayList<>();
         while (in.hasRemaining()) {
-            receipts.add(new ReceiptTable.Receipt(new BatchId(in.getLong(), in.getLong()), in.getLong(), in.getLong()));
+            BatchId id = new BatchId(in.getLong(), in.getLong());
+            long contentHash = in.getLong();
+            long senderAndEpoch = in.getLong();
+            receipts.add(new ReceiptTable.Receipt(
+                    id, contentHash, senderAndEpoch & (1L << EPOCH_BITS) - 1, (char) (senderAndEpoch >>> EPOCH_BITS)));
         }
         return receipts;
     }

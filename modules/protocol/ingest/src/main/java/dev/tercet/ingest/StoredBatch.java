@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id null for a batch without a producer
  * @param records how many were sent, loops and repeats included
+ * @param sender see {@link BatchId#senderOf}. Only the batch's receipt stores it
  */
-record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] bytes) {
+record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] bytes, char sender) {
     static final byte[] SEAL = {};
     private static final byte VERSION = 1;
     private static final int HEADER_BYTES = 30;
@@ -34,7 +35,8 @@ record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] b
     static StoredBatch encode(Ingest.Batch batch, EdgeCodec codec, long seed) {
         BatchId id = batch.producer() == null ? null : BatchId.of(batch.producer(), batch.sequence());
         long contentHash = id == null ? 0 : hash(batch.records(), seed);
-        return of(id, contentHash, batch.records().size(), codec.encode(batch.records()));
+        return of(id, contentHash, batch.records().size(), codec.encode(batch.records()))
+                .from(BatchId.senderOf(batch.token()));
     }
 
     private static StoredBatch of(@Nullable BatchId id, long contentHash, int records, byte[] edges) {
@@ -43,7 +45,7 @@ record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] b
                 .putLong(id == null ? 0 : id.producer())
                 .putLong(id == null ? 0 : id.batch());
         out.putLong(contentHash).putInt(records).put(edges);
-        return new StoredBatch(id, contentHash, records, out.array());
+        return new StoredBatch(id, contentHash, records, out.array(), (char) 0);
     }
 
     static StoredBatch of(BatchId id, List<Erasure> erasures, long seed) {
@@ -54,7 +56,12 @@ record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] b
     }
 
     StoredBatch withSmallHeap() {
-        return of(id, contentHash, records, Sections.select(List.of(edges(), SmallHeap.section()), Sections.ALL));
+        return of(id, contentHash, records, Sections.select(List.of(edges(), SmallHeap.section()), Sections.ALL))
+                .from(sender);
+    }
+
+    StoredBatch from(char knownSender) {
+        return new StoredBatch(id, contentHash, records, bytes, knownSender);
     }
 
     static StoredBatch decode(byte[] bytes) {
@@ -64,7 +71,7 @@ record StoredBatch(@Nullable BatchId id, long contentHash, int records, byte[] b
         }
         boolean named = in.get() != 0;
         BatchId id = new BatchId(in.getLong(), in.getLong());
-        return new StoredBatch(named ? id : null, in.getLong(), in.getInt(), bytes);
+        return new StoredBatch(named ? id : null, in.getLong(), in.getInt(), bytes, (char) 0);
     }
 
     static boolean isSeal(LogRecord record) {

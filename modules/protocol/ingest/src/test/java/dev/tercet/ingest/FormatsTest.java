@@ -23,12 +23,12 @@ class FormatsTest {
 
     @Test
     void theReceiptTableAgreesWithAMapAsItGrowsAndForgets() {
-        ReceiptTable table = new ReceiptTable(20_000);
+        ReceiptTable table = new ReceiptTable(20_000, 1);
         Map<BatchId, ReceiptTable.Receipt> model = new HashMap<>();
         for (long epoch = 0; epoch < 20_000; epoch++) {
             BatchId id = BatchId.of("p", random.nextInt(5_000));
             assertThat(table.find(id)).isEqualTo(model.get(id));
-            model.put(id, new ReceiptTable.Receipt(id, random.nextLong(), epoch));
+            model.put(id, new ReceiptTable.Receipt(id, random.nextLong(), epoch, (char) (7 * epoch)));
             table.add(model.get(id));
             if (random.nextInt(500) == 0) {
                 long kept = epoch - random.nextInt(3_000);

@@ -33,11 +33,13 @@ class GoldenBytesTest {
 
     @Test
     void receipts() {
-        List<ReceiptTable.Receipt> receipts = List.of(new ReceiptTable.Receipt(ID, 3, 4));
+        List<ReceiptTable.Receipt> receipts = List.of(new ReceiptTable.Receipt(ID, 3, 4, (char) 0xf005));
         assertThat(Receipts.decode(golden(
                         Receipts.encode(receipts),
-                        "01b58f6c00ee71076ebedc2275f9f5c55900000000000000030000000000000004")))
+                        "02b58f6c00ee71076ebedc2275f9f5c5590000000000000003f005000000000004")))
                 .isEqualTo(receipts);
+        byte[] version1 = HexFormat.of().parseHex("01b58f6c00ee71076ebedc2275f9f5c55900000000000000030000000000000004");
+        assertThat(Receipts.decode(version1)).containsExactly(new ReceiptTable.Receipt(ID, 3, 4, (char) 0));
     }
 
     @Test
@@ -59,9 +61,9 @@ class GoldenBytesTest {
     @Test
     void messages() {
         message(
-                new BatchRouter.Delivery(LANE, new byte[] {1, 2}, 4_800),
+                new BatchRouter.Delivery(LANE, new byte[] {1, 2}, 5, 4_800),
                 "bf646c616e65bf64736974650265696e64657801ff656261746368420102"
-                        + "6f72656d61696e696e674d696c6c69731912c0ff");
+                        + "6673656e646572056f72656d61696e696e674d696c6c69731912c0ff");
         message(new BatchRouter.Saved(700), "bf657374616d701902bcff");
         message(new BatchRouter.RoomCheck(LANE, null), "bf646c616e65bf64736974650265696e64657801ff656261746368f6ff");
         message(

@@ -8,13 +8,18 @@ import dev.tercet.cluster.Membership;
 import dev.tercet.fakes.Machine;
 import dev.tercet.fakes.Topologies;
 import dev.tercet.log.ReplicatedLog;
+import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Settings;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.tuning.Tuning;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReceiptsTest {
@@ -22,7 +27,7 @@ class ReceiptsTest {
 
     @Test
     void producersOfTinyBatchesLeaveRoomForTheOthers() {
-        ReceiptTable table = new ReceiptTable(CAPACITY);
+        ReceiptTable table = new ReceiptTable(CAPACITY, 1);
         assertThat(fill(table, "first", 1)).isBetween(CAPACITY * 4 / 5, CAPACITY);
         assertThat(fill(table, "second", 2)).isPositive();
         assertThat(fill(table, "modest", 3))
@@ -30,8 +35,71 @@ class ReceiptsTest {
                 .isGreaterThan(7_200);
 
         table.forgetBelow(2);
-        assertThat(table.sizeOfProducer(BatchId.of("first", 0))).isZero();
-        assertThat(table.hasRoomFor(BatchId.of("second", 0))).isTrue();
+        assertThat(table.sizeOfProducer(BatchId.of("first", 0), BatchId.senderOf("first")))
+                .isZero();
+        assertThat(table.hasRoomFor(BatchId.of("second", 0), BatchId.senderOf("second")))
+                .isTrue();
+    }
+
+    @Test
+    void aTokenLeavesRoomForOtherTokensWhateverNamesItUses() {
+        for (int names : new int[] {1, 1_000}) {
+            ReceiptTable table = new ReceiptTable(CAPACITY / 10, 1);
+            fill(table, "thief", sequence -> BatchId.of("p" + sequence % names, sequence), 1);
+            assertThat(fill(table, "honest", sequence -> BatchId.of("p0", CAPACITY + sequence), 1))
+                    .isGreaterThan(CAPACITY / 10 / 20);
+        }
+    }
+
+    @Test
+    void aProducerLeavesRoomForTheOthersOnItsToken() {
+        ReceiptTable table = new ReceiptTable(CAPACITY / 10, 1);
+        fill(table, "shared", sequence -> BatchId.of("wild", sequence), 1);
+        assertThat(fill(table, "shared", sequence -> BatchId.of("modest", sequence), 1))
+                .isGreaterThan(CAPACITY / 10 / 20);
+    }
+
+    /** These sequences give ids whose lower 48 bits are all the same. */
+    @Test
+    void chosenSequencesDoNotShareABucket() {
+        ReceiptTable table = new ReceiptTable(CAPACITY, 1);
+        long inverse = BigInteger.valueOf(0x9E3779B97F4A7C15L)
+                .modInverse(BigInteger.ONE.shiftLeft(Long.SIZE))
+                .longValue();
+        List<BatchId> ids = LongStream.range(0, 10_000)
+                .mapToObj(step -> BatchId.of("p", step * inverse))
+                .toList();
+        ids.forEach(id -> table.add(new ReceiptTable.Receipt(id, 0, 1, (char) 0)));
+        assertThat(ids.stream().mapToInt(table::chainOf).max().orElseThrow()).isLessThan(16);
+    }
+
+    @Test
+    void theNextLeaderKnowsWhoseTheReceiptsAre() {
+        try (Cluster cluster = new Cluster(1, Topologies.of(3, 2, new Settings(null, 1, null, null, null)))) {
+            for (String node : List.of("a-1", "a-2")) {
+                cluster.save(node, new Ingest.Batch(node, 1, Edges.wrap(11, 12), "feed"));
+            }
+            cluster.world.runFor(5_000);
+            Machine next = cluster.world.machine("a-1");
+            List<Character> senders = next.call(() -> {
+                Platform platform = next.platform();
+                ReplicatedLog log = ReplicatedLog.takeOver(
+                        platform,
+                        cluster.nodes.get("a-1").membership(),
+                        platform.scope(),
+                        new LaneId(0, 0).receiptsKey(),
+                        new ReplicatedLog.Rolling(1_000, 1 << 20),
+                        _ -> {},
+                        _ -> ReplicatedLog.NO_MARK);
+                Receipts receipts = new Receipts(platform, log, _ -> {});
+                return Stream.of("a-1", "a-2")
+                        .map(producer -> receipts.find(BatchId.of(producer, 1))
+                                .orElseThrow()
+                                .sender())
+                        .toList();
+            });
+            assertThat(senders).containsOnly(BatchId.senderOf("feed"));
+        }
     }
 
     /** Both logs' open ledgers are on running nodes here, so only the reading of older receipts has to wait. */
@@ -103,9 +171,14 @@ class ReceiptsTest {
     }
 
     private static int fill(ReceiptTable table, String producer, long epoch) {
+        return fill(table, producer, sequence -> BatchId.of(producer, sequence), epoch);
+    }
+
+    private static int fill(ReceiptTable table, String token, IntFunction<BatchId> ids, long epoch) {
+        char sender = BatchId.senderOf(token);
         int sequence = 0;
-        for (BatchId id = BatchId.of(producer, 0); table.hasRoomFor(id); id = BatchId.of(producer, ++sequence)) {
-            table.add(new ReceiptTable.Receipt(id, 0, epoch));
+        for (BatchId id = ids.apply(0); table.hasRoomFor(id, sender); id = ids.apply(++sequence)) {
+            table.add(new ReceiptTable.Receipt(id, 0, epoch, sender));
         }
         return sequence;
     }

@@ -74,7 +74,11 @@ final class IngestEndpoints {
             ingest.checkRoom(producer, sequence);
         }
         try (Quota.Share share = memory.take(exchange.token().id(), REQUEST_BYTES)) {
-            Ingest.Batch batch = new Ingest.Batch(producer, sequence, format.read(exchange.body(), share::take));
+            Ingest.Batch batch = new Ingest.Batch(
+                    producer,
+                    sequence,
+                    format.read(exchange.body(), share::take),
+                    exchange.token().id());
             Ingest.Receipt receipt = save(exchange, batch);
             if (isBackfill) {
                 // If this fails the outcome is unknown, so the producer sends the batch again and it is marked then.
