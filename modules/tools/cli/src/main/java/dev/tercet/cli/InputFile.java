@@ -5,6 +5,7 @@ import dev.tercet.model.TercetException;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -36,8 +37,31 @@ record InputFile(String name) {
     /** @param isText a binary file may begin with any bytes, so only its name can say that it is gzipped */
     InputStream decompress(InputStream raw, boolean isText) throws IOException {
         InputStream in = new BufferedInputStream(raw, BUFFER_BYTES);
-        boolean gzipped = name.endsWith(".gz") || isText && startsLikeGzip(in);
-        return gzipped ? new BufferedInputStream(gunzip(in), BUFFER_BYTES) : in;
+        return isGzipped(in, isText) ? new BufferedInputStream(gunzip(in), BUFFER_BYTES) : in;
+    }
+
+    /**
+     * The same, but gives no byte before its checksum has passed. Damage mostly turns digits into other digits, and
+     * a record that has been sent cannot be taken back.
+     */
+    InputStream decompressChecked(InputStream raw, boolean isText) throws IOException {
+        InputStream in = new BufferedInputStream(raw, BUFFER_BYTES);
+        if (!isGzipped(in, isText)) {
+            return in;
+        } else if (!isRegular()) {
+            return new CheckedMembers(in);
+        }
+        try (InputStream again = openRaw();
+                InputStream whole = decompress(again, isText)) {
+            whole.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            throw new IOException(name + " is damaged or cut off, so none of it was sent: " + e, e);
+        }
+        return decompress(in, isText);
+    }
+
+    private boolean isGzipped(InputStream in, boolean isText) throws IOException {
+        return name.endsWith(".gz") || isText && startsLikeGzip(in);
     }
 
     /** The JDK's reader would take anything after a member that is not a whole header for the end of the file. */

@@ -21,8 +21,10 @@ final class RecordFile {
     /** @param format null to go by the name */
     static void read(String name, @Nullable Format format, RecordSink sink) throws IOException {
         InputFile file = new InputFile(name);
-        try (InputStream raw = file.openRaw()) {
-            read(file, raw, format, sink);
+        boolean binary = isBinary(file, format);
+        try (InputStream raw = file.openRaw();
+                InputStream in = file.decompress(raw, !binary)) {
+            read(file, in, binary, sink);
         }
     }
 
@@ -30,9 +32,9 @@ final class RecordFile {
         return format == null ? file.name().matches(".*\\.bin(\\.gz)?") : format == Format.BINARY;
     }
 
-    static void read(InputFile file, InputStream raw, @Nullable Format format, RecordSink sink) throws IOException {
-        boolean binary = isBinary(file, format);
-        try (InputStream in = file.decompress(raw, !binary)) {
+    /** @param in already decompressed */
+    static void read(InputFile file, InputStream in, boolean binary, RecordSink sink) throws IOException {
+        try {
             if (binary) {
                 BinaryRecords.read(in, sink);
             } else {

@@ -99,12 +99,14 @@ final class RecordFiles {
                 ParquetRows.read(file, columnNames(), parser, rejects, bytesRead::addAndGet);
             } else if (isRowByRow()) {
                 try (InputStream raw = file.openRaw(bytesRead::addAndGet);
-                        InputStream text = file.decompress(raw, true)) {
+                        InputStream text = file.decompressChecked(raw, true)) {
                     readRows(new TextRows(file, text, parser, rejects));
                 }
             } else {
-                try (InputStream raw = file.openRaw(bytesRead::addAndGet)) {
-                    RecordFile.read(file, raw, format, sink);
+                boolean binary = RecordFile.isBinary(file, format);
+                try (InputStream raw = file.openRaw(bytesRead::addAndGet);
+                        InputStream in = file.decompressChecked(raw, !binary)) {
+                    RecordFile.read(file, in, binary, sink);
                 }
             }
             long taken = rowsTaken - takenBefore;

@@ -7,13 +7,18 @@ import com.google.i18n.phonenumbers.PhoneNumberUtil;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberFormat;
 import com.google.i18n.phonenumbers.PhoneNumberUtil.PhoneNumberType;
 import com.google.i18n.phonenumbers.Phonenumber.PhoneNumber;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 import me.tongfei.progressbar.ProgressBar;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -163,6 +168,46 @@ class IngestFilesTest {
             }
         }
         assertThat(accepted).isGreaterThan(40_000);
+    }
+
+    @Test
+    void noRecordOfADamagedGzipFileIsSent() throws IOException {
+        Files.write(file, withWrongChecksum(gzip("1,2\n".repeat(100_000))));
+        assertThatThrownBy(this::readFile).isInstanceOf(IOException.class);
+        assertThatThrownBy(() -> readFile("--rejects=" + rejects)).isInstanceOf(IOException.class);
+        assertThat(records.size()).isZero();
+    }
+
+    @Test
+    void aPipeGivesOnlyTheGzipMembersWhoseChecksumsHavePassed() throws IOException {
+        ByteArrayOutputStream pipe = new ByteArrayOutputStream();
+        for (String member : List.of("1,2\n3,4\n", "", "5,6\n")) {
+            pipe.write(gzip(member));
+        }
+        InputFile input = new InputFile("-");
+        try (InputStream in = input.decompressChecked(new ByteArrayInputStream(pipe.toByteArray()), true)) {
+            assertThat(in).hasContent("1,2\n3,4\n5,6\n");
+        }
+
+        pipe.write(withWrongChecksum(gzip("7,8\n".repeat(100_000))));
+        ByteArrayOutputStream given = new ByteArrayOutputStream();
+        try (InputStream in = input.decompressChecked(new ByteArrayInputStream(pipe.toByteArray()), true)) {
+            assertThatThrownBy(() -> in.transferTo(given)).isInstanceOf(IOException.class);
+        }
+        assertThat(given.size()).isEqualTo("1,2\n3,4\n5,6\n".length());
+    }
+
+    private static byte[] gzip(String text) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(bytes)) {
+            out.write(text.getBytes(StandardCharsets.US_ASCII));
+        }
+        return bytes.toByteArray();
+    }
+
+    private static byte[] withWrongChecksum(byte[] member) {
+        member[member.length - 8] ^= 1;
+        return member;
     }
 
     private void read(String text, String... options) throws IOException {
