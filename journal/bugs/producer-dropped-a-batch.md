@@ -8,5 +8,6 @@ An application was short of heap for a moment, and recovered. Of the 750,000 edg
 so a refusal, which means "not saved", could hide that another batch was in doubt.
 
 **Fix.** A batch has failed unless it was acknowledged, and recording that needs no memory. A doubt outranks a refusal, and a failure is thrown only once every batch in flight has ended.
+`tercet ingest` reports such a doubt also when a bad line stopped it first.
 
-**Test.** `ProducerTest`.
+**Test.** `ProducerTest`, and `IngestCommandTest.aBadLineDoesNotHideThatAnEarlierBatchIsInDoubt`.

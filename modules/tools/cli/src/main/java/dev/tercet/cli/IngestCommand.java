@@ -4,6 +4,7 @@ import dev.tercet.api.Answers;
 import dev.tercet.api.Moment;
 import dev.tercet.client.Producer;
 import dev.tercet.client.TercetClient;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.io.IOException;
 import java.time.Duration;
@@ -63,6 +64,7 @@ final class IngestCommand implements Callable<Void> {
             files.requireNoneMisread();
         } catch (IOException | TercetException e) {
             output.note("Stopped with " + Words.number(producer.progress().records()) + " records acknowledged.");
+            throwAnyDoubtBehind(e, producer);
             throw e;
         } finally {
             if (rejects.count() > 0) {
@@ -82,6 +84,17 @@ final class IngestCommand implements Callable<Void> {
                                         ? "; every answer from T = " + sent.stamp() + " on includes them"
                                         : ""));
         return null;
+    }
+
+    /** Every other exit code says that no more records were saved than were acknowledged. */
+    private static void throwAnyDoubtBehind(Exception first, Producer producer) {
+        try {
+            producer.flush();
+        } catch (TercetException e) {
+            if (e.code() == ErrorCode.IN_DOUBT && !e.getMessage().equals(first.getMessage())) {
+                throw new TercetException(ErrorCode.IN_DOUBT, first.getMessage() + "; and " + e.getMessage());
+            }
+        }
     }
 
     private void send(TercetClient client, Producer producer, Rejects rejects) throws IOException {

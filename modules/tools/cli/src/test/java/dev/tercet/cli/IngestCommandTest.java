@@ -28,6 +28,7 @@ class IngestCommandTest {
     Path folder;
 
     private final AtomicLong saved = new AtomicLong();
+    private volatile String replyToBatches = "{\"stamp\": 700}";
     private HttpServer node;
 
     @BeforeEach
@@ -35,7 +36,7 @@ class IngestCommandTest {
         node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", exchange -> {
             try (exchange) {
                 saved.addAndGet(exchange.getRequestBody().readAllBytes().length / (2 * Long.BYTES));
-                String json = exchange.getRequestMethod().equals("GET") ? STATUS : "{\"stamp\": 700}";
+                String json = exchange.getRequestMethod().equals("GET") ? STATUS : replyToBatches;
                 exchange.sendResponseHeaders(200, 0);
                 exchange.getResponseBody().write(json.getBytes(StandardCharsets.UTF_8));
             }
@@ -76,6 +77,14 @@ class IngestCommandTest {
         ingest(ambiguous, "--region=US", "--national");
         ingest(file("+4792345678,14792345679\n34612345678,47000000001\n"));
         assertThat(saved).hasValue(4);
+    }
+
+    @Test
+    void aBadLineDoesNotHideThatAnEarlierBatchIsInDoubt() throws IOException {
+        replyToBatches = "{\"sta";
+        Run run = ingest(file(1, 1), "--timeout=0");
+        assertThat(run.exitCode()).isEqualTo(Exit.IN_DOUBT.code());
+        assertThat(run.err()).contains("line 3", "may have been saved");
     }
 
     private Path file(int good, int bad) throws IOException {
