@@ -5,12 +5,27 @@ import dev.tercet.client.TercetClient;
 import dev.tercet.model.Edges;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** Saves batches in a cluster. One that is too costly goes in halves, each once T has passed the one before. */
-record ClusterDestination(TercetClient client) implements Destination {
+/**
+ * Saves batches in a cluster. One that is too costly goes in halves, each once T has passed the one before.
+ *
+ * <p>Batches are named, so that an attempt which arrives late keeps the first stamp, and cannot undo an erasure.
+ */
+final class ClusterDestination implements Destination {
     private static final long POLL_MILLIS = 200;
+
+    private final TercetClient client;
+    // A fresh name, because a replay is cut into other batches, which would conflict under an old name's sequences.
+    private final String name = "kafka-" + UUID.randomUUID();
+    private final AtomicLong sequence = new AtomicLong();
+
+    ClusterDestination(TercetClient client) {
+        this.client = client;
+    }
 
     @Override
     public void save(Edges batch, Consumer<String> onRetry) {
@@ -20,7 +35,7 @@ record ClusterDestination(TercetClient client) implements Destination {
     /** Returns the stamp of the last piece. */
     private long saveInPieces(Edges batch, Consumer<String> onRetry) {
         try {
-            return client.save(null, 0, batch, onRetry).stamp();
+            return client.save(name, sequence.getAndIncrement(), batch, onRetry).stamp();
         } catch (TercetException e) {
             if (e.code() != ErrorCode.TOO_LARGE || batch.size() == 1) {
                 throw e;

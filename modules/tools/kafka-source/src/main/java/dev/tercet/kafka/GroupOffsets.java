@@ -3,6 +3,7 @@ package dev.tercet.kafka;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -29,6 +30,10 @@ final class GroupOffsets {
     private final Consumer<?, ?> consumer;
     private final String mark;
     private final boolean mayBeginLate;
+    /** The last offset that was sent for each of this consumer's partitions. */
+    private final Map<TopicPartition, OffsetAndMetadata> latest = new HashMap<>();
+
+    private boolean hasFailedCommit;
     private long nextCheckNanos = System.nanoTime();
 
     /** @param mayBeginLate whether a group without offsets may begin on a topic that has dropped messages */
@@ -54,6 +59,11 @@ final class GroupOffsets {
             return false;
         }
         nextCheckNanos = System.nanoTime() + CHECK_EVERY.toNanos();
+        // On a quiet partition no later commit would make up for it.
+        if (hasFailedCommit) {
+            hasFailedCommit = false;
+            commit(Map.copyOf(latest));
+        }
         return true;
     }
 
@@ -91,11 +101,17 @@ final class GroupOffsets {
         Map<TopicPartition, OffsetAndMetadata> marked = new HashMap<>();
         offsets.forEach((partition, next) ->
                 marked.put(partition, new OffsetAndMetadata(next.offset(), next.leaderEpoch(), mark)));
+        latest.putAll(offsets);
         consumer.commitAsync(marked, (_, failure) -> {
             if (failure != null) {
-                LOG.warn("Offsets were not committed, so some messages may be sent twice: {}", failure.toString());
+                hasFailedCommit = true;
+                LOG.warn("Offsets were not committed, and will be tried again: {}", failure.toString());
             }
         });
+    }
+
+    void giveUp(Collection<TopicPartition> partitions) {
+        latest.keySet().removeAll(partitions);
     }
 
     private Set<TopicPartition> allPartitions() {

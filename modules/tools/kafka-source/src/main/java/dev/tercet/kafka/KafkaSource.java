@@ -16,8 +16,7 @@ import org.apache.kafka.common.serialization.ByteArrayDeserializer;
  * Feeds a cluster from Kafka topics.
  *
  * <p>An offset is committed only when every message before it is acknowledged by Tercet or by the dead-letter topic, so
- * a crash repeats messages and loses none. Batches carry no producer name: a replay is cut into different batches,
- * which under the old sequence numbers would be conflicts, and a repeated record cannot change a count anyway.
+ * a crash repeats messages and loses none.
  */
 public final class KafkaSource {
     private static final Duration FOR_EVER = Duration.ofDays(365_000);

@@ -76,6 +76,7 @@ final class PollLoop implements ConsumerRebalanceListener, AutoCloseable {
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
         deliveries.forEach(delivery -> delivery.nextOffsets().keySet().removeAll(partitions));
+        group.giveUp(partitions);
     }
 
     /** What is still in flight is not committed, and is read again at the next start. */

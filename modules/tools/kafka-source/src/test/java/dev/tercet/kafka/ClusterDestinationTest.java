@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tercet.client.TercetClient;
+import dev.tercet.fakes.KnownBug;
 import dev.tercet.model.Edges;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -13,8 +14,12 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Against a stand-in for a node, which takes one record at a time, and whose T moves when it is asked for. */
@@ -22,18 +27,45 @@ class ClusterDestinationTest {
     private final List<String> saved = new CopyOnWriteArrayList<>();
     private final AtomicLong watermark = new AtomicLong();
 
-    @Test
-    void aBatchThatIsTooCostlyIsSentInPiecesEachAfterTheOneBeforeIsCounted() throws IOException {
-        HttpServer node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::serve);
+    private final Set<String> receipts = ConcurrentHashMap.newKeySet();
+    private volatile boolean losesNextReply;
+    private HttpServer node;
+
+    @BeforeEach
+    void start() throws IOException {
+        node = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0, "/", this::serve);
         node.start();
-        try {
-            URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
-            new ClusterDestination(TercetClient.of(List.of(url), null, null))
-                    .save(Edges.wrap(1, 2, 3, 4, 5, 6), _ -> {});
-        } finally {
-            node.stop(0);
-        }
+    }
+
+    @AfterEach
+    void stop() {
+        node.stop(0);
+    }
+
+    @Test
+    void aBatchThatIsTooCostlyIsSentInPiecesEachAfterTheOneBeforeIsCounted() {
+        newSource().save(Edges.wrap(1, 2, 3, 4, 5, 6), _ -> {});
         assertThat(saved).containsExactly("1,2 at T = 0", "3,4 at T = 2", "5,6 at T = 4");
+    }
+
+    @Test
+    void aRetryIsNotSavedAsASecondBatch() {
+        losesNextReply = true;
+        newSource().save(Edges.wrap(1, 2), _ -> {});
+        assertThat(saved).hasSize(1);
+    }
+
+    @Test
+    @KnownBug(page = "kafka-replay-undoes-an-erasure", failsWith = "copies that were saved")
+    void aReplayAfterACrashIsNotSavedAsASecondBatch() {
+        newSource().save(Edges.wrap(1, 2), _ -> {});
+        newSource().save(Edges.wrap(1, 2), _ -> {});
+        assertThat(saved).as("the copies that were saved").hasSize(1);
+    }
+
+    private Destination newSource() {
+        URI url = URI.create("http://127.0.0.1:" + node.getAddress().getPort());
+        return new ClusterDestination(TercetClient.of(List.of(url), null, null));
     }
 
     private void serve(HttpExchange exchange) throws IOException {
@@ -44,8 +76,13 @@ class ClusterDestinationTest {
         } else if (body.remaining() > 2 * Long.BYTES) {
             reply(exchange, 413, "{'code': 'too_large', 'outcome': 'refused'}");
         } else {
-            saved.add(body.getLong() + "," + body.getLong() + " at T = " + watermark);
-            reply(exchange, 200, "{'stamp': " + (watermark.get() + 2) + "}");
+            String name = exchange.getRequestURI().getQuery();
+            if (name == null || receipts.add(name)) {
+                saved.add(body.getLong() + "," + body.getLong() + " at T = " + watermark);
+            }
+            int status = losesNextReply ? 504 : 200;
+            losesNextReply = false;
+            reply(exchange, status, "{'stamp': " + (watermark.get() + 2) + "}");
         }
     }
 

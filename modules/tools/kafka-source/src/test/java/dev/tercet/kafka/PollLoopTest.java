@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -41,8 +42,20 @@ class PollLoopTest {
 
     private static final long REFUSED = 200;
 
-    private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>(
-            consumerSettings(Map.of()).get("auto.offset.reset").toString());
+    private final MockConsumer<byte[], byte[]> consumer =
+            new MockConsumer<>(
+                    consumerSettings(Map.of()).get("auto.offset.reset").toString()) {
+                @Override
+                public synchronized void commitAsync(
+                        Map<TopicPartition, OffsetAndMetadata> offsets, OffsetCommitCallback callback) {
+                    if (commitsFail) {
+                        callback.onComplete(offsets, new KafkaException("the coordinator is moving"));
+                    } else {
+                        super.commitAsync(offsets, callback);
+                    }
+                }
+            };
+    private boolean commitsFail;
     private final MockProducer<byte[], byte[]> dead =
             new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer()) {
                 @Override
@@ -224,6 +237,17 @@ class PollLoopTest {
         TercetClient client = TercetClient.of(List.of(URI.create("http://127.0.0.1:1")), null, null);
         return new KafkaSource(client, new KafkaSource.Options(List.of("calls"), CsvRecords::read, "calls.dead", given))
                 .settings();
+    }
+
+    @Test
+    void aCommitThatFailedIsTriedAgainWithoutANewMessage() throws InterruptedException {
+        commitsFail = true;
+        poll("1,2");
+        stepUntil(progress -> progress.records() == 1);
+        commitsFail = false;
+        loop.onPartitionsAssigned(List.of());
+        loop.step();
+        assertThat(committed()).isEqualTo(1);
     }
 
     private PollLoop loop(String cluster) {
