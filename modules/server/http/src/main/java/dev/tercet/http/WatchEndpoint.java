@@ -76,7 +76,8 @@ final class WatchEndpoint {
             audit.lookUp(exchange.token(), exchange.client(), "watch", numbers);
             // The ticker's last count may be older than an answer that the client has had, so the first is asked for
             // anew. Without a quorum it may be older too, so it is local only if the client has asked for that.
-            Ticker.Reading<Answers.Count> first = new Ticker.Reading<>(answers.count(moment), moment.local());
+            Ticker.Reading<Answers.Count> first =
+                    new Ticker.Reading<>(answers.count(firstMoment(moment, resumed)), moment.local());
             try (OutputStream out = exchange.stream("text/event-stream")) {
                 out.write(": watching\n\n".getBytes(StandardCharsets.UTF_8));
                 new Watch(out, numbers, first.answer().watermark(), resumed).run(first, () -> isStillAllowed(exchange));
@@ -84,6 +85,13 @@ final class WatchEndpoint {
         } catch (InterruptedException e) {
             throw new InterruptedIOException("the node is stopping");
         }
+    }
+
+    /** A local T may be behind the event that the client has had from another node. */
+    private static Moment firstMoment(Moment asked, @Nullable Long resumed) {
+        return asked.local() && resumed != null
+                ? new Moment(true, Math.max(asked.minWatermark(), resumed), null, asked.timeoutMs())
+                : asked;
     }
 
     private boolean isStillAllowed(Exchange exchange) {
@@ -102,11 +110,14 @@ final class WatchEndpoint {
         private @Nullable Long since;
         /** No event goes below this. */
         private long floor;
+        /** The highest T that is known to have been reached. A Last-Event-ID is only the client's word. */
+        private long reached;
 
         Watch(OutputStream out, List<Long> numbers, long watermark, @Nullable Long resumed) {
             this.out = out;
             this.numbers = numbers;
             this.since = resumed;
+            this.reached = watermark;
             this.floor = resumed == null ? watermark : Math.max(watermark, resumed);
         }
 
@@ -144,10 +155,13 @@ final class WatchEndpoint {
                             since == null ? at : since, at, count.triangles(), count.edges(), rows, reading.local()));
             since = at;
             floor = at;
+            reached = at;
         }
 
-        private void frozen(List<Status.Cause> causes) throws IOException {
-            send("event: frozen", new Frozen(since == null ? floor : since, causes));
+        private void frozen(List<Status.Cause> causes) throws IOException, InterruptedException {
+            Ticker.Reading<Answers.Count> newer = ticker.after(reached, 0);
+            reached = newer == null ? reached : newer.answer().watermark();
+            send("event: frozen", new Frozen(Math.min(reached, since == null ? floor : since), causes));
         }
 
         private void send(String head, Object data) throws IOException {

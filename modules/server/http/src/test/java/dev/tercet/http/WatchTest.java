@@ -50,6 +50,13 @@ class WatchTest extends Served {
     }
 
     @Test
+    void doesNotNameALastEventIdThatTHasNotReached() throws Exception {
+        try (Wiretap wire = watch(operator, "Last-Event-ID: " + (START + 9_000))) {
+            assertThat(next(wire, "frozen").get("watermark").asLong()).isEqualTo(START);
+        }
+    }
+
+    @Test
     void saysWhatHoldsTBackAndGoesOnWithoutAQuorum() throws Exception {
         try (Wiretap wire = watch(operator)) {
             cluster.quorum = false;

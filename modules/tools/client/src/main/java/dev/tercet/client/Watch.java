@@ -52,6 +52,9 @@ public final class Watch implements AutoCloseable {
     private final List<Long> numbers;
     private final Duration timeout;
     private long last;
+    /** The watermark of the last advance. Unlike {@link #last}, it is never only the caller's word. */
+    private long reached;
+
     private NodeClient node;
     private volatile @Nullable Connection connection;
     /** The search for a node whose T has moved on. It runs beside the stream, which must not fall behind. */
@@ -98,13 +101,14 @@ public final class Watch implements AutoCloseable {
             Event event = readEvent(open);
             if (event instanceof Advance && event.watermark() > last) {
                 last = event.watermark();
+                reached = last;
                 client.advanceTo(last);
                 search = null;
                 return event;
             }
             if (event instanceof Frozen(long watermark, List<Status.Cause> causes)) {
                 // The node that took over may not have heard of the latest T.
-                Frozen frozen = new Frozen(Math.max(watermark, last), causes);
+                Frozen frozen = new Frozen(Math.max(watermark, reached), causes);
                 leaveIfAnotherIsPast(frozen.watermark());
                 return frozen;
             }

@@ -293,6 +293,14 @@ class TercetClientTest {
         assertFails(() -> client(DEAD).withPatience(Duration.ZERO).erase(List.of(1L)), ErrorCode.NO_REPLY);
     }
 
+    @Test
+    void aWatchDoesNotShowTheStampThatItWasToResumeAfterAsAWatermark() throws IOException {
+        ScriptedNode oslo = node(ok("event: frozen\ndata: {\"watermark\": 100}\n\n"));
+        try (Watch watch = client(oslo.at("oslo")).watch(List.of(), 9_000)) {
+            assertThat(watch.next().watermark()).isEqualTo(100);
+        }
+    }
+
     private static Stream<Long> firstNumbers(byte[] packed) {
         ByteBuffer in = ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN);
         return IntStream.range(0, packed.length / 16).mapToObj(record -> in.getLong(16 * record));
