@@ -10,6 +10,12 @@ less traffic, but most nodes never call most others, so status would have had ga
 Files, the registry's record and calls between nodes each had a format number of their own, and an older record passed the check. Now all three use `Build.FORMAT`, and any difference is refused.
 The record's format is read before the rest of it, since a record that did not parse would have looked like a passing fault.
 
+## Going on to a newer format
+
+A build reads the files and the record of every format from `Build.OLDEST_FORMAT` on, but speaks only its own. The first node to join raises the record's format, and each node rewrites the label of its file `identity`.
+Older builds refuse both. A node that was started too early must not do that to a running cluster, so it first calls every node. It exits if one of them refuses for its format, and goes on only if most voters answer.
+Waiting for every node would be stricter, but one dead machine would then block the upgrade. `FormatTest` holds this.
+
 ## Testing an upgrade
 
 A fixed old commit would go stale at each change of format, and needs the history, which a source archive lacks. So `UpgradeTest` builds a copy of the present sources under another version,

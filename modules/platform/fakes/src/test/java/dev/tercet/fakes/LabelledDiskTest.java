@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 class LabelledDiskTest {
     private static final Owner OWNER = new Owner(0xc1, "a-1");
-    private static final String GOLDEN = "tercet 5 00000000000000c1 a-1 parts/0/log 07749b3d\n";
+    private static final String GOLDEN = "tercet 6 00000000000000c1 a-1 parts/0/log 8469074e\n";
+    private static final String FORMAT_5 = "tercet 5 00000000000000c1 a-1 parts/0/log 07749b3d\n";
 
     private final World world = new World(1, Topologies.of(2, 1));
     private final Machine machine = world.machine("a-1");
@@ -39,6 +40,14 @@ class LabelledDiskTest {
         assertThat(read("parts/0/log")).isEqualTo("some data");
         assertThatThrownBy(() -> disk.rename("parts/0/log", "parts/1/log"))
                 .isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void aFileOfFormatFiveIsReadAndAppendedTo() {
+        raw.write("parts/0/log", (FORMAT_5 + FORMAT_5 + "some").getBytes(UTF_8));
+        assertThat(FolderCheck.ownerOf(platform.disk(), "a-1")).hasValue(OWNER);
+        write(disk, "parts/0/log", " data");
+        assertThat(read("parts/0/log")).isEqualTo("some data");
     }
 
     @Test

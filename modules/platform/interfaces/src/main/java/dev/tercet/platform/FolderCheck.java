@@ -1,5 +1,6 @@
 package dev.tercet.platform;
 
+import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import java.util.Optional;
@@ -18,7 +19,7 @@ public final class FolderCheck {
      * or missing one cannot make a foreign folder pass for a new one.
      *
      * @param disk not a {@link LabelledDisk}, which would hide the labels
-     * @throws TercetException CONFLICT if a file has another node's name or another format, if the files are from
+     * @throws TercetException CONFLICT if a file has another node's name or a format that this build cannot read, if the files are from
      *     several clusters, or if there is data but no label at all
      */
     public static Optional<Owner> ownerOf(Disk disk, String node) {
@@ -46,6 +47,15 @@ public final class FolderCheck {
         return owner;
     }
 
+    /** Whether the folder's {@link #IDENTITY} is from an older format, whose builds would still accept the folder. */
+    public static boolean isOfAnOlderFormat(Disk disk) {
+        try (Disk.File file = disk.open(IDENTITY)) {
+            return Label.read(file)
+                    .filter(label -> label.format() < Label.FORMAT)
+                    .isPresent();
+        }
+    }
+
     /** Fails with CONFLICT unless the folder is empty or the expected owner's. */
     public static void require(Optional<Owner> found, Owner expected) {
         if (found.isPresent() && !found.get().equals(expected)) {
@@ -55,9 +65,9 @@ public final class FolderCheck {
 
     /** Why the owner must not use this file, if it must not. */
     static Optional<String> objection(String path, Label label, Owner owner) {
-        if (label.format() != Label.FORMAT) {
-            return Optional.of("the file " + path + " has format " + label.format() + ", but this release reads format "
-                    + Label.FORMAT);
+        if (!Build.reads(label.format())) {
+            return Optional.of("the file " + path + " has format " + label.format()
+                    + ", but this release reads formats " + Build.OLDEST_FORMAT + " to " + Build.FORMAT);
         }
         return label.owner().equals(owner)
                 ? Optional.empty()

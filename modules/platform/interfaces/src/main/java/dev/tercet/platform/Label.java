@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
  * tercet FORMAT CLUSTER NODE PATH CRC-32C
  * </pre>
  *
- * @param format the version of the data folder's layout
+ * @param format that of the build which began the file
  * @param path without the suffix, which begins at the first dot of the file's name
  */
 record Label(int format, Owner owner, String path) {
@@ -42,6 +42,11 @@ record Label(int format, Owner owner, String path) {
                 .filter(line -> checksum(line.group(1)).equals(line.group(6)))
                 .map(Label::parse)
                 .findFirst();
+    }
+
+    /** Whatever their formats. */
+    boolean namesTheSameFileAs(Label other) {
+        return owner.equals(other.owner) && path.equals(other.path);
     }
 
     byte[] encode() {

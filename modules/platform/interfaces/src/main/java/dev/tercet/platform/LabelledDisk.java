@@ -123,7 +123,7 @@ public final class LabelledDisk implements Disk {
         if (objection.isPresent()) {
             throw scheduler.halt(objection.get());
         }
-        return found.equals(Optional.of(expected));
+        return found.filter(expected::namesTheSameFileAs).isPresent();
     }
 
     /** Of several threads that find the same bad file, one moves it. None may move the good file that replaces it. */

@@ -13,6 +13,9 @@ import java.util.function.Function;
  * that the request was certainly not handled; NO_REPLY means that it may have been. Nothing is retried.
  */
 public interface Network {
+    /** How the refusal ends that a node of another format gives to every call. All releases use these words. */
+    String OTHER_FORMAT = "cannot work with a node of another format";
+
     /** The receiving end of a stream. */
     interface Inbound<R> extends AutoCloseable {
         /** The next message, in order. Throws once the stream has broken or ended, or the time has run out. */

@@ -3,6 +3,7 @@ package dev.tercet.jvm;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Network;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerCall;
@@ -66,8 +67,8 @@ final class Protocol {
         if (fullName.startsWith(VERSION + "/")) {
             return null;
         }
-        String why = node + " runs release " + Build.VERSION + " of format " + Build.FORMAT
-                + ", and cannot work with a node of another format";
+        String why = node + " runs release " + Build.VERSION + " of format " + Build.FORMAT + ", and "
+                + Network.OTHER_FORMAT;
         return ServerMethodDefinition.create(
                 method("").toBuilder().setFullMethodName(fullName).build(), (call, _) -> {
                     fail(call, new TercetException(ErrorCode.NOT_READY, why));

@@ -1,9 +1,11 @@
 package dev.tercet.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tercet.model.Assignment;
 import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
 import dev.tercet.model.Layout;
 import dev.tercet.model.Part;
 import dev.tercet.model.RetentionPolicy;
@@ -163,6 +165,12 @@ public record ClusterRecord(
                 revocations,
                 rules,
                 other);
+    }
+
+    /** The next version, which builds of an older format refuse. */
+    public ClusterRecord inThisFormat() {
+        ObjectNode fields = Json.MAPPER.valueToTree(this);
+        return Json.MAPPER.convertValue(fields.put("format", FORMAT).put("version", version + 1), ClusterRecord.class);
     }
 
     public ClusterRecord joinedBy(int site) {

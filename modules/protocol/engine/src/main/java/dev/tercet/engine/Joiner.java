@@ -41,9 +41,10 @@ final class Joiner {
         this.name = name;
     }
 
-    /** Waits for as long as it takes. Fails only with CONFLICT, if the disk is another cluster's or another node's. */
+    /** Waits for as long as it takes. Fails only with CONFLICT, if this node or its disk does not belong here. */
     Joined join() {
         Optional<Owner> onDisk = scheduler.offload(() -> FolderCheck.ownerOf(platform.disk(), name));
+        new Upgrade(platform).serve();
         while (true) {
             try {
                 return tryToJoin(onDisk);
@@ -71,9 +72,13 @@ final class Joiner {
             found(onDisk);
             return tryToJoin(onDisk);
         }
-        checkFormat(document.bytes());
+        Upgrade.requireReadable(document.bytes());
         ClusterRecord record = Json.read(document.bytes(), ClusterRecord.class);
         check(record, onDisk);
+        if (record.format() < Build.FORMAT) {
+            new Upgrade(platform).raiseFormat(record);
+            return tryToJoin(onDisk);
+        }
         int site = record.topology().siteOf(name);
         if (!record.isAwaited(site)) {
             scheduler.await(registry.write(ClusterRecord.KEY, Json.write(record.joinedBy(site)), document.version()));
@@ -103,18 +108,6 @@ final class Joiner {
         }
     }
 
-    /** Before anything else is read, since the rest of another format's record may not parse. */
-    private static void checkFormat(byte[] record) {
-        record Head(int format) {}
-        int format = Json.read(record, Head.class).format;
-        if (format != Build.FORMAT) {
-            throw new TercetException(
-                    ErrorCode.CONFLICT,
-                    "the cluster has format " + format + ", but this node's release " + Build.VERSION + " has format "
-                            + Build.FORMAT + ". Run a release of the cluster's format; CHANGELOG.md lists them");
-        }
-    }
-
     private void check(ClusterRecord record, Optional<Owner> onDisk) {
         Owner expected = Founding.owner(record, name);
         if (onDisk.isPresent()
@@ -140,12 +133,15 @@ final class Joiner {
         }
     }
 
-    /** Gives the folder a label even if the node never stores anything else. */
-    private static void claim(Disk disk) {
+    /** Gives the folder a label of this format, even if the node never stores anything else. */
+    private void claim(Disk disk) {
         Founding.withdraw(disk);
+        byte[] text = "Every file in this folder starts with such a label.\n".getBytes(StandardCharsets.UTF_8);
+        if (FolderCheck.isOfAnOlderFormat(platform.disk())) {
+            disk.replace(FolderCheck.IDENTITY, text);
+        }
         try (Disk.File file = disk.open(FolderCheck.IDENTITY)) {
             if (file.size() == 0) {
-                byte[] text = "Every file in this folder starts with such a label.\n".getBytes(StandardCharsets.UTF_8);
                 file.append(text, 0, text.length);
                 file.sync();
             }

@@ -1,19 +1,32 @@
 package dev.tercet.engine;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tercet.cluster.ClusterRecord;
+import dev.tercet.fakes.DiskFaults;
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
 import dev.tercet.model.Build;
+import dev.tercet.model.Crc;
+import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.Settings;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Network;
 import dev.tercet.platform.Registry;
+import dev.tercet.platform.Rpc;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class FormatTest {
     @Test
-    void aNodeRefusesAClusterOfAnyOtherFormatEvenIfItsRecordDoesNotParse() {
-        for (int format : List.of(Build.FORMAT - 1, Build.FORMAT + 1)) {
+    void aNodeRefusesAClusterOfAFormatThatItCannotReadEvenIfItsRecordDoesNotParse() {
+        for (int format : List.of(Build.OLDEST_FORMAT - 1, Build.FORMAT + 1)) {
             try (Cluster cluster = new Cluster()) {
                 byte[] record = Json.write(Map.of("format", format, "topology", "as another release writes it"));
                 cluster.world.bootAll();
@@ -23,5 +36,73 @@ class FormatTest {
                         .contains("the cluster has format " + format, Build.VERSION);
             }
         }
+    }
+
+    @Test
+    void aStoppedClusterOfTheOldestFormatStartsWithItsCountsAndShutsOlderBuildsOut() {
+        try (Cluster cluster = stoppedClusterOfTheOldestFormat()) {
+            // A machine that is late does not hold the upgrade up.
+            Machine late = cluster.world.machine("c-2");
+            cluster.world.machines().stream().filter(machine -> !machine.equals(late)).forEach(cluster::start);
+            cluster.world.runFor(20_000);
+            assertThat(cluster.record().format()).isEqualTo(Build.FORMAT);
+
+            cluster.start(late);
+            cluster.awaitWhole();
+            cluster.assertGraphsHoldEveryEdge();
+            for (Machine machine : cluster.world.machines()) {
+                assertThat(identityOf(machine)).startsWith("tercet " + Build.FORMAT + " ");
+                assertThat(machine.disk().files()).noneMatch(path -> path.startsWith("set-aside/"));
+            }
+        }
+    }
+
+    @Test
+    void aNodeThatIsStartedAmongOlderBuildsChangesNothing() {
+        try (Cluster cluster = stoppedClusterOfTheOldestFormat()) {
+            Machine early = cluster.world.machine("a-1");
+            // These keep the registry running, and at first do not answer.
+            cluster.world.bootAll();
+            cluster.start(early);
+            cluster.world.runFor(20_000);
+
+            Rpc<Boolean, Boolean> hello = new Rpc<>("upgrade.hello", Boolean.class, Boolean.class);
+            cluster.world.machine("b-2").platform().network().serve(hello, _ -> {
+                throw new TercetException(ErrorCode.NOT_READY, "b-2 has format 5, and " + Network.OTHER_FORMAT);
+            });
+            assertThat(cluster.refusalOf(early)).contains("b-2 has format 5", "stop every node first");
+            assertThat(cluster.record().format()).isEqualTo(Build.OLDEST_FORMAT);
+            assertThat(identityOf(early)).startsWith("tercet " + Build.OLDEST_FORMAT + " ");
+        }
+    }
+
+    private static Cluster stoppedClusterOfTheOldestFormat() {
+        Cluster cluster = new Cluster(5, Topologies.of(3, 2, Settings.DEFAULT.withParts(1, 1))).startAll();
+        cluster.grow(5);
+        cluster.world.runFor(10_000);
+        cluster.world.machines().forEach(Machine::kill);
+        for (Machine machine : cluster.world.machines()) {
+            DiskFaults disk = machine.disk();
+            disk.files().forEach(path -> disk.write(path, withTheOldestLabel(disk.read(path))));
+        }
+        ObjectNode record = Json.MAPPER.valueToTree(cluster.record());
+        byte[] older = Json.write(record.put("format", Build.OLDEST_FORMAT));
+        cluster.world.putDocument(
+                ClusterRecord.KEY, new Registry.Document(cluster.record().version(), older));
+        return cluster;
+    }
+
+    private static byte[] withTheOldestLabel(byte[] file) {
+        return Pattern.compile("tercet \\d+( \\w{16} \\S+ \\S+) \\w{8}\n")
+                .matcher(new String(file, ISO_8859_1))
+                .replaceAll(label -> {
+                    String text = "tercet " + Build.OLDEST_FORMAT + label.group(1);
+                    return text + " " + HexFormat.of().toHexDigits(Crc.of(text.getBytes(ISO_8859_1))) + "\n";
+                })
+                .getBytes(ISO_8859_1);
+    }
+
+    private static String identityOf(Machine machine) {
+        return new String(machine.disk().read("identity"), ISO_8859_1);
     }
 }
