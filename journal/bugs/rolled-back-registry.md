@@ -10,6 +10,6 @@ yet. If it does, the node stops and says so. At a start, this comes before the n
 the evidence away. Only a ledger whose first entry passes its checksum counts, since a flipped bit in the journal can invent a number.
 
 **What is left.** A rollback is missed if no ledger was begun since the backup, or if the bookies were rolled back too. Nodes without newer ledgers do start. They may answer at an old T, and
-the numbers that they draw can overtake the evidence before the other nodes come up. To close that, every node would have to keep its own record of how far the registry had got.
+the numbers that they draw can overtake the evidence before the other nodes come up. To close that, every node [now keeps](t-went-back-with-the-voters.md) its own record of how far the registry had got.
 
 **Held by** `ColdStartFaultsTest.aBookieRefusesARegistryThatHasForgottenItsLedgers`. No test covers the check in a bookie that is already running.

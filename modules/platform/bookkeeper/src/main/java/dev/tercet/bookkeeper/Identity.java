@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,11 +30,18 @@ final class Identity {
     private final String node;
     private final Optional<Path> voterFolder;
     private final BookieFolders bookieFolders;
+    private final Function<Registry, CompletableFuture<?>> fitsRegistry;
     /** By folder, the voter's first. */
     private final Map<Path, Long> clusters = new LinkedHashMap<>();
 
     /** Fails with CONFLICT if a folder is another node's or has another format. Labels those that are new. */
-    Identity(String node, Optional<Path> voterFolder, BookieFolders bookieFolders) throws IOException {
+    Identity(
+            String node,
+            Optional<Path> voterFolder,
+            BookieFolders bookieFolders,
+            Function<Registry, CompletableFuture<?>> fitsRegistry)
+            throws IOException {
+        this.fitsRegistry = fitsRegistry;
         this.node = node;
         this.voterFolder = voterFolder;
         this.bookieFolders = bookieFolders;
@@ -85,7 +94,16 @@ final class Identity {
         return voterFolder.map(clusters::get).orElse(ClusterId.UNKNOWN) != ClusterId.UNKNOWN && belongsTo(cluster());
     }
 
-    synchronized boolean belongsTo(long cluster) {
+    /** Succeeds once a quorum has committed a write, if it is this node's cluster and not behind the node's files. */
+    CompletableFuture<?> recognise(Registry registry) {
+        return ClusterId.read(registry).thenAcceptBoth(fitsRegistry.apply(registry), (cluster, _) -> {
+            if (!belongsTo(cluster)) {
+                throw new TercetException(ErrorCode.CONFLICT, "the quorum is another cluster's");
+            }
+        });
+    }
+
+    private synchronized boolean belongsTo(long cluster) {
         return foreignFolder(cluster).isEmpty();
     }
 
@@ -97,18 +115,22 @@ final class Identity {
 
     /**
      * Waits for a quorum, and puts its cluster's id on the labels. Fails with CONFLICT if a label names another
-     * cluster.
+     * cluster, or if the registry is behind the node's files.
      */
     void confirm(Registry registry) throws IOException, InterruptedException {
         while (true) {
             try {
                 long cluster = ClusterId.read(registry).get();
                 if (cluster != ClusterId.NONE || cluster() != ClusterId.NONE) {
+                    fitsRegistry.apply(registry).get();
                     adopt(cluster);
                     return;
                 }
                 ClusterId.create(registry).get();
-            } catch (ExecutionException noQuorum) {
+            } catch (ExecutionException failure) {
+                if (failure.getCause() instanceof TercetException refusal && refusal.code() == ErrorCode.CONFLICT) {
+                    throw refusal;
+                }
                 Thread.sleep(RETRY_MILLIS);
             }
         }

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ public final class Storage implements AutoCloseable {
     private final Deque<AutoCloseable> parts = new ArrayDeque<>();
     private final CompletableFuture<String> failure = new CompletableFuture<>();
     private final String nodeName;
+    private final Function<Registry, CompletableFuture<?>> fitsRegistry;
     private final Voters voters;
     private final Path voterFolder;
     private final BookieFolders bookieFolders;
@@ -51,7 +53,9 @@ public final class Storage implements AutoCloseable {
     @SuppressWarnings("NullAway.Init")
     private Quorum quorum;
 
-    private Storage(Topology topology, String nodeName, Path data) {
+    private Storage(
+            Topology topology, String nodeName, Path data, Function<Registry, CompletableFuture<?>> fitsRegistry) {
+        this.fitsRegistry = fitsRegistry;
         this.nodeName = nodeName;
         voters = new Voters(topology);
         voterFolder = data.resolve("voter");
@@ -68,6 +72,8 @@ public final class Storage implements AutoCloseable {
      * that is used and no voter is run.
      *
      * @param network must be listening already
+     * @param fitsRegistry fails with CONFLICT if the node's other files are ahead of the registry. Until it has succeeded,
+     *     the bookie stays closed, and the voter does not give up its own state for that of a running quorum.
      */
     public static Storage start(
             Topology topology,
@@ -76,8 +82,9 @@ public final class Storage implements AutoCloseable {
             @Nullable Path secrets,
             Network network,
             Addresses addresses,
-            Counters counters) {
-        Storage storage = new Storage(topology, nodeName, data);
+            Counters counters,
+            Function<Registry, CompletableFuture<?>> fitsRegistry) {
+        Storage storage = new Storage(topology, nodeName, data, fitsRegistry);
         try {
             storage.open(topology, topology.node(nodeName).orElseThrow(), data, secrets, network, addresses, counters);
             return storage;
@@ -115,7 +122,7 @@ public final class Storage implements AutoCloseable {
 
         String external = System.getProperty("tercet.zookeeper");
         Optional<Path> ownVoter = external == null ? Optional.of(voterFolder) : Optional.empty();
-        identity = new Identity(self.name(), ownVoter, bookieFolders);
+        identity = new Identity(self.name(), ownVoter, bookieFolders, fitsRegistry);
 
         quorum = own(
                 external == null

@@ -238,12 +238,7 @@ final class Voter implements AutoCloseable {
      */
     private CompletableFuture<Long> write() {
         long before = restartsHeardOf();
-        return ClusterId.read(registry).thenApply(cluster -> {
-            if (!identity.belongsTo(cluster)) {
-                throw new TercetException(ErrorCode.CONFLICT, "the quorum is another cluster's");
-            }
-            return before;
-        });
+        return identity.recognise(registry).thenApply(_ -> before);
     }
 
     /** @param recognised is completed by the first reply */

@@ -191,6 +191,19 @@ class ColdStartFaultsTest {
         assertNothingIsLost("the newest disks were put back");
     }
 
+    /** Its voter and bookie may hold the only copies of what the registry has forgotten. */
+    @Test
+    void aNodeWhoseOtherFilesAreAheadOfTheRegistryLeavesItsStorageAsItWas() throws Exception {
+        cluster.start(0, 1, 2);
+        save();
+        assertNothingIsLost("the start");
+        cluster.stop(2);
+        Registry withoutIt = cluster.node(0).registry();
+        answer(() -> withoutIt.read("document 0"));
+        cluster.ahead.add(2);
+        assertRefused(2, "its files are ahead");
+    }
+
     @Test
     void aScrubDropsWhatIsToBeReadFromThePageCache() throws Exception {
         cluster.start(0, 1, 2);

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -36,6 +37,9 @@ final class TestCluster implements AutoCloseable {
     private static final AtomicInteger NEXT_PORT = new AtomicInteger(4_000 + 10 * new Random().nextInt(500));
 
     final Topology topology;
+    /** The nodes whose other files have seen more than the registry holds. */
+    final Set<Integer> ahead = ConcurrentHashMap.newKeySet();
+
     private final Path root;
     private final Path secrets;
     private final Map<String, Function<Object, Object>> handlers = new ConcurrentHashMap<>();
@@ -101,7 +105,11 @@ final class TestCluster implements AutoCloseable {
                             secrets,
                             new Calls(name(node)),
                             Addresses.DIRECT,
-                            new Counters());
+                            new Counters(),
+                            _ -> ahead.contains(node)
+                                    ? CompletableFuture.failedFuture(
+                                            new TercetException(ErrorCode.CONFLICT, "its files are ahead"))
+                                    : CompletableFuture.completedFuture(true));
                 }
             }));
         }

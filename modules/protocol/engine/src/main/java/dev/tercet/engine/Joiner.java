@@ -15,6 +15,7 @@ import dev.tercet.platform.Owner;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Scheduler;
+import dev.tercet.platform.tuning.EngineTuning;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -63,8 +64,7 @@ final class Joiner {
 
     private Joined tryToJoin(Optional<Owner> onDisk) {
         Registry registry = platform.registry();
-        String bootKey = "boot-" + name;
-        var reads = Stream.of(ClusterRecord.KEY, Progress.KEY, bootKey)
+        var reads = Stream.of(ClusterRecord.KEY, Progress.KEY, Witness.key(name))
                 .map(registry::read)
                 .toList();
         Registry.Document document = scheduler.await(reads.get(0));
@@ -74,7 +74,11 @@ final class Joiner {
         }
         Upgrade.requireReadable(document.bytes());
         ClusterRecord record = Json.read(document.bytes(), ClusterRecord.class);
-        check(record, onDisk);
+        checkOwner(record, onDisk);
+        Platform labelled = platform.withDisk(new LabelledDisk(platform, Founding.owner(record, name)));
+        Registry.Document starts = scheduler.await(reads.get(2));
+        Witness.check(labelled, starts);
+        checkMembership(record);
         if (record.format() < Build.FORMAT) {
             new Upgrade(platform).raiseFormat(record);
             return tryToJoin(onDisk);
@@ -84,14 +88,15 @@ final class Joiner {
             scheduler.await(registry.write(ClusterRecord.KEY, Json.write(record.joinedBy(site)), document.version()));
             return tryToJoin(onDisk);
         }
-        Platform labelled = platform.withDisk(new LabelledDisk(platform, Founding.owner(record, name)));
         scheduler.offload(() -> claim(labelled.disk()));
         Progress progress = Progress.of(scheduler.await(reads.get(1)), record);
-        int lastBoot = scheduler.await(reads.get(2)).version();
-        if (!scheduler.await(registry.write(bootKey, new byte[0], lastBoot))) {
-            throw new TercetException(ErrorCode.NOT_READY, "an earlier start of this node was still being recorded");
-        }
-        return new Joined(labelled, new Membership(labelled, name, lastBoot + 1, record, progress));
+        Witness witness = Witness.begin(labelled, name, starts);
+        EngineTuning tuning = platform.tuning().engine();
+        long everyMillis = Math.max(
+                tuning.witnessMillis,
+                tuning.witnessMillisPerNode * record.topology().nodeNames().size());
+        platform.scope().spawn("witness", () -> witness.run(everyMillis));
+        return new Joined(labelled, new Membership(labelled, name, witness.boot(), record, progress));
     }
 
     /** A new cluster starts at epoch 0, since empty epochs cost nothing and the founder's clock may be wrong. */
@@ -108,7 +113,7 @@ final class Joiner {
         }
     }
 
-    private void check(ClusterRecord record, Optional<Owner> onDisk) {
+    private void checkOwner(ClusterRecord record, Optional<Owner> onDisk) {
         Owner expected = Founding.owner(record, name);
         if (onDisk.isPresent()
                 && !onDisk.get().equals(expected)
@@ -121,6 +126,9 @@ final class Joiner {
                             + " every data folder, and restore all of them with the same four");
         }
         FolderCheck.require(onDisk, expected);
+    }
+
+    private void checkMembership(ClusterRecord record) {
         if (record.topology().node(name).isEmpty()) {
             throw new TercetException(
                     ErrorCode.NOT_READY, "this node is new; add it with `tercet replan --config FILE`");

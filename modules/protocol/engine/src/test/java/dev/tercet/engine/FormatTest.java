@@ -43,7 +43,9 @@ class FormatTest {
         try (Cluster cluster = stoppedClusterOfTheOldestFormat()) {
             // A machine that is late does not hold the upgrade up.
             Machine late = cluster.world.machine("c-2");
-            cluster.world.machines().stream().filter(machine -> !machine.equals(late)).forEach(cluster::start);
+            cluster.world.machines().stream()
+                    .filter(machine -> !machine.equals(late))
+                    .forEach(cluster::start);
             cluster.world.runFor(20_000);
             assertThat(cluster.record().format()).isEqualTo(Build.FORMAT);
 

@@ -3,6 +3,7 @@ package dev.tercet.node;
 import com.sun.management.OperatingSystemMXBean;
 import dev.tercet.bookkeeper.Storage;
 import dev.tercet.engine.Engine;
+import dev.tercet.engine.Witness;
 import dev.tercet.http.ApiServer;
 import dev.tercet.http.Backend;
 import dev.tercet.http.Limits;
@@ -113,7 +114,14 @@ public final class Node {
                 Tunnels tunnels = Tunnels.listen(topology, self.name(), counters);
                 GrpcNetwork network = GrpcNetwork.listen(scheduler, topology, self.name(), tlsFolder, tunnels);
                 Storage storage = Storage.start(
-                        topology, self.name(), data.storage(), options.secrets(), network, tunnels, counters);
+                        topology,
+                        self.name(),
+                        data.storage(),
+                        options.secrets(),
+                        network,
+                        tunnels,
+                        counters,
+                        Witness.checkFor(self.name(), data.disk(), scheduler));
                 // Closed first, so that no task finds its storage or network gone.
                 HostScheduler _ = scheduler) {
             storage.failure().thenAccept(scheduler::halt);

@@ -41,6 +41,12 @@ public final class EngineTuning extends DerivedSection {
     /** Even the smallest transfer is spread over this long. */
     public final long leastTransferMillis = deadlines.freshMillis / 3;
 
+    /** How often a node notes how far the registry has got. A rollback by less than this can go unnoticed. */
+    public final long witnessMillis = 1_000;
+
+    /** Each such note is a write to the registry, so a large cluster makes no more than 100 a second. */
+    public final long witnessMillisPerNode = 10;
+
     /** How often status is checked for problems to log. Shorter ones are left to the metrics. */
     public final long statusLogMillis = 2_000;
 

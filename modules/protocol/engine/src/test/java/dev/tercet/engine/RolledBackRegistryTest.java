@@ -1,0 +1,107 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tercet.fakes.Machine;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.fakes.World;
+import dev.tercet.model.Settings;
+import dev.tercet.platform.Platform;
+import dev.tercet.platform.Registry;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Most voters are put back from copies that are a few seconds old. */
+class RolledBackRegistryTest {
+    private static final String REASON = "the registry has been rolled back";
+
+    private final Cluster cluster = new Cluster(5, Topologies.of(3, 2, Settings.DEFAULT.withParts(1, 1))).startAll();
+    private final World world = cluster.world;
+    private Map<String, Registry.Document> copy;
+
+    @BeforeEach
+    void copyTheRegistryAndGoOn() {
+        cluster.grow(3);
+        copy = world.documents();
+        cluster.grow(3);
+        world.runFor(3_000);
+    }
+
+    @AfterEach
+    void close() {
+        cluster.close();
+    }
+
+    @Test
+    void noNodeStartsUntilTheNewestDisksAreBack() {
+        world.machines().forEach(Machine::losePower);
+        Map<String, Registry.Document> newest = world.documents();
+        putBack(copy);
+        for (Machine machine : world.machines()) {
+            world.bootAll();
+            assertThat(cluster.refusalOf(machine)).contains(REASON);
+        }
+        assertThat(world.documents()).containsAllEntriesOf(copy);
+
+        world.bootAll();
+        Platform platform = world.machine("a-2").platform();
+        var forStorage = Witness.checkFor("a-2", platform.disk(), platform.scheduler());
+        assertThatThrownBy(() -> world.await(forStorage.apply(platform.registry())))
+                .hasMessageContaining(REASON);
+
+        putBack(newest);
+        world.await(forStorage.apply(platform.registry()));
+        cluster.startAll().assertGraphsHoldEveryEdge();
+    }
+
+    @Test
+    void runningNodesHalt() {
+        putBack(copy);
+        world.runFor(3_000);
+        // The last of them may have lost the quorum before they could look.
+        assertThat(world.machines())
+                .filteredOn(machine -> machine.haltReason().orElse("").contains(REASON))
+                .hasSizeGreaterThanOrEqualTo(2);
+    }
+
+    @Test
+    void aNodeThatHasRunOnTheOlderRegistryIsKeptOutOfTheNewest() {
+        world.machines().forEach(Machine::kill);
+        Map<String, Registry.Document> newest = world.documents();
+        putBack(copy);
+        world.bootAll();
+        Machine misled = world.machine("c-2");
+        misled.disk().delete(Witness.PATH);
+        cluster.start(misled);
+        world.runFor(1_000);
+        misled.kill();
+
+        putBack(newest);
+        assertThat(cluster.refusalOf(misled)).contains("start it on an empty folder");
+        misled.wipe();
+        cluster.startAll().awaitWhole();
+        cluster.assertGraphsHoldEveryEdge();
+    }
+
+    @Test
+    void anOldDiskPassesHoweverOftenItsNodeHasStartedSince() {
+        Machine machine = world.machine("c-2");
+        Machine.Backup old = machine.backUp();
+        for (int start = 0; start < 20; start++) {
+            machine.rollBack(old);
+            cluster.start(machine);
+            world.runFor(1_000);
+        }
+        cluster.awaitWhole();
+        cluster.assertExact();
+    }
+
+    private void putBack(Map<String, Registry.Document> documents) {
+        Registry.Document absent = new Registry.Document(Registry.ABSENT, new byte[0]);
+        world.documents().keySet().forEach(key -> world.putDocument(key, absent));
+        documents.forEach(world::putDocument);
+    }
+}
