@@ -31,6 +31,7 @@ import org.apache.bookkeeper.util.EventLoopUtil;
 final class BookieLedgers implements Ledgers, AutoCloseable {
     private static final long WATCH_MILLIS = 100;
 
+    private final long cluster;
     private final LedgerIds ids;
     private volatile Supplier<CompletableFuture<Void>> localFiles = Ledgers.super::replaceLocalFiles;
     private final Addresses addresses;
@@ -44,8 +45,10 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
     /** Nodes that have left are remembered, since old ledgers may still be on them. */
     private final Map<String, BookieLink> linkOfNode = new ConcurrentHashMap<>();
 
-    BookieLedgers(Topology topology, LedgerIds ids, Credentials credentials, Addresses addresses) throws IOException {
+    BookieLedgers(Topology topology, long cluster, LedgerIds ids, Credentials credentials, Addresses addresses)
+            throws IOException {
         this.addresses = addresses;
+        this.cluster = cluster;
         this.ids = ids;
         ClientConfiguration settings = BookieSettings.client(credentials).setNumIOThreads(2);
         sockets = EventLoopUtil.getClientEventLoopGroup(settings, new DefaultThreadFactory("ledger-io", true));
@@ -64,7 +67,7 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
                 BookieId bookie = client.idOf(node.name(), addresses.of(site.name(), node, node.bookiePort()));
                 linkOfNode.put(
                         node.name(),
-                        links.computeIfAbsent(bookie, id -> new BookieLink(client, node.name(), id, sent)));
+                        links.computeIfAbsent(bookie, id -> new BookieLink(client, cluster, node.name(), id, sent)));
             }
         }
     }

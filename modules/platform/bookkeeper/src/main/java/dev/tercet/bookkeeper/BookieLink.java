@@ -6,6 +6,7 @@ import dev.tercet.platform.Ledgers.Entry;
 import dev.tercet.platform.Ledgers.Presence;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
@@ -22,20 +23,22 @@ import org.jspecify.annotations.Nullable;
 final class BookieLink {
     private static final long SILENCE_MILLIS = 2500;
     private static final int FRAMING_BYTES = 48;
-    /** BookKeeper's password for a ledger. Access is controlled by {@link BookieGate} instead. */
-    private static final byte[] MASTER_KEY = new byte[BookieProtocol.MASTER_KEY_LENGTH];
 
     /** @param entry null unless it was found */
     private record Reply(Presence presence, @Nullable StoredEntry entry) {}
 
     private final BookieClientImpl client;
+    /** BookKeeper sends a ledger's password with each append and fence. Ours only names the cluster. */
+    private final byte[] key;
+
     private final String node;
     private final BookieId bookie;
     private final LongAdder bytesSent;
     private final Outstanding outstanding = new Outstanding();
 
-    BookieLink(BookieClientImpl client, String node, BookieId bookie, LongAdder bytesSent) {
+    BookieLink(BookieClientImpl client, long cluster, String node, BookieId bookie, LongAdder bytesSent) {
         this.client = client;
+        this.key = Arrays.copyOf(ClusterId.badge(cluster), BookieProtocol.MASTER_KEY_LENGTH);
         this.node = node;
         this.bookie = bookie;
         this.bytesSent = bytesSent;
@@ -48,7 +51,7 @@ final class BookieLink {
         client.addEntry(
                 bookie,
                 ledger,
-                MASTER_KEY,
+                key,
                 entry,
                 buffers,
                 (code, _, _, _, _) -> {
@@ -102,7 +105,7 @@ final class BookieLink {
                 },
                 null,
                 flags,
-                MASTER_KEY);
+                key);
         return reply;
     }
 

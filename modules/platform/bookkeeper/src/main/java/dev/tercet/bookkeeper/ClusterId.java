@@ -1,7 +1,9 @@
 package dev.tercet.bookkeeper;
 
 import com.google.common.primitives.Longs;
+import dev.tercet.model.Build;
 import dev.tercet.platform.Registry;
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +20,9 @@ final class ClusterId {
     /** Of a folder that some cluster has used, but whose label is lost. */
     static final long UNKNOWN = -1;
 
-    private static final String KEY = "cluster-id";
+    static final int BADGE_BYTES = Integer.BYTES + Long.BYTES;
+
+    private static final String KEY = Registry.CLUSTER_ID;
 
     private ClusterId() {}
 
@@ -37,6 +41,25 @@ final class ClusterId {
     static long in(DataTree tree) {
         DataNode node = tree.getNode(ZooRegistry.path(KEY));
         return node == null ? NONE : Longs.fromByteArray(node.getData());
+    }
+
+    /** Whether both are known, and are not the same. */
+    static boolean differ(long one, long other) {
+        return one > 0 && other > 0 && one != other;
+    }
+
+    /** What a node shows to voters and bookies. To a voter of format 5, which expects none, it is a negative length. */
+    static byte[] badge(long cluster) {
+        return ByteBuffer.allocate(BADGE_BYTES)
+                .putInt(-Build.FORMAT)
+                .putLong(cluster)
+                .array();
+    }
+
+    /** Whether the badge is of this format, and not known to be another cluster's. */
+    static boolean accepts(long cluster, byte[] badge) {
+        ByteBuffer shown = ByteBuffer.wrap(badge);
+        return badge.length >= BADGE_BYTES && shown.getInt() == -Build.FORMAT && !differ(cluster, shown.getLong());
     }
 
     static String toString(long cluster) {

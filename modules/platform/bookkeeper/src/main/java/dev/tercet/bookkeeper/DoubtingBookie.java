@@ -11,6 +11,7 @@ import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
+import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
@@ -32,8 +33,12 @@ final class DoubtingBookie extends BookieImpl {
 
     private static final int SCRUB_ENTRIES = 1024;
 
+    /** Every ledger has this password on disk. The one in a request names its cluster, since all have the same numbers. */
+    private static final byte[] STORED_KEY = new byte[BookieProtocol.MASTER_KEY_LENGTH];
+
     private final FailStopStorage storage;
     private final Doubt doubt;
+    private final long cluster;
 
     DoubtingBookie(
             ServerConfiguration settings,
@@ -41,7 +46,8 @@ final class DoubtingBookie extends BookieImpl {
             DiskChecker disk,
             LedgerDirsManager folders,
             ByteBufAllocator allocator,
-            Doubt doubt)
+            Doubt doubt,
+            long cluster)
             throws IOException, InterruptedException, BookieException {
         super(
                 settings,
@@ -55,22 +61,32 @@ final class DoubtingBookie extends BookieImpl {
                 BookieServiceInfo.NO_INFO);
         this.storage = storage;
         this.doubt = doubt;
+        this.cluster = cluster;
         storage.registerLedgerDeletionListener(doubt::deleted);
     }
 
     @Override
     public void addEntry(ByteBuf entry, boolean ackBeforeSync, WriteCallback callback, Object context, byte[] key)
             throws IOException, BookieException, InterruptedException {
+        if (!ClusterId.accepts(cluster, key)) {
+            entry.release();
+            throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
+        }
         if (doubt.covers(entry.getLong(entry.readerIndex()))) {
             entry.release();
             throw BookieException.create(BookieException.Code.LedgerFencedException);
         }
-        super.addEntry(entry, ackBeforeSync, callback, context, key);
+        super.addEntry(entry, ackBeforeSync, callback, context, STORED_KEY);
     }
 
     @Override
     public CompletableFuture<Boolean> fenceLedger(long ledger, byte[] key) throws IOException, BookieException {
-        return doubt.coversForGood(ledger) ? CompletableFuture.completedFuture(true) : super.fenceLedger(ledger, key);
+        if (!ClusterId.accepts(cluster, key)) {
+            throw BookieException.create(BookieException.Code.UnauthorizedAccessException);
+        }
+        return doubt.coversForGood(ledger)
+                ? CompletableFuture.completedFuture(true)
+                : super.fenceLedger(ledger, STORED_KEY);
     }
 
     @Override

@@ -197,7 +197,8 @@ final class LocalBookie implements AutoCloseable {
         }
         BookieServer server = null;
         try {
-            DoubtingBookie bookie = new DoubtingBookie(settings, storage, disk, dirs, allocator, doubt);
+            DoubtingBookie bookie =
+                    new DoubtingBookie(settings, storage, disk, dirs, allocator, doubt, identity.cluster());
             server = new BookieServer(
                     settings, bookie, NullStatsLogger.INSTANCE, allocator, new UncleanShutdownDetectionImpl(dirs));
             BookieGate.guard(server, credentials);

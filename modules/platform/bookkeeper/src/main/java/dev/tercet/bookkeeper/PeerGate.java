@@ -8,12 +8,13 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.QuorumAuthServer;
 
 /**
- * Caps the connections on a voter's quorum and election ports, and checks their {@link Password}. ZooKeeper would give
+ * Caps the connections on a voter's quorum and election ports, and checks their {@link Password} and their cluster. ZooKeeper would give
  * each of any number of connections a thread. Thread-safe.
  *
  * <p>ZooKeeper takes the votes on a connection that it has made for those of the voter that it dialled. So under TLS the
@@ -26,9 +27,11 @@ final class PeerGate implements QuorumAuthServer, QuorumAuthLearner {
     private final Optional<Password> password;
     private final QuorumPeer peer;
     private final boolean usesTls;
+    private final LongSupplier cluster;
     private final List<Socket> admitted = new ArrayList<>();
 
-    PeerGate(QuorumPeer peer, Credentials credentials) {
+    PeerGate(QuorumPeer peer, Credentials credentials, LongSupplier cluster) {
+        this.cluster = cluster;
         this.peer = peer;
         this.password = credentials.password();
         this.usesTls = credentials.usesTls();
@@ -54,6 +57,9 @@ final class PeerGate implements QuorumAuthServer, QuorumAuthLearner {
         if (password.isPresent() && !password.get().matches(in.readNBytes(Password.TOKEN_BYTES))) {
             throw new IOException("wrong password from " + socket.getRemoteSocketAddress());
         }
+        if (!ClusterId.accepts(cluster.getAsLong(), in.readNBytes(ClusterId.BADGE_BYTES))) {
+            throw new IOException(socket.getRemoteSocketAddress() + " has another format or another cluster");
+        }
         if (usesTls && peer.getElectionAddress().getAllPorts().contains(socket.getLocalPort())) {
             long dialled = in.readLong();
             if (dialled != peer.getMyId()) {
@@ -77,6 +83,7 @@ final class PeerGate implements QuorumAuthServer, QuorumAuthLearner {
         if (password.isPresent()) {
             socket.getOutputStream().write(password.get().token());
         }
+        socket.getOutputStream().write(ClusterId.badge(cluster.getAsLong()));
         List<Long> dialled = peer.getView().values().stream()
                 .filter(voter -> voter.electionAddr.getAllAddresses().contains(socket.getRemoteSocketAddress()))
                 .map(voter -> voter.id)

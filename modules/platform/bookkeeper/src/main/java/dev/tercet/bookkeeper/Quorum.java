@@ -16,6 +16,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ final class Quorum implements AutoCloseable {
             Function<Session, CompletableFuture<T>> request, boolean repeatable, CompletableFuture<T> result) {}
 
     private volatile List<InetSocketAddress> voters;
+    private volatile LongPredicate isOurs = _ -> true;
     private final Optional<Password> password;
     private final Session[] sessions;
     private final long[] redialTick;
@@ -73,6 +75,16 @@ final class Quorum implements AutoCloseable {
     /** For the next time that each voter is dialled. There must be as many as before. */
     void readdress(List<InetSocketAddress> nearestFirst) {
         voters = nearestFirst;
+    }
+
+    /** From now on, nothing is sent to a voter that has another cluster's registry. */
+    void keepTo(long cluster, Runnable onAnother) {
+        isOurs = found -> {
+            if (ClusterId.differ(cluster, found)) {
+                onAnother.run();
+            }
+            return found == cluster;
+        };
     }
 
     /** For a request that may take effect twice: it is sent again if its session is lost. */
@@ -162,7 +174,7 @@ final class Quorum implements AutoCloseable {
         if (session == null) {
             if (tick >= redialTick[voter] && (home || homeTroubleTick == tick)) {
                 redialTick[voter] = tick + (home ? HOME_REDIAL_TICKS : AWAY_REDIAL_TICKS);
-                sessions[voter] = new Session(voters.get(voter), password);
+                sessions[voter] = new Session(voters.get(voter), password, cluster -> isOurs.test(cluster));
             }
         } else if (session.isLost() || (!home && tick - homeTroubleTick > AWAY_LINGER_TICKS)) {
             sessions[voter] = null;

@@ -1,13 +1,16 @@
 package dev.tercet.bookkeeper;
 
+import com.google.common.primitives.Longs;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Registry;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.apache.curator.framework.AuthInfo;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -47,7 +50,8 @@ final class Session implements AutoCloseable {
     private volatile boolean proven;
     private volatile boolean broken;
 
-    Session(InetSocketAddress voter, Optional<Password> password) {
+    /** @param isOurs is given the id in the voter's copy of the registry, before anything else is sent */
+    Session(InetSocketAddress voter, Optional<Password> password, LongPredicate isOurs) {
         client = CuratorFrameworkFactory.builder()
                 .connectString(voter.getHostString() + ":" + voter.getPort())
                 .zookeeperFactory((address, timeout, watcher, readOnly) ->
@@ -63,13 +67,25 @@ final class Session implements AutoCloseable {
                 .build();
         client.getConnectionStateListenable().addListener((source, state) -> {
             if (state == ConnectionState.CONNECTED) {
-                create(ROOT);
-                create(DOCUMENTS);
-                create(LEDGERS).thenRun(() -> proven = true);
-                connected = true;
+                Request id =
+                        (zk, done) -> zk.getData().inBackground(done).forPath(ZooRegistry.path(Registry.CLUSTER_ID));
+                send(id, Code.NONODE)
+                        .thenAccept(found -> begin(isOurs.test(
+                                found.getData() == null ? ClusterId.NONE : Longs.fromByteArray(found.getData()))));
             }
         });
         client.start();
+    }
+
+    private void begin(boolean isOurs) {
+        if (!isOurs) {
+            broken = true;
+            return;
+        }
+        create(ROOT);
+        create(DOCUMENTS);
+        create(LEDGERS).thenRun(() -> proven = true);
+        connected = true;
     }
 
     /** Goes through the quorum even if the folder exists. */

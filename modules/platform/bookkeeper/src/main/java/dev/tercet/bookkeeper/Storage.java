@@ -132,8 +132,13 @@ public final class Storage implements AutoCloseable {
         voter = ownVoter.map(folder -> own(new Voter(
                 voters, self, folder, credentials, identity, network, registry, counters, failure::complete)));
         LedgerIds ids = new LedgerIds(quorum);
-        ledgers = own(new BookieLedgers(topology, ids, credentials, addresses));
         identity.confirm(registry);
+        // A voter serves clients only while it is in a quorum, so this node is the one that is left over.
+        quorum.keepTo(
+                identity.cluster(),
+                () -> failure.complete("another cluster has been founded in the place of this node's own. To let the"
+                        + " node join it, start it on an empty folder"));
+        ledgers = own(new BookieLedgers(topology, identity.cluster(), ids, credentials, addresses));
         LocalBookie bookie =
                 own(new LocalBookie(self, bookieFolders, identity, credentials, ids, counters, failure::complete));
         ledgers.replaceLocalFilesWith(bookie::replaceFiles);

@@ -147,7 +147,7 @@ final class Voter implements AutoCloseable {
             setAside(stored.isEmpty() ? "voter.damaged" : "voter.old");
             VoterFiles.createEmpty(folder);
         }
-        VoterServer server = new VoterServer(voters, self, folder, credentials);
+        VoterServer server = new VoterServer(voters, self, folder, credentials, identity::cluster);
         server.promise(coldStartPromise.orElse(0));
         return server;
     }
@@ -159,7 +159,7 @@ final class Voter implements AutoCloseable {
         }
         String trouble = "its label is lost, or names another cluster than the bookie's";
         if (identity.vouchesForVoter()) {
-            try (VoterServer server = new VoterServer(voters, self, folder, credentials)) {
+            try (VoterServer server = new VoterServer(voters, self, folder, credentials, identity::cluster)) {
                 Report stored = server.report(identity.cluster());
                 if (server.cluster() == ClusterId.NONE || server.cluster() == stored.cluster()) {
                     return Optional.of(stored);

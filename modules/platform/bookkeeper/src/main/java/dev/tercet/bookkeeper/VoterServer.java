@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.PurgeTxnLog;
@@ -67,7 +68,8 @@ final class VoterServer implements AutoCloseable {
     private volatile boolean started;
 
     /** Loads the voter's newest state. Fails with CORRUPT if the files do not hold it, and otherwise with IOException. */
-    VoterServer(Voters voters, Topology.Node self, Path folder, Credentials credentials) throws IOException {
+    VoterServer(Voters voters, Topology.Node self, Path folder, Credentials credentials, LongSupplier labelledCluster)
+            throws IOException {
         this.voters = voters;
         this.self = self;
         this.id = voters.id(self.name());
@@ -78,6 +80,7 @@ final class VoterServer implements AutoCloseable {
         peer = new VoterPeer(files);
         voting = voters.all();
         configure();
+        new PeerGate(peer, credentials, labelledCluster).guard();
         try {
             peer.getLastLoggedZxid(); // This loads the files.
         } catch (RuntimeException e) {
@@ -98,7 +101,6 @@ final class VoterServer implements AutoCloseable {
 
     private void configure() {
         peer.setZKDatabase(database);
-        new PeerGate(peer, credentials).guard();
         peer.setMyid(id);
         peer.setElectionType(3);
         peer.setTickTime(TICK_MILLIS);

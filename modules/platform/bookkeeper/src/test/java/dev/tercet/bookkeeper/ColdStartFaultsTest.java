@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.model.Topology;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Ledgers.Presence;
 import dev.tercet.platform.Registry;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -131,6 +133,26 @@ class ColdStartFaultsTest {
         swap(1, 2);
         assertRefused(1, "belongs to node host-2");
         assertRefused(2, "belongs to node host-1");
+    }
+
+    @Test
+    void aNodeThatOutlivesItsClusterStopsAndLeavesTheNextOneAlone() throws Exception {
+        // A second node of a site is no voter.
+        List<Topology.Site> sites = new ArrayList<>(cluster.topology.sites());
+        Topology.Node extra = new Topology.Node("host-3", "localhost", TestCluster.freePorts(), 0);
+        sites.set(0, sites.getFirst().withNodes(List.of(sites.getFirst().nodes().getFirst(), extra)));
+        cluster = new TestCluster(new Topology(sites, cluster.topology.links(), null), root.resolve("ours"), null);
+        cluster.start(0, 1, 2, 3);
+        Storage leftover = cluster.node(3);
+        cluster.stop(0, 1, 2);
+        for (int node = 0; node < 3; node++) {
+            Folders.delete(cluster.data(node));
+        }
+        cluster.start(0, 1, 2);
+
+        assertThat(Outcomes.failure(leftover.registry().write("key", new byte[1], Registry.ABSENT)))
+                .isEqualTo(ErrorCode.NO_QUORUM);
+        assertThat(leftover.failure().get(60, TimeUnit.SECONDS)).contains("another cluster has been founded");
     }
 
     @Test

@@ -51,7 +51,11 @@ class PortsTest {
 
         for (Optional<Password> guess : List.of(Optional.<Password>empty(), Optional.of(new Password("guess")))) {
             try (BookieLedgers bookies = new BookieLedgers(
-                            cluster.topology, null, new Credentials(Optional.empty(), guess), Addresses.DIRECT);
+                            cluster.topology,
+                            ClusterId.NONE,
+                            null,
+                            new Credentials(Optional.empty(), guess),
+                            Addresses.DIRECT);
                     Quorum voters = new Quorum(new Voters(cluster.topology).nearestFirst("host-0"), guess)) {
                 CompletableFuture<?> write = new ZooRegistry(voters).write("key", new byte[1], Registry.ABSENT);
                 assertThat(failure(bookies.fence("host-1", writer.id()))).isEqualTo(ErrorCode.NO_REPLY);
@@ -62,6 +66,31 @@ class PortsTest {
         assertThat(answer(() -> member.registry().read("key")).version()).isEqualTo(Registry.ABSENT);
         try (Socket voter = dialElectionPort(99, new Password("guess"))) {
             assertThat(isHungUpOn(voter, 30_000)).isTrue();
+        }
+    }
+
+    /** A node that is left over from an earlier cluster, or from before an upgrade, has the password. */
+    @Test
+    void aNodeOfAnotherClusterOrFormatCanChangeNothing() throws Exception {
+        Storage member = cluster.node(0);
+        Ledgers.Writer writer = answer(() -> member.ledgers().create(new Ledgers.Author("log", 1), "host-0", "host-1"));
+        long another = answer(() -> ClusterId.read(member.registry())) ^ 1;
+        Credentials credentials = new Credentials(Optional.empty(), Optional.of(password));
+        try (Quorum voters = new Quorum(new Voters(cluster.topology).nearestFirst("host-0"), credentials.password())) {
+            LedgerIds ids = new LedgerIds(voters);
+            try (BookieLedgers bookies =
+                    new BookieLedgers(cluster.topology, another, ids, credentials, Addresses.DIRECT)) {
+                assertThat(failure(bookies.fence("host-1", writer.id()))).isEqualTo(ErrorCode.NO_REPLY);
+                Ledgers.Writer foreign = answer(() -> bookies.create(new Ledgers.Author("log", 1), "host-0", "host-1"));
+                assertThat(failure(foreign.append(new byte[1]))).isEqualTo(ErrorCode.NO_REPLY);
+            }
+        }
+        writer.append(new byte[] {1}).join();
+
+        for (byte[] badge : List.of(ClusterId.badge(another), new byte[ClusterId.BADGE_BYTES])) {
+            try (Socket voter = dialElectionPort(98, password, badge)) {
+                assertThat(isHungUpOn(voter, 30_000)).isTrue();
+            }
         }
     }
 
@@ -82,11 +111,16 @@ class PortsTest {
     }
 
     private static Socket dialElectionPort(long voter, Password offered) throws IOException {
+        return dialElectionPort(voter, offered, ClusterId.badge(ClusterId.NONE));
+    }
+
+    private static Socket dialElectionPort(long voter, Password offered, byte[] badge) throws IOException {
         Topology.Node node = cluster.topology.node("host-0").orElseThrow();
         Socket socket = new Socket(node.host(), node.electionPort());
         DataOutputStream out = new DataOutputStream(new java.io.BufferedOutputStream(socket.getOutputStream()));
         out.writeLong(voter);
         out.write(offered.token());
+        out.write(badge);
         out.flush();
         return socket;
     }

@@ -140,7 +140,9 @@ class RelayTest {
         Topology.Node node = cluster.topology.node("host-0").orElseThrow();
         try (Socket socket = tls.getSocketFactory().createSocket(node.host(), node.electionPort())) {
             byte[] caller = Longs.toByteArray(90 + voter);
-            socket.getOutputStream().write(Bytes.concat(caller, Longs.toByteArray(voter), framed(new byte[28])));
+            socket.getOutputStream()
+                    .write(Bytes.concat(
+                            caller, ClusterId.badge(ClusterId.NONE), Longs.toByteArray(voter), framed(new byte[28])));
             return sendsMore(socket);
         }
     }
@@ -154,7 +156,8 @@ class RelayTest {
     }
 
     private static BookieLedgers clientOf(Addresses addresses) throws IOException {
-        return new BookieLedgers(cluster.topology, null, Credentials.find(secrets, "host-0"), addresses);
+        return new BookieLedgers(
+                cluster.topology, ClusterId.NONE, null, Credentials.find(secrets, "host-0"), addresses);
     }
 
     private static InetSocketAddress bookieOf(String name) {

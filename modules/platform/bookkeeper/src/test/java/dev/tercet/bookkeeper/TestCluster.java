@@ -70,7 +70,7 @@ final class TestCluster implements AutoCloseable {
         return new Topology(sites, links, null);
     }
 
-    private static int freePorts() {
+    static int freePorts() {
         while (true) {
             int first = NEXT_PORT.getAndAdd(6);
             if (IntStream.range(first, first + 5).allMatch(TestCluster::isFree)) {

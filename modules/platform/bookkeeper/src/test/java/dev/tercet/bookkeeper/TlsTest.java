@@ -56,7 +56,7 @@ class TlsTest {
                     Optional.empty());
             for (Credentials credentials : List.of(Credentials.NONE, forged)) {
                 try (BookieLedgers intruder =
-                        new BookieLedgers(cluster.topology, null, credentials, Addresses.DIRECT)) {
+                        new BookieLedgers(cluster.topology, ClusterId.NONE, null, credentials, Addresses.DIRECT)) {
                     assertThat(failure(intruder.read("host-1", writer.id(), 0))).isEqualTo(ErrorCode.NO_REPLY);
                 }
             }

@@ -13,6 +13,9 @@ public interface Registry {
     /** After 2^32 - 1 writes, versions have gone through the negative numbers to this one, which 0 follows. */
     int LAST = -2;
 
+    /** The key of a random number that storage draws when a registry is first used. Simulated registries have none. */
+    String CLUSTER_ID = "cluster-id";
+
     record Document(int version, byte[] bytes) {}
 
     /** The version that a document has after this many writes. */

@@ -4,8 +4,10 @@ import dev.tercet.cluster.ClusterRecord;
 import dev.tercet.cluster.Membership;
 import dev.tercet.cluster.Progress;
 import dev.tercet.model.Build;
+import dev.tercet.model.Crc;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
+import dev.tercet.model.Numbers;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
 import dev.tercet.platform.Disk;
@@ -26,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class Joiner {
     private static final Logger LOG = LoggerFactory.getLogger(Joiner.class);
 
-    /** @param platform with a disk that labels its files for this node */
+    /** @param platform with a disk that labels its files for this node, and a network that reaches only its cluster */
     record Joined(Platform platform, Membership membership) {}
 
     private final Platform platform;
@@ -64,7 +66,7 @@ final class Joiner {
 
     private Joined tryToJoin(Optional<Owner> onDisk) {
         Registry registry = platform.registry();
-        var reads = Stream.of(ClusterRecord.KEY, Progress.KEY, Witness.key(name))
+        var reads = Stream.of(ClusterRecord.KEY, Progress.KEY, Witness.key(name), Registry.CLUSTER_ID)
                 .map(registry::read)
                 .toList();
         Registry.Document document = scheduler.await(reads.get(0));
@@ -90,13 +92,18 @@ final class Joiner {
         }
         scheduler.offload(() -> claim(labelled.disk()));
         Progress progress = Progress.of(scheduler.await(reads.get(1)), record);
+        // Two restores of one backup with one seed file differ only in their registries.
+        String cluster = Long.toHexString(Numbers.hash(
+                Founding.owner(record, name).cluster(),
+                Crc.of(scheduler.await(reads.get(3)).bytes())));
+        Platform joined = labelled.withNetwork(new ClusterNetwork(platform.network(), cluster));
         Witness witness = Witness.begin(labelled, name, starts);
         EngineTuning tuning = platform.tuning().engine();
         long everyMillis = Math.max(
                 tuning.witnessMillis,
                 tuning.witnessMillisPerNode * record.topology().nodeNames().size());
         platform.scope().spawn("witness", () -> witness.run(everyMillis));
-        return new Joined(labelled, new Membership(labelled, name, witness.boot(), record, progress));
+        return new Joined(joined, new Membership(joined, name, witness.boot(), record, progress));
     }
 
     /** A new cluster starts at epoch 0, since empty epochs cost nothing and the founder's clock may be wrong. */
