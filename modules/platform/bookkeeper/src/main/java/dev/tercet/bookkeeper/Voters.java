@@ -27,12 +27,8 @@ final class Voters {
     Voters(Topology configured) {
         this.configured = configured;
         this.topology = configured;
-        seats.addAll(configured.voterPlaces());
-        // Among equally advanced voters the highest id leads, so the most central goes last.
-        List<VoterPlace> unsorted = List.copyOf(seats);
-        seats.sort(Comparator.comparingDouble(seat -> -unsorted.stream()
-                .mapToDouble(other -> configured.roundTripMs(seat.site(), other.site()))
-                .sum()));
+        // The ids follow only from the sites' order, which never changes. Among equals the highest id leads.
+        seats.addAll(configured.voterPlaces().reversed());
     }
 
     /**

@@ -57,7 +57,7 @@ final class TestCluster implements AutoCloseable {
         this.secrets = secrets;
     }
 
-    private static Topology topology(int size) {
+    static Topology topology(int size) {
         List<Topology.Site> sites = new ArrayList<>();
         List<Topology.Link> links = new ArrayList<>();
         for (int site = 0; site < size; site++) {
