@@ -2,6 +2,7 @@ package dev.tercet.bookkeeper;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -17,6 +18,10 @@ import java.util.stream.Stream;
  * its disk is empty, damaged or another cluster's, does not start at all. It may have held the last write, so the
  * others count it as silent. But if all have been heard and exactly a quorum is intact, that quorum starts, because it
  * includes the most advanced voter that is left.
+ *
+ * <p>Once {@link RetiredVoters} has settled that some voters count for nothing, every write is on a quorum of the others.
+ * Any two such quorums share two voters, and one of those has a good disk, so any quorum of them may start. The most
+ * advanced report says who is retired: had a site been restored since, a good disk among that quorum would know.
  */
 public final class ColdStart {
     public enum State {
@@ -31,14 +36,20 @@ public final class ColdStart {
      * @param zxid 0 if the voter has no state that it can use
      * @param cluster the id of the cluster whose folder the voter has, 0 if the folder has never been in one, and
      *     negative if that is not known
+     * @param retired the voters of which its state has settled that they count for nothing
      */
-    public record Report(long voter, State state, long epoch, long zxid, long acceptedEpoch, long cluster) {
+    public record Report(
+            long voter, State state, long epoch, long zxid, long acceptedEpoch, long cluster, List<Long> retired) {
+        public Report(long voter, State state, long epoch, long zxid, long acceptedEpoch, long cluster) {
+            this(voter, state, epoch, zxid, acceptedEpoch, cluster, List.of());
+        }
+
         boolean holdsStateOf(long id) {
             return cluster == id && zxid > 0;
         }
 
         Report in(State other) {
-            return new Report(voter, other, epoch, zxid, acceptedEpoch, cluster);
+            return new Report(voter, other, epoch, zxid, acceptedEpoch, cluster, retired);
         }
     }
 
@@ -53,6 +64,10 @@ public final class ColdStart {
         List<Report> all = Stream.concat(Stream.of(self), others.stream()).toList();
         if (all.stream().allMatch(report -> report.cluster() == ClusterId.NONE)) {
             return mayStartWithOneOldDisk(voters, self, others); // The cluster is being founded.
+        }
+        Optional<Report> newest = newest(self, others);
+        if (newest.isPresent() && !newest.get().retired().isEmpty()) {
+            return mayStartWithoutTheRetired(voters, self, all, newest.get());
         }
         if (voters == 2) {
             // Both are needed for a quorum, but then every write is on both, and the more advanced is elected.
@@ -73,6 +88,36 @@ public final class ColdStart {
         }
         boolean isOnlyQuorum = all.size() == voters && intact.size() + 1 == voters / 2 + 1;
         return isOnlyQuorum || mayStartWithOneOldDisk(voters, self, intact);
+    }
+
+    /** The voters with which this one must not form a quorum until it has caught up. Its own disk may not know of them. */
+    static List<Long> retired(Report self, List<Report> others) {
+        return newest(self, others).map(Report::retired).orElse(List.of());
+    }
+
+    private static Optional<Report> newest(Report self, List<Report> others) {
+        return Stream.concat(Stream.of(self), others.stream())
+                .filter(report -> report.cluster() > 0 && report.zxid() > 0)
+                .filter(report -> !ClusterId.differ(report.cluster(), self.cluster()))
+                .max(PROGRESS);
+    }
+
+    private static boolean mayStartWithoutTheRetired(int voters, Report self, List<Report> all, Report newest) {
+        if (newest.retired().contains(self.voter()) || all.stream().anyMatch(report -> report.state() == State.LED)) {
+            return false;
+        }
+        int quorum = voters / 2 + 1;
+        List<Report> remaining = all.stream()
+                .filter(report -> !newest.retired().contains(report.voter()))
+                .filter(report -> !ClusterId.differ(report.cluster(), newest.cluster()))
+                .toList();
+        long intact = remaining.stream()
+                .filter(report -> report.holdsStateOf(newest.cluster()))
+                .count();
+        // If only a quorum remains, every write is on all of them, and even an empty one is needed.
+        return voters - newest.retired().size() == quorum
+                ? remaining.size() == quorum && intact > 0
+                : intact >= quorum && self.holdsStateOf(newest.cluster());
     }
 
     /** The highest epoch that a voter of this one's cluster has promised to follow. An old disk may have forgotten it. */

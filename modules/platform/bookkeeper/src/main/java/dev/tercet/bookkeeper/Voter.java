@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -125,7 +124,7 @@ final class Voter implements AutoCloseable {
             loaded.start();
             running = loaded;
             setReport(() -> loaded.report(identity.cluster()));
-            loaded.maintainUntilBroken();
+            loaded.maintainUntilBroken(registry);
         } finally {
             // First, because a server that is stopping would describe itself to the others as empty.
             running = null;
@@ -140,15 +139,17 @@ final class Voter implements AutoCloseable {
     private VoterServer loadWhenSafe() throws IOException, InterruptedException {
         Optional<Report> stored = inspect();
         Report own = stored.orElse(new Report(voters.id(self.name()), State.WAITING, 0, 0, 0, identity.cluster()));
-        OptionalLong coldStartPromise =
-                Boolean.getBoolean("tercet.trustVoterDisk") ? OptionalLong.of(0) : awaitPermission(own);
+        Optional<List<Report>> coldStart =
+                Boolean.getBoolean("tercet.trustVoterDisk") ? Optional.of(List.of()) : awaitPermission(own);
         // With a running quorum, starting from nothing leaves behind any votes and writes that were never committed.
-        if (stored.isEmpty() || coldStartPromise.isEmpty()) {
+        if (stored.isEmpty() || coldStart.isEmpty()) {
             setAside(stored.isEmpty() ? "voter.damaged" : "voter.old");
             VoterFiles.createEmpty(folder);
         }
         VoterServer server = new VoterServer(voters, self, folder, credentials, identity::cluster);
-        server.promise(coldStartPromise.orElse(0));
+        List<Report> others = coldStart.orElse(List.of());
+        server.promise(ColdStart.highestPromise(own, others));
+        coldStart.ifPresent(_ -> server.ignoreUntilCaughtUp(ColdStart.retired(own, others)));
         return server;
     }
 
@@ -183,8 +184,8 @@ final class Voter implements AutoCloseable {
         }
     }
 
-    /** Returns the epoch to promise for a cold start, or nothing if a quorum is running without this voter. */
-    private OptionalLong awaitPermission(Report own) throws InterruptedException {
+    /** Returns the reports that allow a cold start, or nothing if a quorum is running without this voter. */
+    private Optional<List<Report>> awaitPermission(Report own) throws InterruptedException {
         setReport(() -> own);
         Question question = new Question(self.name(), own.voter(), new Random().nextLong());
         CompletableFuture<Long> write = write();
@@ -197,11 +198,11 @@ final class Voter implements AutoCloseable {
             List<Report> others = ask(question, recognised, CompletableFuture.allOf(write, recognised));
             if (write.state() == Future.State.SUCCESS && recognised.isDone() && stopWaiting(own, write.resultNow())) {
                 LOG.info("Voter {} joins a running quorum", self.name());
-                return OptionalLong.empty();
+                return Optional.empty();
             }
             if (ColdStart.mayStart(voters.all().size(), own, others) && stopWaiting(own, asked)) {
                 LOG.info("Voter {} starts without a leader, having heard from {} others", self.name(), others.size());
-                return OptionalLong.of(ColdStart.highestPromise(own, others));
+                return Optional.of(others);
             }
             if (round % 50 == 0) {
                 LOG.warn(

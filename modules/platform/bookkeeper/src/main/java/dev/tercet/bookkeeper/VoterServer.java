@@ -5,6 +5,7 @@ import dev.tercet.bookkeeper.ColdStart.State;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Registry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -22,7 +23,6 @@ import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
-import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +64,7 @@ final class VoterServer implements AutoCloseable {
     private final VoterFiles files;
     private final ZKDatabase database;
     private final QuorumPeer peer;
+    private final RemainingMajority majority;
     private List<Topology.Node> voting;
     private volatile boolean started;
 
@@ -79,6 +80,7 @@ final class VoterServer implements AutoCloseable {
         database = new ZKDatabase(files);
         peer = new VoterPeer(files);
         voting = voters.all();
+        majority = new RemainingMajority(members(voting), peer, database);
         configure();
         new PeerGate(peer, credentials, labelledCluster).guard();
         try {
@@ -99,6 +101,10 @@ final class VoterServer implements AutoCloseable {
         peer.setAcceptedEpoch(Math.max(epoch, peer.getAcceptedEpoch()));
     }
 
+    void ignoreUntilCaughtUp(List<Long> retired) {
+        majority.ignoreUntilCaughtUp(retired);
+    }
+
     private void configure() {
         peer.setZKDatabase(database);
         peer.setMyid(id);
@@ -112,7 +118,7 @@ final class VoterServer implements AutoCloseable {
         peer.setSslQuorum(credentials.usesTls());
         peer.setMultiAddressEnabled(false);
         peer.setMultiAddressReachabilityCheckEnabled(false);
-        peer.setQuorumVerifier(new QuorumMaj(members(voting)), false);
+        peer.setQuorumVerifier(majority, false);
         peer.initConfigInZKDatabase();
     }
 
@@ -156,7 +162,14 @@ final class VoterServer implements AutoCloseable {
             long zxid = database.getDataTreeLastProcessedZxid();
             State state = !started ? State.WAITING : led || isLed() ? State.LED : State.LEADERLESS;
             long cluster = labelled == ClusterId.NONE ? cluster() : labelled;
-            return new Report(id, state, epoch, cluster == cluster() ? zxid : 0, peer.getAcceptedEpoch(), cluster);
+            return new Report(
+                    id,
+                    state,
+                    epoch,
+                    cluster == cluster() ? zxid : 0,
+                    peer.getAcceptedEpoch(),
+                    cluster,
+                    RetiredVoters.in(database.getDataTree()).settled());
         } catch (IOException e) {
             throw new TercetException(ErrorCode.CORRUPT, "cannot read the voter's epoch: " + e.getMessage());
         }
@@ -167,11 +180,12 @@ final class VoterServer implements AutoCloseable {
     }
 
     /** Also returns if this node turns out to be no voter. */
-    void maintainUntilBroken() throws IOException, InterruptedException {
+    void maintainUntilBroken(Registry registry) throws IOException, InterruptedException {
         int leaderlessTicks = 0;
         for (long tick = 0; !isBroken() && voters.includes(self.name()); tick++) {
             Thread.sleep(TICK_MILLIS);
             followAddresses();
+            majority.maintain(voters, registry);
             leaderlessTicks = isLed() ? 0 : leaderlessTicks + 1;
             if (leaderlessTicks == REDIAL_TICKS) {
                 // Election connections have no timeout, and after an outage TCP may not resend for a minute.

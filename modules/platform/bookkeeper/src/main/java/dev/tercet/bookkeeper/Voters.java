@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,14 @@ final class Voters {
     /** Zero if the node is no voter. */
     long id(String node) {
         return all().stream().map(Topology.Node::name).toList().indexOf(node) + 1L;
+    }
+
+    /** Ascending. */
+    List<Long> idsAt(List<Integer> sites) {
+        return LongStream.rangeClosed(1, seats.size())
+                .filter(id -> sites.contains(seats.get((int) id - 1).site()))
+                .boxed()
+                .toList();
     }
 
     String name(long id) {

@@ -6,6 +6,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.concurrent.CompletableFuture;
 import org.apache.curator.framework.api.CuratorEvent;
 import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.server.DataNode;
+import org.apache.zookeeper.server.DataTree;
 
 /** Each document is a znode, and its version is the znode's. */
 final class ZooRegistry implements Registry {
@@ -49,6 +51,17 @@ final class ZooRegistry implements Registry {
 
     private static boolean succeeded(CuratorEvent event) {
         return event.getResultCode() == Code.OK.intValue();
+    }
+
+    /** The document in one voter's copy of the registry. */
+    static Document in(DataTree tree, String key) {
+        DataNode node = tree.getNode(path(key));
+        if (node == null) {
+            return new Document(ABSENT, new byte[0]);
+        }
+        synchronized (node) {
+            return new Document(node.stat.getVersion(), node.getData());
+        }
     }
 
     static String path(String key) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tries every arrangement of disks, of voters that are running already, and of who hears whom. */
@@ -124,6 +125,53 @@ class ColdStartTest {
         assertThat(ColdStart.mayStart(2, intact, List.of(foreign))).isFalse();
         assertThat(ColdStart.mayStart(2, foreign, List.of(intact))).isFalse();
         assertThat(ColdStart.mayStart(2, empty, List.of(damaged))).isFalse();
+    }
+
+    /** The highest voters are retired, and are down. */
+    @ParameterizedTest
+    @CsvSource({"3, 1", "4, 1", "5, 1", "5, 2"})
+    void anyQuorumOfTheRemainingVotersStarts(int voters, int retired) {
+        List<Long> ids = LongStream.range(voters - retired, voters).boxed().toList();
+        int quorum = voters / 2 + 1;
+        forEachCluster(quorum, reports -> {
+            // Only the most advanced disks need to know.
+            long newest = reports.stream().mapToLong(Report::zxid).max().orElseThrow();
+            reports.replaceAll(voter -> voter.zxid() == newest ? knowing(voter, ids) : voter);
+            for (Report self : reports) {
+                List<Report> others = others(reports, self, -1);
+                assertThat(ColdStart.mayStart(voters, self, others)).isTrue();
+                assertThat(ColdStart.retired(self, others)).isEqualTo(ids);
+                assertThat(ColdStart.mayStart(voters, self, others.subList(1, others.size())))
+                        .isFalse();
+            }
+        });
+    }
+
+    @Test
+    void aRetirementThatOnlyAnOldDiskRemembersAllowsNothing() {
+        Report old = knowing(report(0, false, 3), List.of(2L));
+        Report sawTheRestoration = report(1, true, 4);
+        assertThat(ColdStart.mayStart(3, old, List.of(sawTheRestoration))).isFalse();
+    }
+
+    @Test
+    void aRetiredVoterIsNoWitnessAndAnEmptyOneStartsOnlyIfItIsNeeded() {
+        Report intact = knowing(report(0, false, 5), List.of(2L));
+        Report retired = knowing(report(2, false, 5), List.of(2L));
+        Report empty = new Report(1, State.WAITING, 0, 0, 0, ClusterId.NONE);
+        Report foreign = new Report(1, State.WAITING, 9, 9, 9, CLUSTER + 1);
+        assertThat(ColdStart.mayStart(3, intact, List.of(retired))).isFalse();
+        assertThat(ColdStart.mayStart(3, retired, List.of(intact, empty))).isFalse();
+        assertThat(ColdStart.mayStart(3, intact, List.of(foreign))).isFalse();
+        assertThat(ColdStart.mayStart(3, intact, List.of(empty))).isTrue();
+        assertThat(ColdStart.mayStart(3, empty, List.of(intact))).isTrue();
+        assertThat(ColdStart.mayStart(5, intact, List.of(empty, report(3, false, 5), retired)))
+                .isFalse();
+    }
+
+    private static Report knowing(Report voter, List<Long> retired) {
+        return new Report(
+                voter.voter(), voter.state(), voter.epoch(), voter.zxid(), voter.acceptedEpoch(), CLUSTER, retired);
     }
 
     /** All decide on the same reports, which is the most that can start, since waiting peers only encourage. */

@@ -16,6 +16,9 @@ public interface Registry {
     /** The key of a random number that storage draws when a registry is first used. Simulated registries have none. */
     String CLUSTER_ID = "cluster-id";
 
+    /** The key of the cluster's record. It is JSON, and the voters read its list of sites that are "retired". */
+    String CLUSTER_RECORD = "cluster";
+
     record Document(int version, byte[] bytes) {}
 
     /** The version that a document has after this many writes. */

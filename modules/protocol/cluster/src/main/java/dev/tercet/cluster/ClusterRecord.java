@@ -12,6 +12,7 @@ import dev.tercet.model.RetentionPolicy;
 import dev.tercet.model.Settings;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
+import dev.tercet.platform.Registry;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -44,7 +45,7 @@ public record ClusterRecord(
         List<Revocation> revocations,
         List<Rules> rules,
         Territory territory) {
-    public static final String KEY = "cluster";
+    public static final String KEY = Registry.CLUSTER_RECORD;
     public static final int FORMAT = Build.FORMAT;
 
     /**

@@ -1,0 +1,105 @@
+package dev.tercet.bookkeeper;
+
+import dev.tercet.model.Json;
+import dev.tercet.platform.Registry;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.quorum.Leader;
+import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.apache.zookeeper.server.util.ZxidUtils;
+
+/** ZooKeeper's test for a quorum, in which {@link RetiredVoters} do not count. It is only ever stricter than the original. */
+final class RemainingMajority extends QuorumMaj {
+    private static final long NO_VOTER = -1;
+
+    private final QuorumPeer peer;
+    private final ZKDatabase database;
+    private volatile List<Long> ignoredUntilCaughtUp = List.of();
+
+    // These belong to the thread that calls maintain().
+    private CompletableFuture<?> writing = CompletableFuture.completedFuture(true);
+    private List<Long> lastIgnored = List.of();
+    private int recordVersion = Registry.ABSENT;
+    private List<Integer> retiredSites = List.of();
+
+    RemainingMajority(Map<Long, QuorumPeer.QuorumServer> members, QuorumPeer peer, ZKDatabase database) {
+        super(members);
+        this.peer = peer;
+        this.database = database;
+    }
+
+    /** For a cold start. This also holds in elections. */
+    void ignoreUntilCaughtUp(List<Long> voters) {
+        ignoredUntilCaughtUp = voters;
+    }
+
+    @Override
+    public boolean containsQuorum(Set<Long> acknowledged) {
+        Set<Long> counted = new HashSet<>(acknowledged);
+        ignoredUntilCaughtUp.forEach(counted::remove);
+        // Only a leader's copy is sure to be the newest.
+        if (peer.leader != null) {
+            RetiredVoters.in(database.getDataTree()).ignored().forEach(counted::remove);
+        }
+        return super.containsQuorum(counted);
+    }
+
+    /** Must be called a few times a second. It does not block. */
+    void maintain(Voters voters, Registry registry) {
+        if (peer.getZabState() != QuorumPeer.ZabState.BROADCAST) {
+            return;
+        }
+        boolean mayHaveWidened = !ignoredUntilCaughtUp.isEmpty();
+        ignoredUntilCaughtUp = List.of();
+        Leader leader = peer.leader;
+        if (leader == null) {
+            return;
+        }
+        Registry.Document document = ZooRegistry.in(database.getDataTree(), RetiredVoters.KEY);
+        RetiredVoters present = RetiredVoters.of(document);
+        if (mayHaveWidened || !present.ignored().equals(lastIgnored)) {
+            countAgain(leader);
+        }
+        lastIgnored = present.ignored();
+        if (writing.isDone()) {
+            present.towards(voters.idsAt(retiredSites()), retired -> canDoWithout(leader, retired))
+                    // Every read commits a write first.
+                    .ifPresent(next -> writing = registry.read(RetiredVoters.KEY)
+                            .thenCompose(_ -> registry.write(RetiredVoters.KEY, Json.write(next), document.version())));
+        }
+    }
+
+    private List<Integer> retiredSites() {
+        Registry.Document record = ZooRegistry.in(database.getDataTree(), Registry.CLUSTER_RECORD);
+        if (record.version() != recordVersion) {
+            retiredSites = RetiredVoters.retiredSitesIn(record);
+            recordVersion = record.version();
+        }
+        return retiredSites;
+    }
+
+    private boolean canDoWithout(Leader leader, List<Long> retired) {
+        Set<Long> present = new HashSet<>(Set.of(peer.getMyId()));
+        leader.getForwardingFollowers().stream()
+                .filter(LearnerHandler::synced)
+                .forEach(follower ->
+                        present.add((Long) follower.getLearnerHandlerInfo().get("sid")));
+        retired.forEach(present::remove);
+        return super.containsQuorum(present);
+    }
+
+    /** ZooKeeper looks at a write only when it is acknowledged. One may have a quorum now that a voter counts again. */
+    private void countAgain(Leader leader) {
+        long last = leader.getLastProposed();
+        long first = Math.max(database.getDataTreeLastProcessedZxid(), ZxidUtils.makeZxid(leader.getEpoch(), 0)) + 1;
+        for (long zxid = first; zxid <= last; zxid++) {
+            leader.processAck(NO_VOTER, zxid, null);
+        }
+    }
+}

@@ -1,0 +1,106 @@
+package dev.tercet.bookkeeper;
+
+import static dev.tercet.bookkeeper.Outcomes.answer;
+import static dev.tercet.bookkeeper.Outcomes.failure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.model.ErrorCode;
+import dev.tercet.model.Json;
+import dev.tercet.model.TercetException;
+import dev.tercet.platform.Registry;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Of three sites, the last is retired. */
+@Tag("slow")
+class RetiredVoterTest {
+    private TestCluster cluster;
+
+    @BeforeEach
+    void start(@TempDir Path root) throws Exception {
+        cluster = new TestCluster(3, root, null);
+        cluster.start(0, 1, 2);
+    }
+
+    @AfterEach
+    void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void theOthersRestartWithoutItEvenOnAnOldOrEmptyDisk() throws Exception {
+        awaitCopy(1);
+        cluster.stop(1);
+        cluster.backUp(1);
+        cluster.start(1);
+        awaitCopy(1);
+        cluster.stop(2);
+        retire(List.of(2));
+        put("key", new byte[] {7});
+
+        cluster.stop(0, 1);
+        cluster.rollBack(1);
+        cluster.start(0, 1);
+        assertThat(read(1, "key").bytes()).containsExactly(7);
+
+        awaitCopy(1);
+        cluster.stop(0);
+        Folders.delete(cluster.data(0));
+        cluster.start(0);
+        assertThat(read(0, "key").bytes()).containsExactly(7);
+    }
+
+    /** Otherwise a write could lie only on it and on a disk that then comes back old. */
+    @Test
+    void itsVoteCountsForNothingUntilItIsRestored() throws Exception {
+        awaitCopy(2);
+        retire(List.of(2));
+        cluster.stop(1);
+        assertThat(failure(cluster.node(0).registry().read("key"))).isEqualTo(ErrorCode.NO_QUORUM);
+
+        cluster.start(1);
+        retire(List.of());
+        awaitCopy(2);
+        cluster.stop(1);
+        put("key", new byte[] {7});
+    }
+
+    private void retire(List<Integer> sites) throws Exception {
+        put(Registry.CLUSTER_RECORD, Json.write(Map.of("retired", sites)));
+        Registry registry = cluster.node(0).registry();
+        Outcomes.await(
+                "the voters have settled it",
+                () -> registry.read(RetiredVoters.KEY)
+                        .handle((found, _) -> found != null
+                                && RetiredVoters.of(found).settled().size() == sites.size())
+                        .join());
+    }
+
+    private void put(String key, byte[] bytes) throws Exception {
+        Registry registry = cluster.node(0).registry();
+        int version = read(0, key).version();
+        answer(() -> registry.write(key, bytes, version));
+    }
+
+    private Registry.Document read(int node, String key) throws Exception {
+        Registry registry = cluster.node(node).registry();
+        return answer(() -> registry.read(key));
+    }
+
+    private void awaitCopy(int node) throws Exception {
+        Storage storage = cluster.node(node);
+        Outcomes.await("the voter has caught up", () -> {
+            try {
+                return storage.scrub(_ -> {}) > 0;
+            } catch (TercetException notYet) {
+                return false;
+            }
+        });
+    }
+}
