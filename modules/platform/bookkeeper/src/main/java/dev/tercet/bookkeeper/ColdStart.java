@@ -90,6 +90,11 @@ public final class ColdStart {
         return isOnlyQuorum || mayStartWithOneOldDisk(voters, self, intact);
     }
 
+    /** Whether starting could do any good, whatever the disks hold. Beside a leader, a voter catches up instead. */
+    static boolean couldFormAQuorum(int voters, List<Report> others) {
+        return others.size() >= voters / 2 && others.stream().noneMatch(other -> other.state() == State.LED);
+    }
+
     /** The voters with which this one must not form a quorum until it has caught up. Its own disk may not know of them. */
     static List<Long> retired(Report self, List<Report> others) {
         return newest(self, others).map(Report::retired).orElse(List.of());

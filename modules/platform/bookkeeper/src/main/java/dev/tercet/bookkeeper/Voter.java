@@ -1,7 +1,9 @@
 package dev.tercet.bookkeeper;
 
+import com.google.common.base.Throwables;
 import dev.tercet.bookkeeper.ColdStart.Report;
 import dev.tercet.bookkeeper.ColdStart.State;
+import dev.tercet.model.Build;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.model.Topology;
@@ -19,7 +21,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -34,8 +38,8 @@ import org.slf4j.LoggerFactory;
  * is old, and with an old one it could help to elect a leader that lacks a committed write.
  *
  * <p>It starts once the other voters have committed a write without it, for then a quorum of them holds everything and
- * its own disk is not needed. If they cannot, {@link ColdStart} decides. The system property {@code
- * tercet.trustVoterDisk} lets an operator vouch for the disk when too few voters are left for either.
+ * its own disk is not needed. If they cannot, {@link ColdStart} decides. An operator's {@link Vouching}
+ * lets it start when too few voters are left for either.
  *
  * <p>Every node has one, which is idle until the node is one of the {@link Voters}. Either way of starting needs a reply
  * from another voter, and they reply only to the node that they know by that id. So a voter that was replaced while it
@@ -45,7 +49,10 @@ final class Voter implements AutoCloseable {
     /** @param incarnation a random number that the asking voter draws at each start, so that others notice a restart */
     record Question(String node, long voter, long incarnation) {}
 
-    static final Rpc<Question, Report> REPORT = new Rpc<>("storage.voter", Question.class, Report.class);
+    /** @param usedWords see {@link VoterServer#usedWords} */
+    record Reply(Report report, Map<String, String> usedWords) {}
+
+    static final Rpc<Question, Reply> REPORT = new Rpc<>("storage.voter", Question.class, Reply.class);
 
     private static final Logger LOG = LoggerFactory.getLogger(Voter.class);
     private static final long REPORT_TIMEOUT_MILLIS = 1500;
@@ -59,12 +66,15 @@ final class Voter implements AutoCloseable {
     private final Network network;
     private final Registry registry;
     private final Counters counters;
+    private final Vouching vouching;
     private final Supervisor supervisor;
+    private final Set<String> loggedRefusals = ConcurrentHashMap.newKeySet();
 
     private final Map<Long, Long> incarnations = new HashMap<>();
     private long restartsHeardOf;
     private @Nullable Supplier<Report> report;
     private volatile @Nullable VoterServer running;
+    private volatile Map<String, String> storedWords = Map.of();
 
     Voter(
             Voters voters,
@@ -84,6 +94,7 @@ final class Voter implements AutoCloseable {
         this.network = network;
         this.registry = registry;
         this.counters = counters;
+        this.vouching = new Vouching(self.name(), folder);
         network.serve(REPORT, this::answer);
         supervisor = new Supervisor("voter", this::run, counters, giveUp);
     }
@@ -100,7 +111,7 @@ final class Voter implements AutoCloseable {
         return server.scrub();
     }
 
-    private synchronized Report answer(Question question) {
+    private synchronized Reply answer(Question question) {
         if (voters.id(question.node()) != question.voter()) {
             throw new TercetException(ErrorCode.CONFLICT, question.node() + " is not voter " + question.voter());
         }
@@ -110,7 +121,8 @@ final class Voter implements AutoCloseable {
         if (report == null) {
             throw new TercetException(ErrorCode.NOT_READY, self.name() + " has not read its voter's disk yet");
         }
-        return report.get();
+        VoterServer server = running;
+        return new Reply(report.get(), server == null ? storedWords : server.usedWords());
     }
 
     private void run() throws IOException, InterruptedException, Supervisor.Fatal {
@@ -124,7 +136,7 @@ final class Voter implements AutoCloseable {
             loaded.start();
             running = loaded;
             setReport(() -> loaded.report(identity.cluster()));
-            loaded.maintainUntilBroken(registry);
+            loaded.maintainUntilBroken(registry, vouching);
         } finally {
             // First, because a server that is stopping would describe itself to the others as empty.
             running = null;
@@ -139,8 +151,8 @@ final class Voter implements AutoCloseable {
     private VoterServer loadWhenSafe() throws IOException, InterruptedException {
         Optional<Report> stored = inspect();
         Report own = stored.orElse(new Report(voters.id(self.name()), State.WAITING, 0, 0, 0, identity.cluster()));
-        Optional<List<Report>> coldStart =
-                Boolean.getBoolean("tercet.trustVoterDisk") ? Optional.of(List.of()) : awaitPermission(own);
+        Optional<List<Report>> coldStart = awaitPermission(own);
+        vouching.use();
         // With a running quorum, starting from nothing leaves behind any votes and writes that were never committed.
         if (stored.isEmpty() || coldStart.isEmpty()) {
             setAside(stored.isEmpty() ? "voter.damaged" : "voter.old");
@@ -163,6 +175,7 @@ final class Voter implements AutoCloseable {
             try (VoterServer server = new VoterServer(voters, self, folder, credentials, identity::cluster)) {
                 Report stored = server.report(identity.cluster());
                 if (server.cluster() == ClusterId.NONE || server.cluster() == stored.cluster()) {
+                    storedWords = server.usedWords();
                     return Optional.of(stored);
                 }
                 trouble = "it holds another cluster's registry";
@@ -185,7 +198,7 @@ final class Voter implements AutoCloseable {
     }
 
     /** Returns the reports that allow a cold start, or nothing if a quorum is running without this voter. */
-    private Optional<List<Report>> awaitPermission(Report own) throws InterruptedException {
+    private Optional<List<Report>> awaitPermission(Report own) throws IOException, InterruptedException {
         setReport(() -> own);
         Question question = new Question(self.name(), own.voter(), new Random().nextLong());
         CompletableFuture<Long> write = write();
@@ -195,7 +208,11 @@ final class Voter implements AutoCloseable {
                 throw new TercetException(ErrorCode.CONFLICT, "the registry names another node as this site's voter");
             }
             long asked = restartsHeardOf();
-            List<Report> others = ask(question, recognised, CompletableFuture.allOf(write, recognised));
+            List<Reply> replies = ask(question, recognised, CompletableFuture.allOf(write, recognised));
+            List<Report> others = replies.stream().map(Reply::report).toList();
+            boolean isVouchedFor = vouching.holds(replies.stream()
+                    .map(reply -> reply.usedWords().getOrDefault(self.name(), ""))
+                    .toList());
             if (write.state() == Future.State.SUCCESS && recognised.isDone() && stopWaiting(own, write.resultNow())) {
                 LOG.info("Voter {} joins a running quorum", self.name());
                 return Optional.empty();
@@ -204,14 +221,22 @@ final class Voter implements AutoCloseable {
                 LOG.info("Voter {} starts without a leader, having heard from {} others", self.name(), others.size());
                 return Optional.of(others);
             }
+            if (isVouchedFor && ColdStart.couldFormAQuorum(voters.all().size(), others) && stopWaiting(own, asked)) {
+                LOG.warn(
+                        "Voter {} starts on the operator's word, having heard from {} others",
+                        self.name(),
+                        others.size());
+                return Optional.of(others);
+            }
             if (round % 50 == 0) {
                 LOG.warn(
-                        "Voter {} cannot vote yet. It has not heard from {}, and has heard: {}",
+                        "Voter {} cannot vote yet. It has not heard from {}, and has heard: {}. {}",
                         self.name(),
                         silent(others),
                         Stream.concat(Stream.of(own), others.stream())
                                 .map(this::describe)
-                                .collect(Collectors.joining("; ")));
+                                .collect(Collectors.joining("; ")),
+                        vouching.advice());
             }
             write = write.isDone() ? write() : write;
             Thread.sleep(POLL_MILLIS);
@@ -243,15 +268,18 @@ final class Voter implements AutoCloseable {
     }
 
     /** @param recognised is completed by the first reply */
-    private List<Report> ask(Question question, CompletableFuture<Void> recognised, CompletableFuture<?> orUntil) {
-        List<CompletableFuture<Report>> calls = voters.all().stream()
+    private List<Reply> ask(Question question, CompletableFuture<Void> recognised, CompletableFuture<?> orUntil) {
+        List<CompletableFuture<Reply>> calls = voters.all().stream()
                 .filter(voter -> !voter.name().equals(self.name()))
                 .map(voter -> network.call(voter.name(), REPORT, question, REPORT_TIMEOUT_MILLIS)
                         .thenApply(reply -> {
                             recognised.complete(null);
                             return reply;
                         })
-                        .exceptionally(silent -> null))
+                        .exceptionally(failure -> {
+                            logIfOfAnotherFormat(failure);
+                            return null;
+                        }))
                 .toList();
         CompletableFuture.anyOf(CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new)), orUntil)
                 .exceptionally(noQuorum -> null)
@@ -260,6 +288,16 @@ final class Voter implements AutoCloseable {
                 .map(call -> call.getNow(null))
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private void logIfOfAnotherFormat(Throwable failure) {
+        String why = String.valueOf(Throwables.getRootCause(failure).getMessage());
+        if (why.endsWith(Network.OTHER_FORMAT) && loggedRefusals.add(why)) {
+            LOG.error(
+                    "{}. This node has format {}. Stop the nodes of the older one, and upgrade them",
+                    why,
+                    Build.FORMAT);
+        }
     }
 
     /**

@@ -8,6 +8,7 @@ import dev.tercet.model.Topology;
 import dev.tercet.platform.Registry;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -97,6 +98,17 @@ final class VoterServer implements AutoCloseable {
         return ClusterId.in(database.getDataTree());
     }
 
+    /** By voter, the last {@link Vouching} that this copy of the registry knows it to have used. */
+    Map<String, String> usedWords() {
+        Map<String, String> words = new HashMap<>();
+        for (Topology.Node voter : voters.all()) {
+            byte[] word = ZooRegistry.in(database.getDataTree(), Vouching.key(voter.name()))
+                    .bytes();
+            words.put(voter.name(), new String(word, StandardCharsets.UTF_8));
+        }
+        return words;
+    }
+
     void promise(long epoch) throws IOException {
         peer.setAcceptedEpoch(Math.max(epoch, peer.getAcceptedEpoch()));
     }
@@ -180,12 +192,15 @@ final class VoterServer implements AutoCloseable {
     }
 
     /** Also returns if this node turns out to be no voter. */
-    void maintainUntilBroken(Registry registry) throws IOException, InterruptedException {
+    void maintainUntilBroken(Registry registry, Vouching vouching) throws IOException, InterruptedException {
         int leaderlessTicks = 0;
         for (long tick = 0; !isBroken() && voters.includes(self.name()); tick++) {
             Thread.sleep(TICK_MILLIS);
             followAddresses();
             majority.maintain(voters, registry);
+            if (isLed()) {
+                vouching.publish(ZooRegistry.in(database.getDataTree(), Vouching.key(self.name())), registry);
+            }
             leaderlessTicks = isLed() ? 0 : leaderlessTicks + 1;
             if (leaderlessTicks == REDIAL_TICKS) {
                 // Election connections have no timeout, and after an outage TCP may not resend for a minute.

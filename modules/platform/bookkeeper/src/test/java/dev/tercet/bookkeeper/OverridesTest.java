@@ -7,10 +7,12 @@ import dev.tercet.platform.Registry;
 import java.nio.file.Path;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The system properties by which an operator takes the voters into their own hands. */
+@Tag("slow")
 class OverridesTest {
     @AfterEach
     void forget() {
@@ -40,6 +42,40 @@ class OverridesTest {
             Registry registry = cluster.node(1).registry();
             assertThat(Outcomes.answer(() -> registry.read("key")).bytes()).containsExactly(7);
         }
+    }
+
+    @Test
+    void eachWordIsTakenOnceEvenIfTheDiskForgetsThat(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(3, root, null)) {
+            cluster.start(0, 1, 2);
+            Outcomes.await("the voters have caught up", () -> cluster.hasCopy(0) && cluster.hasCopy(1));
+            cluster.stop(1, 2);
+            cluster.backUp(1);
+            System.setProperty("tercet.trustVoterDisk", "true");
+            cluster.start(1);
+            Registry registry = cluster.node(0).registry();
+            Outcomes.await(
+                    "the use is noted",
+                    () -> registry.read("trusted-host-1")
+                            .handle((found, _) -> found != null && found.bytes().length > 0)
+                            .join());
+
+            cluster.stop(1);
+            assertWaits(cluster);
+            cluster.rollBack(1);
+            assertWaits(cluster);
+
+            System.setProperty("tercet.trustVoterDisk", "again");
+            cluster.start(1);
+        }
+    }
+
+    private static void assertWaits(TestCluster cluster) throws InterruptedException {
+        cluster.launch(1);
+        cluster.awaitVoter(1);
+        Thread.sleep(4000);
+        assertThat(cluster.hasStarted(1)).isFalse();
+        cluster.stop(1);
     }
 
     @Test

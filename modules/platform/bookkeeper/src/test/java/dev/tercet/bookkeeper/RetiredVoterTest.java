@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.Json;
-import dev.tercet.model.TercetException;
 import dev.tercet.platform.Registry;
 import java.nio.file.Path;
 import java.util.List;
@@ -94,13 +93,6 @@ class RetiredVoterTest {
     }
 
     private void awaitCopy(int node) throws Exception {
-        Storage storage = cluster.node(node);
-        Outcomes.await("the voter has caught up", () -> {
-            try {
-                return storage.scrub(_ -> {}) > 0;
-            } catch (TercetException notYet) {
-                return false;
-            }
-        });
+        Outcomes.await("the voter has caught up", () -> cluster.hasCopy(node));
     }
 }

@@ -149,6 +149,15 @@ final class TestCluster implements AutoCloseable {
                         .join());
     }
 
+    /** A node can serve before its own voter has joined, and until then that voter is empty. */
+    boolean hasCopy(int node) {
+        try {
+            return nodes.get(node).resultNow().scrub(_ -> {}) > 0;
+        } catch (TercetException notYet) {
+            return false;
+        }
+    }
+
     boolean hasStarted(int node) {
         return nodes.get(node).isDone();
     }
