@@ -13,7 +13,6 @@ import dev.tercet.platform.Network;
 import dev.tercet.platform.Registry;
 import dev.tercet.platform.Rpc;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -149,14 +148,15 @@ final class Voter implements AutoCloseable {
 
     /** Returns a server that is loaded and may start. Nothing on the disk is moved before that is sure. */
     private VoterServer loadWhenSafe() throws IOException, InterruptedException {
+        EarlierState earlier = new EarlierState(folder);
+        earlier.takeBackUnlessReplaced();
         Optional<Report> stored = inspect();
         Report own = stored.orElse(new Report(voters.id(self.name()), State.WAITING, 0, 0, 0, identity.cluster()));
         Optional<List<Report>> coldStart = awaitPermission(own);
         vouching.use();
         // With a running quorum, starting from nothing leaves behind any votes and writes that were never committed.
         if (stored.isEmpty() || coldStart.isEmpty()) {
-            setAside(stored.isEmpty() ? "voter.damaged" : "voter.old");
-            VoterFiles.createEmpty(folder);
+            earlier.startFromNothing(stored.isPresent());
         }
         VoterServer server = new VoterServer(voters, self, folder, credentials, identity::cluster);
         List<Report> others = coldStart.orElse(List.of());
@@ -186,15 +186,6 @@ final class Voter implements AutoCloseable {
         counters.increment(Counter.DAMAGED_VOTER_STARTS);
         LOG.error("The voter in {} counts as empty, and will catch up before it votes: {}", folder, trouble);
         return Optional.empty();
-    }
-
-    /** What was set aside under this name before is deleted. By now other voters are known to hold something newer. */
-    private void setAside(String name) throws IOException {
-        Path state = VoterFiles.stateIn(folder);
-        if (!Folders.names(state).isEmpty()) {
-            Folders.delete(folder.resolveSibling(name));
-            Files.move(state, folder.resolveSibling(name));
-        }
     }
 
     /** Returns the reports that allow a cold start, or nothing if a quorum is running without this voter. */

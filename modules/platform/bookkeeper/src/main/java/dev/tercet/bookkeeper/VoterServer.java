@@ -198,7 +198,8 @@ final class VoterServer implements AutoCloseable {
             Thread.sleep(TICK_MILLIS);
             followAddresses();
             majority.maintain(voters, registry);
-            if (isLed()) {
+            if (peer.getZabState() == QuorumPeer.ZabState.BROADCAST) {
+                new EarlierState(folder).markReplaced();
                 vouching.publish(ZooRegistry.in(database.getDataTree(), Vouching.key(self.name())), registry);
             }
             leaderlessTicks = isLed() ? 0 : leaderlessTicks + 1;

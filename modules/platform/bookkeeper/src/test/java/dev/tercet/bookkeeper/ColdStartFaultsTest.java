@@ -11,6 +11,8 @@ import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Ledgers.Presence;
 import dev.tercet.platform.Registry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -153,6 +155,27 @@ class ColdStartFaultsTest {
         assertThat(Outcomes.failure(leftover.registry().write("key", new byte[1], Registry.ABSENT)))
                 .isEqualTo(ErrorCode.NO_QUORUM);
         assertThat(leftover.failure().get(60, TimeUnit.SECONDS)).contains("another cluster has been founded");
+    }
+
+    @Test
+    void aVoterThatStopsWhileItRejoinsKeepsItsEarlierState() throws Exception {
+        cluster.start(0, 1, 2);
+        save();
+        assertNothingIsLost("the start");
+        cluster.stop(2);
+        Registry withoutIt = cluster.node(0).registry();
+        answer(() -> withoutIt.read("document 0"));
+        // Its port is taken, so it fails just after it has set its state aside.
+        Topology.Node node = cluster.topology.node("host-2").orElseThrow();
+        try (var _ = new ServerSocket(node.registryPort(), 1, InetAddress.getByName(node.host()))) {
+            cluster.start(2);
+            Outcomes.await(
+                    "it starts from nothing", () -> Files.exists(cluster.data(2).resolve("voter.old")));
+            cluster.stop(0, 1, 2);
+        }
+        Folders.delete(cluster.data(0));
+        cluster.launch(0, 1, 2);
+        assertNothingIsLost("an empty disk beside a start that was cut short");
     }
 
     @Test
