@@ -51,8 +51,8 @@ public final class Hedge {
     }
 
     /**
-     * Fails with HISTORY_GONE or TOO_COSTLY if a target said so, with OVERLOADED if one is up but too busy, and
-     * otherwise with SITE_UNREACHABLE, which names the sites of all the targets.
+     * Fails with HISTORY_GONE or TOO_COSTLY if a target said so, and with OVERLOADED if one is up but too busy.
+     * Otherwise it names the sites of all the targets: with SITE_UNREACHABLE if one is out of reach, or else NOT_READY.
      */
     public <Q, R> R call(List<Target> targets, Rpc<Q, R> rpc, Function<Part, Q> request, Patience patience) {
         Map<Target, CompletableFuture<R>> pending = new LinkedHashMap<>();
@@ -147,7 +147,11 @@ public final class Hedge {
                 .map(TercetException::getMessage)
                 .findFirst()
                 .orElse("no replica there is in reach");
-        return new TercetException(ErrorCode.SITE_UNREACHABLE, "the answer needs " + sites + ": " + reason);
+        boolean isAnyMissing =
+                peers.isSettled() && targets.stream().anyMatch(target -> !peers.isReachable(target.site));
+        return new TercetException(
+                isAnyMissing ? ErrorCode.SITE_UNREACHABLE : ErrorCode.NOT_READY,
+                "the answer needs " + sites + ": " + reason);
     }
 
     private String siteOf(Target target) {

@@ -75,9 +75,18 @@ final class BatchLookup {
         } while (deadline.remainingMillis() > 0 && mayAnswerFor(site));
         Topology topology = state.record().topology();
         throw new TercetException(
-                ErrorCode.SITE_UNREACHABLE,
+                isCutOffFrom(site) ? ErrorCode.SITE_UNREACHABLE : ErrorCode.NOT_READY,
                 "site " + topology.siteName(site) + " cannot tell: "
                         + question.lane.whyStuck(peers, topology).orElse(trouble));
+    }
+
+    /** From the site itself, or from the majority without which its lane cannot be sure. */
+    private boolean isCutOffFrom(int site) {
+        return peers.isSettled()
+                && (!mayAnswerFor(site)
+                        || 2 * peers.missingSites().size()
+                                >= state.record().sites()
+                                        - state.record().retired().size());
     }
 
     /** The temporary leader of an absent site's lane does not answer for that site, unless the site is retired. */

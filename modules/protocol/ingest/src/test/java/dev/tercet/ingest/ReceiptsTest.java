@@ -128,7 +128,7 @@ class ReceiptsTest {
             assertThat(cluster.save("a-1", Cluster.batch("p", 3, 10))).isGreaterThan(stamp);
             assertThat(Cluster.failureOf(() -> cluster.stampOf("c-1", "a", old)))
                     .as("a look-up does not deny a batch whose receipt is lost")
-                    .isEqualTo(ErrorCode.SITE_UNREACHABLE);
+                    .isEqualTo(ErrorCode.NOT_READY);
         }
     }
 

@@ -170,6 +170,18 @@ class AnswererTest {
     }
 
     @Test
+    void aSiteWhoseReplicaIsLoadingIsNotReportedAsLost() {
+        rig.serveGraph(1, _ -> new GraphCalls.EdgeList(List.of(), List.of()));
+        rig.serveGraph(2, _ -> {
+            throw new TercetException(ErrorCode.NOT_READY, "a replica is loading");
+        });
+        rig.world.machine("a-2").kill();
+        rig.world.machine("a-3").kill();
+        Function<Answers, ?> rings = answers -> answers.rings(5, 5, Moment.LATEST);
+        assertThat(fails("a-1", rings, ErrorCode.NOT_READY)).contains("site c");
+    }
+
+    @Test
     void aQuestionThatCostsTooMuchSaysSo() {
         rig.serveGraph(1, _ -> new GraphCalls.EdgeList(List.of(), List.of()));
         rig.serveGraph(2, _ -> {
