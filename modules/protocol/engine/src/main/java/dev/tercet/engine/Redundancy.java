@@ -46,7 +46,20 @@ final class Redundancy {
 
     /** Whether the node's graph and tally of the part have reached T, give or take the usual jitter. */
     boolean isCurrent(Part part, String node) {
-        return new Copies(state, peers).isCurrent(part, node, lateMillis);
+        Copies copies = new Copies(state, peers);
+        return copies.isCurrent(part, node, lateMillis)
+                && !(peers.missingSites().isEmpty() && trailsTheOthers(copies, part, node));
+    }
+
+    /**
+     * Just after an outage, T is as old as the replicas that have missed it, and is about to leap to where the others
+     * are. Their reports may be newer than the node's, so they get twice the allowance.
+     */
+    private boolean trailsTheOthers(Copies copies, Part part, String node) {
+        long allowed = state.record().epochs(2 * lateMillis);
+        return state.record().replicas(part).stream()
+                .anyMatch(other -> copies.graphEpoch(part, other) > copies.graphEpoch(part, node) + allowed
+                        || copies.tallyEpoch(part, other) > copies.tallyEpoch(part, node) + allowed);
     }
 
     /**

@@ -1,0 +1,47 @@
+package dev.tercet.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tercet.api.Ingest;
+import dev.tercet.fakes.Topologies;
+import dev.tercet.model.Edges;
+import dev.tercet.model.Settings;
+import dev.tercet.model.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class HealedCutTest {
+    @Test
+    void statusIsNotRedundantWhileTheReturnedSiteLacksTheWholeOutage() {
+        Topology line = Topologies.of(3, 1, Settings.DEFAULT.withParts(1, 1));
+        List<Topology.Link> narrow = line.links().stream()
+                .map(link -> new Topology.Link(link.between(), link.roundTripMs(), 2))
+                .toList();
+        try (Cluster cluster = new Cluster(5, new Topology(line.sites(), narrow, line.settings())).startAll()) {
+            cluster.awaitWhole();
+            cluster.world.cutSite(1);
+            cluster.world.runFor(10_000);
+            Random random = new Random(1);
+            for (int batch = 0; batch < 60; batch++) {
+                // All in the region of the site that is cut off.
+                Edges records = Edges.wrap(random.longs(10_000, 0, 200_000)
+                        .map(index -> 200_000_000_000L + 499_979 * index)
+                        .toArray());
+                cluster.call("a-1", engine -> engine.ingest().save(new Ingest.Batch(null, 0, records)));
+                cluster.world.runFor(200);
+            }
+            cluster.world.runFor(10_000);
+
+            cluster.world.heal();
+            List<Boolean> said = new ArrayList<>();
+            for (int tick = 0; tick < 600; tick++) {
+                said.add(cluster.status().redundant());
+                cluster.world.runFor(100);
+            }
+            assertThat(said).as("with no new fault, it is never taken back").isSorted();
+            cluster.awaitWhole();
+        }
+    }
+}
