@@ -35,6 +35,9 @@ final class GroupSearch {
     /** Each number is sure of this many, whatever the others cost. A ring of twelve takes about a thousand. */
     private static final long FIRST_SHARE = 10_000;
 
+    /** A number with more new edges in one window calls a crowd. That says nothing about the pace of anybody else. */
+    private static final int CROWD = 200;
+
     /** Ends the search of a group that needs more steps than its number has left. */
     private static final class OutOfSteps extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -52,16 +55,20 @@ final class GroupSearch {
     /** By number, the other ends of its new edges from which no search has finished yet. */
     private final Map<Long, Deque<Long>> waiting = new LinkedHashMap<>();
 
+    private final Set<Long> crowdCallers = new HashSet<>();
+    private Pace paceWithoutCrowds;
     private long steps;
     private long lastStep = Long.MAX_VALUE;
 
     GroupSearch(Neighbourhood neighbourhood, Pace pace) {
         this.neighbourhood = neighbourhood;
         this.pace = pace;
+        this.paceWithoutCrowds = pace;
     }
 
     /** The groups that have gained an edge after the stamp. A costly group cannot hide the cheaper ones. */
     List<Group> groups(long after) {
+        Set<Link> crowds = new HashSet<>();
         for (long number : neighbourhood.read()) {
             Deque<Long> others = new ArrayDeque<>();
             neighbourhood.recentOf(number).forEach((other, stamp) -> {
@@ -70,7 +77,12 @@ final class GroupSearch {
                 }
             });
             waiting.put(number, others);
+            if (others.size() > CROWD) {
+                crowdCallers.add(number);
+                others.forEach(other -> crowds.add(link(number, other)));
+            }
         }
+        paceWithoutCrowds = pace.without(crowds);
         waiting.forEach((number, others) -> search(number, others, MAX_STEPS));
         long end = steps + MAX_STEPS;
         for (long share = FIRST_SHARE; wasCutShort() && steps < end; share *= 4) {
@@ -141,12 +153,19 @@ final class GroupSearch {
         if (!members.isEmpty()) {
             List<Link> sides = new ArrayList<>(List.of(link(one, other)));
             members.forEach(third -> sides.addAll(List.of(link(one, third), link(other, third))));
-            if (Surprise.of(sides, pace).digits() < MIN_START_DIGITS) {
+            if (surpriseOf(sides).digits() < MIN_START_DIGITS) {
                 return new TreeSet<>();
             }
             members.addAll(List.of(one, other));
         }
         return members;
+    }
+
+    /** Those who call crowds are judged against each other too, or a load of many such numbers would look sudden. */
+    private Surprise surpriseOf(List<Link> links) {
+        boolean hasCrowdCaller = links.stream()
+                .anyMatch(link -> crowdCallers.contains(link.low()) || crowdCallers.contains(link.high()));
+        return Surprise.of(links, hasCrowdCaller ? pace : paceWithoutCrowds);
     }
 
     private Link link(long one, long other) {
@@ -159,7 +178,7 @@ final class GroupSearch {
     private Group judge(NavigableSet<Long> members) {
         spend((long) members.size() * members.size());
         List<Link> links = neighbourhood.linksAmong(members);
-        return new Group(List.copyOf(members), links, Surprise.of(links, pace));
+        return new Group(List.copyOf(members), links, surpriseOf(links));
     }
 
     private NavigableSet<Long> shared(long one, long other) {

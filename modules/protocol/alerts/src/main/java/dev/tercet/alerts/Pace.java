@@ -1,9 +1,11 @@
 package dev.tercet.alerts;
 
 import dev.tercet.api.Answers;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** How many edges had arrived in the whole network by each second, which is what "sudden" is measured against. */
@@ -11,8 +13,28 @@ final class Pace {
     /** A network that is almost empty is judged as if it had this many old edges. */
     private static final double PRIOR_EDGES = 1_000;
 
-    private final NavigableMap<Long, Long> arrived = new TreeMap<>(Map.of(0L, 0L));
+    private final NavigableMap<Long, Long> arrived;
+
+    /** How many edges of each stamp do not count. */
+    private final NavigableMap<Long, Long> leftOut = new TreeMap<>();
+
     private long size;
+
+    Pace() {
+        this(new TreeMap<>(Map.of(0L, 0L)));
+    }
+
+    private Pace(NavigableMap<Long, Long> arrived) {
+        this.arrived = arrived;
+    }
+
+    /** A view of the network without these edges, which holds until the next {@link #add}. */
+    Pace without(Collection<Link> links) {
+        Pace rest = new Pace(arrived);
+        links.forEach(link -> rest.leftOut.merge(link.stamp(), 1L, Long::sum));
+        rest.size = size - links.size();
+        return rest;
+    }
 
     /**
      * The counts show arrivals less departures. Under retention, departures are taken to be as many as they can be in a
@@ -39,9 +61,14 @@ final class Pace {
 
     /** The edges that arrived between two stamps, with both rounded outward to a second that is known. */
     long arrivals(long from, long through) {
-        Map.Entry<Long, Long> after = arrived.ceilingEntry(through);
-        long before = arrived.floorEntry(Math.max(0, from - 1)).getValue();
-        return Math.max(0, (after == null ? arrived.lastEntry() : after).getValue() - before);
+        Map.Entry<Long, Long> after = Objects.requireNonNullElseGet(arrived.ceilingEntry(through), arrived::lastEntry);
+        Map.Entry<Long, Long> before = arrived.floorEntry(Math.max(0, from - 1));
+        long count = after.getValue() - before.getValue();
+        for (Map.Entry<Long, Long> edges :
+                leftOut.tailMap(before.getKey(), false).entrySet()) {
+            count -= edges.getKey() <= after.getKey() ? edges.getValue() : 0;
+        }
+        return Math.max(0, count);
     }
 
     /** The share of the network's edges that arrived between two stamps, apart from some that are being judged. */

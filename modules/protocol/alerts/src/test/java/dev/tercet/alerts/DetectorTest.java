@@ -65,6 +65,18 @@ class DetectorTest {
     }
 
     @Test
+    void aPairWhoseCallsAreMostOfASmallNetworkHidesNoRingOfTheSameSecond() {
+        Traffic traffic = new Traffic(10);
+        traffic.call(100, 101, START + 1_000);
+        for (long person = 1_000; person < 3_000; person++) {
+            traffic.call(100, person, START + 1_000);
+            traffic.call(101, person, START + 1_000);
+        }
+        connect(traffic, numbers(1, 12), START + 1_000, 1);
+        assertThat(found(traffic)).containsExactly(numbers(1, 12));
+    }
+
+    @Test
     void aLateScanFindsARingWithoutPastCounts() {
         Traffic traffic = strangers(5);
         connect(traffic, numbers(1, 12), START + 3_000, 500);
