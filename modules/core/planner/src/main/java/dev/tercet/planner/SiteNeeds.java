@@ -50,9 +50,9 @@ final class SiteNeeds {
                 DISK_BYTES_PER_EDGE + DISK_BYTES_PER_ROW * Math.min(2, subscribers / Math.max(1, goal.edges()));
         double replicas = REPLICAS_AT_HOME * forecast.shares().get(index);
         double tallyBytes = forecast.tallied().get(index) * TALLY_BYTES_PER_SUBSCRIBER;
-        // A site keeps its own lanes' backlog and, at worst, that of two sites that it is the partner of.
+        // A site keeps its own lanes' backlog twice and, at worst, that of two sites that it is the partner of.
         long backlogBytes =
-                3 * topology.settings().lanesPerSite() * (topology.settings().backlogMb() << 20);
+                4 * topology.settings().lanesPerSite() * (topology.settings().backlogMb() << 20);
         countedPerS = forecast.work().get(index) * recordsPerS;
         newShare = Math.min(1, goal.newEdgesPerDay() / SECONDS_PER_DAY / Math.max(1, recordsPerS));
         diskBytesPerEdge = replicas * fileBytesPerEdge;

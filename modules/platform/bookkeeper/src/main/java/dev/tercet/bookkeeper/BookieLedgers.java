@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import java.util.ArrayList;
 import dev.tercet.model.Addresses;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -79,11 +80,16 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Writer> create(Author author, String firstNode, String secondNode) {
-        return with(
-                firstNode,
-                first -> with(
-                        secondNode, second -> ids.create(author).thenApply(id -> new PairWriter(id, first, second))));
+    public CompletableFuture<Writer> create(Author author, String... nodes) {
+        List<BookieLink> bookies = new ArrayList<>();
+        for (String node : nodes) {
+            BookieLink link = linkOfNode.get(node);
+            if (link == null) {
+                return unknown(node);
+            }
+            bookies.add(link);
+        }
+        return ids.create(author).thenApply(id -> new LedgerWriter(id, bookies));
     }
 
     @Override
@@ -122,9 +128,11 @@ final class BookieLedgers implements Ledgers, AutoCloseable {
 
     private <T> CompletableFuture<T> with(String node, Function<BookieLink, CompletableFuture<T>> request) {
         BookieLink link = linkOfNode.get(node);
-        return link == null
-                ? CompletableFuture.failedFuture(new TercetException(ErrorCode.NO_REPLY, "no address for " + node))
-                : request.apply(link);
+        return link == null ? unknown(node) : request.apply(link);
+    }
+
+    private static <T> CompletableFuture<T> unknown(String node) {
+        return CompletableFuture.failedFuture(new TercetException(ErrorCode.NO_REPLY, "no address for " + node));
     }
 
     @Override

@@ -44,6 +44,10 @@ final class BookieLink {
         this.bytesSent = bytesSent;
     }
 
+    String node() {
+        return node;
+    }
+
     CompletableFuture<Void> add(long ledger, long entry, byte[] encoded) {
         CompletableFuture<Void> reply = outstanding.add();
         bytesSent.add(FRAMING_BYTES + encoded.length);

@@ -1,5 +1,7 @@
 package dev.tercet.fakes;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import dev.tercet.fakes.Links.Traffic;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
@@ -12,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One process's ledger client. Each bookie is reached separately, so an entry may be on one, both or neither. */
+/** One process's ledger client. Each bookie is reached separately, so an entry may be on any of them. */
 final class FakeLedgers implements Ledgers {
     private static final long TIMEOUT_MILLIS = 3_000;
     private static final long FSYNC_MICROS = 2_000;
@@ -28,14 +30,14 @@ final class FakeLedgers implements Ledgers {
     }
 
     @Override
-    public CompletableFuture<Writer> create(Author author, String firstNode, String secondNode) {
-        List<Machine> pair = List.of(world.machine(firstNode), world.machine(secondNode));
+    public CompletableFuture<Writer> create(Author author, String... nodes) {
+        List<Machine> hosts = Stream.of(nodes).map(world::machine).toList();
         // No bookie is asked. One that is down now will refuse appends to this ledger after it starts.
         return world.ensemble.agree(machine, process, () -> {
             long id = world.nextLedgerId();
             world.ledgerAuthors.put(id, author);
-            pair.forEach(host -> host.bookie.create(id));
-            return new PairWriter(id, pair);
+            hosts.forEach(host -> host.bookie.create(id));
+            return new FakeWriter(id, hosts);
         });
     }
 
@@ -122,22 +124,20 @@ final class FakeLedgers implements Ledgers {
         world.links.send(host, machine, Traffic.BULK, bytes, () -> process.accept(outcome));
     }
 
-    private final class PairWriter implements Writer {
-        private static final class Pending {
-            final CompletableFuture<Void> done = new CompletableFuture<>();
-            int copies;
-        }
+    private final class FakeWriter implements Writer {
+        private record Pending(CompletableFuture<Void> done, List<Machine> awaited) {}
 
         private final long id;
-        private final List<Machine> pair;
+        private final List<Machine> hosts;
         private final Deque<Pending> pending = new ArrayDeque<>();
         private long next;
         private long confirmed = -1;
         private @Nullable Throwable failure;
+        private List<String> refusers = List.of();
 
-        PairWriter(long id, List<Machine> pair) {
+        FakeWriter(long id, List<Machine> hosts) {
             this.id = id;
-            this.pair = pair;
+            this.hosts = hosts;
         }
 
         @Override
@@ -153,14 +153,14 @@ final class FakeLedgers implements Ledgers {
             if (failure != null) {
                 return CompletableFuture.failedFuture(failure);
             }
-            Pending append = new Pending();
+            Pending append = new Pending(new CompletableFuture<>(), new ArrayList<>(hosts));
             pending.add(append);
             long number = next++;
             long confirmedWhenSent = confirmed;
             byte[] bytes = entry.clone();
-            for (Machine host : pair) {
+            for (Machine host : hosts) {
                 ask(host, bytes.length, () -> store(host, number, bytes, confirmedWhenSent))
-                        .whenComplete((_, refusal) -> settle(append, refusal));
+                        .whenComplete((_, refusal) -> settle(append, host, refusal));
             }
             return append.done;
         }
@@ -180,12 +180,20 @@ final class FakeLedgers implements Ledgers {
             return null;
         }
 
-        private void settle(Pending append, Throwable refusal) {
+        @Override
+        public List<String> laggards() {
+            return pending.isEmpty()
+                    ? refusers
+                    : pending.peek().awaited.stream().map(Machine::name).toList();
+        }
+
+        private void settle(Pending append, Machine host, Throwable refusal) {
             if (refusal != null) {
+                refusers = failure == null ? List.of(host.name()) : refusers;
                 fail(refusal);
             }
-            append.copies++;
-            while (!pending.isEmpty() && pending.peek().copies == pair.size()) {
+            append.awaited.remove(host);
+            while (!pending.isEmpty() && pending.peek().awaited.isEmpty()) {
                 confirmed++;
                 pending.poll().done.complete(null);
             }

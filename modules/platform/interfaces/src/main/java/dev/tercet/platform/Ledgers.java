@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Append-only ledgers, each on the bookies of two named nodes for its whole life. Every future is done within a bounded
+ * Append-only ledgers, each on the bookies of the same few nodes for its whole life. Every future is done within a bounded
  * time. Only {@link #create}, {@link #leftBefore} and {@link #delete} need the registry's quorum.
  *
  * <p>A bookie cannot tell that its disk is old. So once it has restarted, it takes no more appends to the ledgers from
@@ -17,10 +17,15 @@ public interface Ledgers {
         long id();
 
         /**
-         * Entries are numbered from 0. Futures are done in order, once the entry is fsynced by both bookies. After the
+         * Entries are numbered from 0. Futures are done in order, once the entry is fsynced by all the bookies. After the
          * first failure (FENCED or NO_REPLY) all later appends fail too, though any of them may be on a disk.
          */
         CompletableFuture<Void> append(byte[] entry);
+
+        /** The node whose refusal ended the ledger, or else those that have yet to store the oldest unconfirmed entry. */
+        default List<String> laggards() {
+            return List.of();
+        }
 
         /** Frees local resources, without telling the bookies or closing the ledger. */
         void abandon();
@@ -48,13 +53,13 @@ public interface Ledgers {
         }
     }
 
-    CompletableFuture<Writer> create(Author author, String firstNode, String secondNode);
+    CompletableFuture<Writer> create(Author author, String... nodes);
 
     /** The ledgers that the same log's earlier writers created, and nobody has deleted. */
     CompletableFuture<List<Long>> leftBefore(Author author);
 
     /**
-     * Makes one bookie refuse further appends. Returns an entry that the writer had seen confirmed by both bookies, not
+     * Makes one bookie refuse further appends. Returns an entry that the writer had seen confirmed by all bookies, not
      * necessarily the last, or -1.
      */
     CompletableFuture<Long> fence(String node, long ledger);

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Both nodes that hold the end of a lane's log start on empty folders, as when their disks fail to mount. */
+/** All nodes that hold the end of a lane's log start on empty folders, as when their disks fail to mount. */
 @Tag("slow")
 class LostLaneEndTest {
     private final Cluster cluster = new Cluster(5, Topologies.of(3, 2)).startAll();
@@ -61,12 +61,13 @@ class LostLaneEndTest {
         cluster.awaitWhole();
     }
 
-    /** The leader of the lane that has taken the batches, and its partner. */
+    /** The leader of the lane that has taken the batches, and its partner, with the spare between them. */
     private List<Machine> holders() {
         Status.Buffer lane = cluster.status().buffers().stream()
                 .max(Comparator.comparingLong(Status.Buffer::records))
                 .orElseThrow();
-        return List.of(world.machine(lane.node()), world.machine(lane.partner()));
+        String spare = lane.node().equals("a-1") ? "a-2" : "a-1";
+        return List.of(world.machine(lane.node()), world.machine(spare), world.machine(lane.partner()));
     }
 
     private void startEmpty(List<Machine> machines) {

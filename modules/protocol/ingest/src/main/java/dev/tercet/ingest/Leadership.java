@@ -182,7 +182,7 @@ final class Leadership {
      */
     private long checkEnd(LaneId id, ReplicatedLog.End end, long readThrough) {
         ClusterRecord record = state.record();
-        boolean isShort = wasRead(id, readThrough) && Math.max(end.mark(), record.firstEpoch()) < readThrough;
+        boolean isShort = end.hasVanished() || (wasRead(id, readThrough) && Math.max(end.mark(), record.firstEpoch()) < readThrough);
         boolean mayComeBack = !end.nodes().isEmpty() && end.nodes().stream().noneMatch(record::isGone);
         if (isShort && lostEnds.put(id, new LaneWait(id.site(), id.index(), end.nodes(), true)) == null) {
             LOG.error(

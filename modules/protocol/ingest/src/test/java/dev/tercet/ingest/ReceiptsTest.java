@@ -116,6 +116,9 @@ class ReceiptsTest {
             Ingest.Batch recent = Cluster.batch("p", 2, 10);
             long stamp = cluster.save("a-1", recent);
             holders.getLast().losePower();
+            Machine spare = cluster.world.machine("a-2");
+            spare.wipe();
+            cluster.boot(spare);
             cluster.world.runFor(5_000);
             cluster.boot(cluster.world.machine(cluster.leaderOf(0, "p")));
             cluster.world.runFor(10_000);

@@ -65,11 +65,11 @@ final class Appender {
         return done;
     }
 
-    /** Ends the present segment at its last confirmed entry, returns it, and goes on in an empty ledger. */
+    /** Ends the present segment at its last confirmed entry, returns it, and goes on in a reserved ledger. */
     Segment switchTo(Ledgers.Writer next, List<Copy> copies, long nextWindowBytes) {
         Segment ended = confirmed;
         leaveLedger();
-        use(next, ended.next(next.id(), copies), 0, nextWindowBytes);
+        use(next, ended.next(next.id(), copies), 1, nextWindowBytes);
         send(new Pending(Entry.opening(ended), new byte[0], new CompletableFuture<>()));
         fillWindow();
         return ended;
@@ -82,6 +82,10 @@ final class Appender {
 
     long unconfirmedBytes() {
         return offsetBytes - confirmed.offsetBytes();
+    }
+
+    List<String> laggards() {
+        return writer.laggards();
     }
 
     boolean isBroken() {

@@ -15,6 +15,7 @@ import dev.tercet.platform.tuning.LogTuning;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,8 @@ final class Bookies {
     private final LogTuning tuning;
     private final Backoff failures;
     private final Map<String, Long> deadSinceMillis = new TreeMap<>();
+    /** When each neighbour last failed to take a spare copy. One that has restarted since is another key. */
+    private final Map<Copy, Long> failedSpareMillis = new HashMap<>();
 
     Bookies(Platform platform, ClusterState state, Peers peers, LinkHealth links) {
         this.platform = platform;
@@ -44,20 +47,32 @@ final class Bookies {
         this.failures = new Backoff(scheduler, tuning.slowMillis / 2, tuning.maxSlowMillis, tuning.failureMemoryMillis);
     }
 
-    /** One bookie here and one at another site; none if no other site is within reach. */
-    Optional<List<Copy>> best() {
+    /**
+     * One bookie here, a <i>spare</i> on a second node here if there is one, and one at another site. Any of them can
+     * tell where the log ends, so a death beside a restart stops nothing. It is empty if no other site is within reach.
+     *
+     * @param suspects nodes that may have died unnoticed, and so get no spare
+     */
+    Optional<List<Copy>> best(List<String> suspects) {
         return partnerSites().stream()
                 .filter(site ->
                         links.isLinkUp(state.site(), site) && !usable(site).isEmpty())
                 .min(Comparator.comparing((Integer site) -> links.needsRelay(partnerNode(site)))
                         .thenComparingLong(links::suspectSinceMillis))
-                .map(site -> List.of(copyAt(localNode()), copyAt(partnerNode(site))));
+                .map(site -> Stream.concat(localCopies(suspects).stream(), Stream.of(copyAt(partnerNode(site))))
+                        .toList());
     }
 
-    /** Which bookie of the pair failed is not known, so the partner and the link to it are suspected first. */
-    void reportFailure(List<Copy> pair) {
+    /** A spare that lags is left out for a while. Unless it alone lags, the partner and the link to it are suspected. */
+    void reportFailure(List<Copy> copies, List<String> laggards) {
+        if (copies.size() > 2 && laggards.contains(copies.get(1).node())) {
+            failedSpareMillis.put(copies.get(1), scheduler.monotonicMillis());
+            if (laggards.size() == 1) {
+                return;
+            }
+        }
         failures.fail();
-        String partner = pair.getLast().node();
+        String partner = copies.getLast().node();
         siteOf(partner).ifPresent(site -> links.writeFailed(site, partner));
     }
 
@@ -67,9 +82,9 @@ final class Bookies {
     }
 
     /** One second of this log's share of the link. It shrinks after repeated failures, since links may be narrower than configured. */
-    long windowBytes(List<Copy> pair) {
+    long windowBytes(List<Copy> copies) {
         Topology topology = state.record().topology();
-        double linkBytes = siteOf(pair.getLast().node())
+        double linkBytes = siteOf(copies.getLast().node())
                 .map(site -> topology.link(state.site(), site).mbitS() * 1e6 / 8)
                 .orElse(0.0);
         long bytes = Math.min((long) linkBytes / topology.settings().lanesPerSite(), tuning.maxWindowBytes);
@@ -107,6 +122,14 @@ final class Bookies {
                 .allMatch(copy -> peers.isAlive(copy.node())
                         && restarted(copy).isEmpty()
                         && !state.record().isLeaving(copy.node()));
+    }
+
+    boolean areAtTwoSites(List<String> nodes) {
+        return nodes.stream()
+                        .flatMap(node -> siteOf(node).stream())
+                        .distinct()
+                        .count()
+                >= 2;
     }
 
     /** The copy as it would be recorded now, if its node is running again after a restart. */
@@ -149,6 +172,21 @@ final class Bookies {
                 .distinct()
                 .filter(site -> site != state.site() && !record.isRetired(site))
                 .toList();
+    }
+
+    /** The site's voter is the last choice for the spare, since a move away from it may have to wait for an election. */
+    private List<Copy> localCopies(List<String> suspects) {
+        long now = scheduler.monotonicMillis();
+        failedSpareMillis.values().removeIf(failedMillis -> now - failedMillis >= tuning.failureMemoryMillis);
+        String first = localNode();
+        List<String> nodes = new ArrayList<>(usable(state.site()));
+        Collections.rotate(nodes, -nodes.indexOf(first));
+        Stream<Copy> spares = nodes.stream()
+                .filter(node -> !node.equals(first) && isReachable(node) && !suspects.contains(node))
+                .sorted(Comparator.comparing(state.record().topology().nodeNames(state.site()).getFirst()::equals))
+                .map(this::copyAt)
+                .filter(spare -> !failedSpareMillis.containsKey(spare));
+        return Stream.concat(Stream.of(copyAt(first)), spares.limit(1)).toList();
     }
 
     /** This node at first. After every second failure in a row it is the next one, in case the local bookie is at fault. */

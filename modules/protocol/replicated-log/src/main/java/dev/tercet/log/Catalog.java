@@ -1,5 +1,6 @@
 package dev.tercet.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Ledgers;
@@ -31,6 +32,7 @@ final class Catalog {
      * @param open the segment being written and, while the writer moves, the next one; both as they were when empty
      * @param garbage ledgers that no segment needs any more
      * @param excusedMark records through this mark may be missing, and a takeover has accepted that
+     * @param areBegun the open ledgers had an entry before they were listed, which earlier releases did not see to
      */
     record Document(
             int format,
@@ -40,7 +42,8 @@ final class Catalog {
             List<Segment> closed,
             List<Segment> open,
             List<Long> garbage,
-            long excusedMark) {}
+            long excusedMark,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean areBegun) {}
 
     private final Platform platform;
     private final String key;
@@ -53,6 +56,7 @@ final class Catalog {
     private Segment trimmed;
     private long deletedMark = ReplicatedLog.NO_MARK;
     private long excusedMark;
+    private boolean areBegun;
     private int version;
     private boolean saving;
 
@@ -71,12 +75,14 @@ final class Catalog {
         document.closed().forEach(segment -> closed.put(segment.number(), segment));
         open = document.open();
         excusedMark = document.excusedMark();
+        areBegun = document.areBegun();
         garbage = new ArrayList<>(document.garbage());
     }
 
     private Document decode(Registry.Document stored) {
         if (stored.version() == Registry.ABSENT) {
-            return new Document(FORMAT, 0, 0, Segment.ORIGIN, List.of(), List.of(), List.of(), ReplicatedLog.NO_MARK);
+            return new Document(
+                    FORMAT, 0, 0, Segment.ORIGIN, List.of(), List.of(), List.of(), ReplicatedLog.NO_MARK, false);
         }
         Document document = Wire.decode(stored.bytes(), Document.class);
         if (document.format() != FORMAT) {
@@ -127,8 +133,15 @@ final class Catalog {
         return segment.offsetBytes() - (before == null ? trimmed : before.getValue()).offsetBytes();
     }
 
+    /** Whether every bookie of the open ledgers is known to have had their first entries. */
+    boolean areBegun() {
+        return areBegun;
+    }
+
+    /** Their first entries must have been confirmed. */
     void setOpen(List<Segment> segments) {
         open = segments;
+        areBegun = true;
     }
 
     void close(Segment segment) {
@@ -177,7 +190,15 @@ final class Catalog {
 
     private boolean trySave() {
         Document document = new Document(
-                FORMAT, term, token, trimmed, List.copyOf(closed.values()), open, List.copyOf(garbage), excusedMark);
+                FORMAT,
+                term,
+                token,
+                trimmed,
+                List.copyOf(closed.values()),
+                open,
+                List.copyOf(garbage),
+                excusedMark,
+                areBegun);
         Registry.Document stored;
         try {
             if (platform.scheduler().await(platform.registry().write(key, Wire.encode(document), version))) {

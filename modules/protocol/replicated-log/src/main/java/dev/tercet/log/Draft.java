@@ -2,6 +2,7 @@ package dev.tercet.log;
 
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
+import dev.tercet.platform.Cancelled;
 import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Platform;
 import java.util.ArrayDeque;
@@ -22,19 +23,19 @@ final class Draft {
     private final Deque<Sent> inFlight = new ArrayDeque<>();
     private long inFlightBytes;
 
-    /** Creates the ledger on the best pair of bookies. Fails if there is none, or the registry is unavailable. */
-    Draft(Platform platform, Bookies bookies, Ledgers.Author author) {
+    /** Creates the ledger on the best bookies. Fails if there are none, or the registry is unavailable. */
+    Draft(Platform platform, Bookies bookies, Ledgers.Author author, List<String> suspects) {
         this.platform = platform;
         this.bookies = bookies;
-        copies = bookies.best()
+        copies = bookies.best(suspects)
                 .orElseThrow(() -> new TercetException(ErrorCode.NO_SECOND_SITE, "no other site is within reach"));
         try {
             writer = platform.scheduler()
                     .await(platform.ledgers()
-                            .create(author, copies.get(0).node(), copies.get(1).node()));
+                            .create(author, copies.stream().map(Copy::node).toArray(String[]::new)));
         } catch (TercetException failed) {
             if (failed.code() != ErrorCode.NO_QUORUM) {
-                bookies.reportFailure(copies);
+                bookies.reportFailure(copies, List.of());
             }
             throw failed;
         }
@@ -50,7 +51,7 @@ final class Draft {
 
     void append(Entry entry) {
         while (inFlightBytes >= bookies.windowBytes(copies) || inFlight.size() >= MAX_IN_FLIGHT) {
-            awaitOldest();
+            awaitOldest(bookies.timeoutMillis());
         }
         inFlight.add(new Sent(writer.append(entry.encoded()), entry.encoded().length));
         inFlightBytes += entry.encoded().length;
@@ -58,7 +59,18 @@ final class Draft {
 
     void awaitConfirmed() {
         while (!inFlight.isEmpty()) {
-            awaitOldest();
+            awaitOldest(bookies.timeoutMillis());
+        }
+    }
+
+    /** Gives every bookie a first entry, or discards the ledger and fails. The entry may queue behind the log's own. */
+    void reserve() {
+        try {
+            append(Entry.reservation());
+            awaitOldest(bookies.timeoutMillis() + platform.tuning().log().progressGraceMillis);
+        } catch (TercetException | Cancelled failure) {
+            discard();
+            throw failure;
         }
     }
 
@@ -68,11 +80,11 @@ final class Draft {
         platform.ledgers().delete(writer.id());
     }
 
-    private void awaitOldest() {
+    private void awaitOldest(long timeoutMillis) {
         Sent oldest = inFlight.removeFirst();
         inFlightBytes -= oldest.bytes();
-        if (!Futures.succeeds(platform.scheduler(), oldest.confirmed(), bookies.timeoutMillis())) {
-            bookies.reportFailure(copies);
+        if (!Futures.succeeds(platform.scheduler(), oldest.confirmed(), timeoutMillis)) {
+            bookies.reportFailure(copies, writer.laggards());
             throw new TercetException(ErrorCode.NO_REPLY, "the bookies " + copies + " do not confirm");
         }
     }

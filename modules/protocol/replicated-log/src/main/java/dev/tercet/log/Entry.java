@@ -13,8 +13,9 @@ import java.util.List;
  * entry = version (1 byte) | part (2) | parts (2) | mark (8) | log offset (8) | body
  * </pre>
  *
- * Entry 0 of every ledger is an <i>opening</i>, with no parts. Its body is the last entry that counts in the ledger
- * before, and its mark and offset are that entry's.
+ * Every ledger begins with an <i>opening</i>, which has no parts. Its body is the last entry that counts in the ledger
+ * before, and its mark and offset are that entry's. A ledger that is made while the one before is still in use has a
+ * <i>reservation</i> ahead of its opening: the same, with -1 for that entry.
  *
  * @param offsetBytes the size of all that was ever appended to the log, this entry included
  */
@@ -45,6 +46,10 @@ record Entry(int part, int parts, long mark, long offsetBytes, byte[] encoded) {
                 previous.mark(),
                 previous.offsetBytes(),
                 ByteBuffer.allocate(8).putLong(0, previous.last()));
+    }
+
+    static Entry reservation() {
+        return of(0, 0, ReplicatedLog.NO_MARK, 0, ByteBuffer.allocate(8).putLong(0, -1));
     }
 
     private static Entry of(int part, int parts, long mark, long offsetBytes, ByteBuffer body) {
@@ -84,8 +89,13 @@ record Entry(int part, int parts, long mark, long offsetBytes, byte[] encoded) {
         return out.array();
     }
 
+    /** Also true of a reservation. */
     boolean isOpening() {
         return parts == 0;
+    }
+
+    boolean isReservation() {
+        return isOpening() && previousLast() < 0;
     }
 
     boolean endsRecord() {

@@ -34,8 +34,8 @@ public final class LogReader {
     }
 
     /**
-     * The next record, or null if none is confirmed yet. Fails with TRIMMED if trimming has overtaken the reader, with NOT_FOUND if both
-     * bookies have lost the record, and otherwise if neither copy can be read just now; it may then be called again.
+     * The next record, or null if none is confirmed yet. Fails with TRIMMED if trimming has overtaken the reader, with NOT_FOUND if all
+     * its bookies have lost the record, and otherwise if no copy can be read just now; it may then be called again.
      */
     public @Nullable LogRecord next() {
         for (Segment segment = locate(); segment != null; segment = locate()) {
@@ -60,6 +60,9 @@ public final class LogReader {
                 continue;
             }
             entryId++;
+            if (entry.isOpening()) {
+                continue;
+            }
             if (entry.part() != parts.size()) {
                 parts.clear();
             }
@@ -80,6 +83,11 @@ public final class LogReader {
         parts.clear();
         entryId = current().last() + 1;
         return current().mark();
+    }
+
+    /** The nodes that hold the next record, or did. */
+    public List<String> nodes() {
+        return current().nodes();
     }
 
     /** Those that are down and may return, of the nodes that hold the next record. */

@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives closed segments their two copies back, one segment at a time. A segment is copied to a new ledger, entry by entry
+ * Keeps closed segments at two sites, one segment at a time. A segment that is not any more is copied to a new ledger, entry by entry
  * from whichever bookie has that entry, and the old ledger is deleted only once the new one is complete and listed.
  */
 final class Repair {
@@ -101,16 +101,18 @@ final class Repair {
         List<Copy> checked = new ArrayList<>();
         for (Copy copy : segment.copies()) {
             Copy present = bookies.restarted(copy).orElse(copy);
-            if (isDamaged(segment)
-                    || bookies.isGivenUp(copy.node())
-                    || (!present.equals(copy) && !holdsAll(copy.node(), segment, _ -> {}))) {
-                copyElsewhere(segment);
-                return;
+            if (!isDamaged(segment)
+                    && !bookies.isGivenUp(copy.node())
+                    && (present.equals(copy) || holdsAll(copy.node(), segment, _ -> {}))) {
+                checked.add(present);
             }
-            checked.add(present);
         }
-        if (!checked.equals(segment.copies())) {
-            catalog.replace(segment, segment.movedTo(segment.ledger(), checked));
+        // A third copy is not worth sending the segment across a link again.
+        Segment rest = segment.movedTo(segment.ledger(), checked);
+        if (checked.size() < segment.copies().size() && !(bookies.areAtTwoSites(rest.nodes()) && bookies.areIntact(checked))) {
+            copyElsewhere(segment);
+        } else if (!checked.equals(segment.copies())) {
+            catalog.replace(segment, rest);
         }
     }
 
@@ -131,7 +133,7 @@ final class Repair {
     private void copyElsewhere(Segment segment) {
         SegmentReader reader = new SegmentReader(platform, bookies, catalog, segment);
         Entry opening = reader.read(0, segment.last());
-        Draft draft = new Draft(platform, bookies, catalog.author());
+        Draft draft = new Draft(platform, bookies, catalog.author(), List.of());
         try {
             draft.append(opening);
             for (long entryId = 1; entryId <= segment.last(); entryId++) {

@@ -25,7 +25,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>The writer <i>moves</i> to a new ledger when the present one is old, large, failed or slow. It lists the new
  * ledger beside the present one, which goes on working however long that takes, and then switches at once: the new
- * ledger's first entry says where the old one ends.
+ * ledger's opening says where the old one ends.
+ *
+ * <p>No ledger is listed before all its bookies have its first entry. So if none of them has that, disks were lost.
  */
 public final class ReplicatedLog implements AutoCloseable {
     /** The mark of a log that has never held a record. */
@@ -37,8 +39,12 @@ public final class ReplicatedLog implements AutoCloseable {
     /** When a healthy ledger is closed, so that it can be trimmed. */
     public record Rolling(long afterMillis, long afterBytes) {}
 
-    /** The last mark that a takeover has found or an earlier one has excused, and the nodes that it asked. A new log has no nodes. */
-    public record End(long mark, List<String> nodes) {}
+    /**
+     * @param mark the last that a takeover has found, or an earlier one has excused
+     * @param nodes those that it asked. A new log has none.
+     * @param hasVanished they have lost a whole ledger, so any number of records may have followed the mark
+     */
+    public record End(long mark, List<String> nodes, boolean hasVanished) {}
 
     private final Platform platform;
     private final Scheduler scheduler;
@@ -152,7 +158,7 @@ public final class ReplicatedLog implements AutoCloseable {
         return appender.confirmed().nodes().getLast();
     }
 
-    /** Whether, as far as this node has heard, every record has two copies. */
+    /** Whether, as far as this node has heard, every record is at two sites. */
     public boolean isRedundant() {
         return isOpenSegmentIntact() && repair.isWhole();
     }
@@ -176,6 +182,10 @@ public final class ReplicatedLog implements AutoCloseable {
     private boolean isOpenSegmentIntact() {
         Segment open = appender.confirmed();
         return bookies.areIntact(open.copies()) && !repair.isDamaged(open);
+    }
+
+    private boolean couldGainSpare(Segment open) {
+        return bookies.best(List.of()).orElse(List.of()).size() > open.copies().size();
     }
 
     private TercetException closed() {
@@ -221,7 +231,7 @@ public final class ReplicatedLog implements AutoCloseable {
         boolean failing = appender.isBroken() || appender.isSlow(bookies.timeoutMillis());
         if (failing && failedLedger != present.ledger()) {
             failedLedger = present.ledger();
-            bookies.reportFailure(present.copies());
+            bookies.reportFailure(present.copies(), appender.laggards());
         }
         boolean old = scheduler.monotonicMillis() - openedMillis >= rollMillis();
         boolean large = present.offsetBytes() - catalog.open().getFirst().offsetBytes() >= rolling.afterBytes();
@@ -230,7 +240,8 @@ public final class ReplicatedLog implements AutoCloseable {
                 || repair.isDamaged(present)
                 || old
                 || large
-                || (suspect && !bookies.best().orElse(present.copies()).equals(present.copies()))) {
+                || couldGainSpare(present)
+                || (suspect && !bookies.best(List.of()).orElse(present.copies()).equals(present.copies()))) {
             move();
             if (suspect) {
                 platform.counters().increment(Counter.BOOKIE_FAILOVERS);
@@ -244,7 +255,8 @@ public final class ReplicatedLog implements AutoCloseable {
     }
 
     private void move() {
-        Draft next = new Draft(platform, bookies, catalog.author());
+        Draft next = new Draft(platform, bookies, catalog.author(), List.of());
+        next.reserve();
         Segment present = catalog.open().getFirst();
         catalog.setOpen(List.of(present, present.next(next.writer().id(), next.copies())));
         try {

@@ -3,10 +3,10 @@ package dev.tercet.log;
 import java.util.List;
 
 /**
- * A ledger's share of the log: its entries 1 to {@code last}. Whatever lies beyond them does not count.
+ * A ledger's share of the log: its entries 1 to {@code last}, apart from an opening. Whatever lies beyond them does not count.
  *
  * @param number grows along the log
- * @param copies the one at the writer's site first
+ * @param copies those at the writer's site first, and the one at its partner site last
  * @param mark that of entry {@code last}
  * @param offsetBytes that of entry {@code last}
  */
@@ -20,7 +20,12 @@ record Segment(long number, long ledger, List<Copy> copies, long last, long mark
     }
 
     Segment through(long entryId, Entry entry) {
-        return new Segment(number, ledger, copies, entryId, entry.mark(), entry.offsetBytes());
+        return new Segment(number, ledger, copies, entry.isOpening() ? 0 : entryId, entry.mark(), entry.offsetBytes());
+    }
+
+    /** As far as the opening of the next ledger says that it goes. */
+    Segment endedBy(Entry opening) {
+        return new Segment(number, ledger, copies, opening.previousLast(), opening.mark(), opening.offsetBytes());
     }
 
     Segment movedTo(long otherLedger, List<Copy> otherCopies) {

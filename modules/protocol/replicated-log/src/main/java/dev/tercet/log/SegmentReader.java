@@ -16,12 +16,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Reads a segment's entries, ahead of the caller, from the nearer copy, and from the other when that one fails. */
+/** Reads a segment's entries, ahead of the caller, from the nearest copy, and from another when that one fails. */
 final class SegmentReader {
     private static final int MAX_READ_AHEAD = 1_024;
     private static final int SCAN_ENTRIES = 48;
     private static final int PROBES = 16;
-    private static final int ATTEMPTS = 4;
+    private static final int ATTEMPTS_PER_COPY = 2;
 
     private final Platform platform;
     private final Bookies bookies;
@@ -99,8 +99,8 @@ final class SegmentReader {
                     throw new TercetException(
                             ErrorCode.NOT_FOUND, nodes + " have lost entry " + entryId + " of ledger " + ledger);
                 }
-                Collections.rotate(nodes, 1);
-                if (timeout.failures() == ATTEMPTS) {
+                Collections.rotate(nodes, -1);
+                if (timeout.failures() == ATTEMPTS_PER_COPY * nodes.size()) {
                     throw lacks ? new TercetException(ErrorCode.NO_REPLY, failed.getMessage()) : failed;
                 }
             }

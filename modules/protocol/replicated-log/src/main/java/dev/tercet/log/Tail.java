@@ -21,15 +21,18 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Fences a ledger that was left open, and finds where it ends. Each bookie is asked by a task of its own, so one that
- * is dead costs nothing when the other can settle the matter.
+ * is dead costs nothing when another can settle the matter.
  *
- * <p>The end is the first entry that neither bookie has shown and that cannot have been confirmed, because:
+ * <p>The end is the first entry that no bookie has shown and that cannot have been confirmed, because:
  *
  * <ul>
  *   <li>a fenced bookie never had it, and now never will; or
- *   <li>both bookies have restarted and lack it, and only one of them may have lost data; or
- *   <li>one lacks it, and the other's site is retired, so there is nobody left to ask.
+ *   <li>every bookie has restarted and lacks it, or is gone for good, so there is nobody left to ask; or
+ *   <li>two at different sites have restarted with the ledger and lack it, only one site may have lost data, and the
+ *       third is down.
  * </ul>
+ *
+ * <p>If none of them has anything of the ledger, it has {@linkplain #hasVanished vanished}, and its end is unknown.
  */
 final class Tail {
     private static final Logger LOG = LoggerFactory.getLogger(Tail.class);
@@ -41,12 +44,13 @@ final class Tail {
     private final Bookies bookies;
     private final Segment segment;
     private final Signal learned;
+    private final long beganMillis;
     private final TreeMap<Long, Entry> found = new TreeMap<>();
     private final Map<String, Map<Long, Ledgers.Presence>> missing = new TreeMap<>();
     private final Set<String> lost = new TreeSet<>();
     /** An entry that the old writer is known to have seen confirmed. */
     private long hint = -1;
-    /** The first entry, from the hint on, that neither bookie has shown yet. */
+    /** The first entry, from the hint on, that no bookie has shown yet. */
     private long gap;
 
     /** Works until the scope is closed. */
@@ -56,6 +60,7 @@ final class Tail {
         this.retryMillis = platform.tuning().deadlines().retryMillis;
         this.bookies = bookies;
         this.segment = segment;
+        this.beganMillis = scheduler.monotonicMillis();
         this.learned = new Signal(scheduler);
         for (String node : segment.nodes()) {
             scope.spawn("log-fence", () -> fenceAndRead(node));
@@ -63,7 +68,7 @@ final class Tail {
     }
 
     /**
-     * @param confirmed the part of the ledger that both bookies have taken
+     * @param confirmed the part of the ledger that all its bookies have taken
      * @param rest the entries after it, which may have one copy only
      */
     record End(Segment confirmed, List<Entry> rest) {
@@ -73,7 +78,7 @@ final class Tail {
     }
 
     /**
-     * Waits for as long as it takes. Returns null if the writer never used the ledger.
+     * Waits for as long as it takes. Returns null if the writer never used the ledger, or it has vanished.
      *
      * @param waitingFor is told, again and again, which absent nodes the wait cannot end without
      */
@@ -82,7 +87,7 @@ final class Tail {
         for (int tries = 1; !learned.await(this::hasEnded, retryMillis); tries++) {
             if (tries == platform.tuning().log().takeoverWarningMillis / retryMillis) {
                 LOG.warn(
-                        "Only {} know where ledger {} ends; its lane waits until both are running",
+                        "Only {} know where ledger {} ends; its lane waits until they are running",
                         segment.nodes(),
                         segment.ledger());
             }
@@ -91,22 +96,38 @@ final class Tail {
             waitingFor.accept(neededNodes());
         }
         waitingFor.accept(List.of());
-        if (gap == 0) {
+        if (gap <= openingId()) {
             return null;
         }
-        long last = Math.max(hint, 0);
+        long last = Math.max(hint, openingId());
         return new End(
                 segment.through(last, Objects.requireNonNull(found.get(last))),
                 List.copyOf(found.subMap(last + 1, gap).values()));
     }
 
-    /** Only for a ledger that was used. */
-    Entry awaitOpening() {
-        learned.await(() -> found.containsKey(0L));
-        return Objects.requireNonNull(found.get(0L));
+    /**
+     * Only once {@link #awaitEnd} has returned.
+     *
+     * @param wasBegun whether all its bookies are known to have had its first entry
+     */
+    boolean hasVanished(boolean wasBegun) {
+        return lacking(Ledgers.Presence.ABSENT).isEmpty()
+                && (lacking(Ledgers.Presence.UNSURE).isEmpty() || (wasBegun && gap == 0));
     }
 
-    /** A confirmed entry that both bookies have lost must not hide where the ledger ends. Only its readers wait for it. */
+    /** Only for a ledger that was used. */
+    Entry awaitOpening() {
+        learned.await(() -> found.containsKey(openingId()));
+        return Objects.requireNonNull(found.get(openingId()));
+    }
+
+    private long openingId() {
+        Entry first = found.get(0L);
+        Entry second = found.get(1L);
+        return (first != null && first.isReservation()) || (second != null && second.isOpening()) ? 1 : 0;
+    }
+
+    /** A confirmed entry that all bookies have lost must not hide where the ledger ends. Only its readers wait for it. */
     private void passLostHint() {
         boolean isLost = gap == hint
                 && segment.nodes().stream()
@@ -120,26 +141,33 @@ final class Tail {
 
     /** The nodes that are down, once no running bookie has anything left to say. */
     private List<String> neededNodes() {
-        List<String> silent = segment.nodes().stream()
-                .filter(node -> !missingAt(node).containsKey(gap) && !lost.contains(node))
-                .toList();
+        List<String> silent = silentNodes();
         return silent.stream().allMatch(bookies::isDown) ? silent : List.of();
     }
 
     private boolean hasEnded() {
-        int unsure = 0;
-        int silentForGood = 0;
-        for (String node : segment.nodes()) {
-            Ledgers.Presence presence = missingAt(node).get(gap);
-            if (presence == Ledgers.Presence.ABSENT) {
-                return gap > hint;
-            } else if (presence == Ledgers.Presence.UNSURE) {
-                unsure++;
-            } else if (lost.contains(node)) {
-                silentForGood++;
-            }
-        }
-        return gap > hint && unsure > 0 && unsure + silentForGood == 2;
+        List<String> silent = silentNodes();
+        boolean haveTwoKeptIt = bookies.areAtTwoSites(lacking(Ledgers.Presence.UNSURE).stream()
+                        .filter(node -> !missingAt(node).containsKey(0L)).toList());
+        boolean isThirdDown = silent.stream().allMatch(bookies::isDown)
+                && scheduler.monotonicMillis() - beganMillis
+                        >= platform.tuning().deadlines().lateMillis;
+        return gap > hint
+                && (!lacking(Ledgers.Presence.ABSENT).isEmpty() || silent.isEmpty() || (haveTwoKeptIt && isThirdDown));
+    }
+
+    /** The nodes that have given this answer about the first entry that nobody has shown. */
+    private List<String> lacking(Ledgers.Presence answer) {
+        return segment.nodes().stream()
+                .filter(node -> missingAt(node).get(gap) == answer)
+                .toList();
+    }
+
+    /** Those that have not answered about it, and still may. */
+    private List<String> silentNodes() {
+        return segment.nodes().stream()
+                .filter(node -> !missingAt(node).containsKey(gap) && !lost.contains(node))
+                .toList();
     }
 
     private void fenceAndRead(String node) {
@@ -160,9 +188,9 @@ final class Tail {
 
     private void readOn(String node) {
         TreeMap<Long, CompletableFuture<Ledgers.Entry>> reads = new TreeMap<>();
-        LongStream.concat(LongStream.of(0), LongStream.range(gap, gap + READ_AHEAD))
+        LongStream.concat(LongStream.of(0, 1), LongStream.range(gap, gap + READ_AHEAD))
                 .distinct()
-                .filter(id -> !found.containsKey(id))
+                .filter(id -> id == 0 || !found.containsKey(id))
                 .forEach(id -> reads.put(id, platform.ledgers().read(node, segment.ledger(), id)));
         reads.forEach((id, read) -> {
             Ledgers.Entry entry = scheduler.await(read);

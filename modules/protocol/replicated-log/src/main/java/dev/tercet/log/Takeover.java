@@ -7,6 +7,7 @@ import dev.tercet.platform.Ledgers;
 import dev.tercet.platform.Platform;
 import dev.tercet.platform.Scheduler;
 import dev.tercet.platform.Scope;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -64,15 +65,17 @@ final class Takeover {
     private Result attempt(Scope parent, Catalog catalog) {
         try (Scope scope = parent.child()) {
             CompletableFuture<Draft> early =
-                    scope.async(() -> unlisted = new Draft(platform, bookies, catalog.author()));
+                    scope.async(() -> unlisted = draft(catalog));
             List<Tail> tails = catalog.open().stream()
                     .map(open -> new Tail(platform, scope, bookies, open))
                     .toList();
             catalog.save();
-            Tail.End end = settle(catalog, tails);
+            List<Segment> vanished = new ArrayList<>();
+            Tail.End end = settle(catalog, tails, vanished::add);
             long mark = Math.max(end.mark(), catalog.excusedMark());
             // It is saved with the new ledger, whose nodes the next takeover would otherwise blame for the same loss.
-            catalog.excuseThrough(checkEnd.applyAsLong(new ReplicatedLog.End(mark, nodesOf(catalog.open()))));
+            List<String> nodes = nodesOf(vanished.isEmpty() ? catalog.open() : vanished);
+            catalog.excuseThrough(checkEnd.applyAsLong(new ReplicatedLog.End(mark, nodes, !vanished.isEmpty())));
             Futures.succeeds(scheduler, early, Scheduler.FOREVER);
             Segment segment = copy(end, catalog);
             Ledgers.Writer writer = Objects.requireNonNull(unlisted).writer();
@@ -91,17 +94,19 @@ final class Takeover {
     }
 
     /** Closes the open segments in the catalog. Only the last one that was used has a tail. */
-    private Tail.End settle(Catalog catalog, List<Tail> tails) {
+    private Tail.End settle(Catalog catalog, List<Tail> tails, Consumer<Segment> vanished) {
         List<Segment> open = catalog.open();
         for (int index = open.size() - 1; index >= 0; index--) {
             Tail.End end = tails.get(index).awaitEnd(waitingFor);
+            if (tails.get(index).hasVanished(catalog.areBegun())) {
+                vanished.accept(open.get(index));
+            }
             if (end == null) {
                 catalog.discard(open.get(index).ledger());
                 continue;
             }
             if (index > 0) {
-                Entry opening = tails.get(index).awaitOpening();
-                catalog.close(open.get(index - 1).through(opening.previousLast(), opening));
+                catalog.close(open.get(index - 1).endedBy(tails.get(index).awaitOpening()));
             }
             catalog.close(end.confirmed());
             return end;
@@ -120,7 +125,7 @@ final class Takeover {
         while (true) {
             try {
                 if (unlisted == null) {
-                    unlisted = new Draft(platform, bookies, catalog.author());
+                    unlisted = draft(catalog);
                 }
                 Segment segment = end.confirmed().next(unlisted.writer().id(), unlisted.copies());
                 unlisted.append(Entry.opening(end.confirmed()));
@@ -135,6 +140,12 @@ final class Takeover {
                 scheduler.sleep(platform.tuning().deadlines().retryMillis);
             }
         }
+    }
+
+    /** The old writer's node has probably died. If not, the log soon moves to give it the spare. */
+    private Draft draft(Catalog catalog) {
+        List<String> oldWriters = catalog.open().stream().map(open -> open.nodes().getFirst()).toList();
+        return new Draft(platform, bookies, catalog.author(), oldWriters);
     }
 
     private void discardDraft() {

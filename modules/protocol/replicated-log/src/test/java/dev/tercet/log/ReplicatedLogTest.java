@@ -102,8 +102,9 @@ class ReplicatedLogTest {
                 writers.write(old, 0, 20);
                 long damaged = entry;
                 writers.world.machine(old.log().partner()).disk().damageLedgers(id -> id == damaged);
-                old.machine().wipe();
-                writers.boot(old.machine());
+                writers.world.machines(0).forEach(Machine::wipe);
+                writers.world.machines(0).forEach(writers::boot);
+                writers.world.runFor(3_000);
 
                 CompletableFuture<Writers.Writer> successor = writers.startTakeover("a-1");
                 writers.world.runFor(20_000);
@@ -121,7 +122,7 @@ class ReplicatedLogTest {
             writers.write(writer, 0, 20);
             Machine partner = writers.world.machine(writer.log().partner());
             partner.kill();
-            writer.machine().disk().damageLedgers(entry -> entry == 10);
+            writers.world.machines(0).forEach(local -> local.disk().damageLedgers(entry -> entry == 10));
             writers.world.runFor(10_000);
 
             assertThatThrownBy(() -> writers.marks(writer, 0))
@@ -139,16 +140,72 @@ class ReplicatedLogTest {
             Writers.Writer old = writers.takeOver("a-2");
             writers.write(old, 0, 100);
             Machine.Backup backup = old.machine().backUp();
+            Machine spare = writers.world.machine("a-1");
+            Machine.Backup spareBackup = spare.backUp();
             writers.write(old, 100, 200);
             Machine partner = writers.world.machine(old.log().partner());
             partner.pause();
             old.machine().rollBack(backup);
             writers.boot(old.machine());
+            spare.rollBack(spareBackup);
+            writers.boot(spare);
             CompletableFuture<Writers.Writer> successor = writers.startTakeover("a-1");
             writers.world.runFor(20_000);
             assertThat(successor).isNotDone();
             writers.boot(partner);
             assertThat(writers.marks(writers.world.await(successor), 0)).isEqualTo(Writers.range(0, 200));
+        }
+    }
+
+    @Test
+    void aTakeoverGoesOnWhenTheWriterDiesWhileItsPartnerRestarts() {
+        try (Writers writers = new Writers(3, Topologies.of(3, 2))) {
+            Writers.Writer old = writers.takeOver("a-2");
+            writers.write(old, 0, 100);
+            old.machine().losePower();
+            writers.boot(writers.world.machine(old.log().partner()));
+            writers.world.runFor(3_000);
+
+            CompletableFuture<Writers.Writer> successor = writers.startTakeover("a-1");
+            writers.world.runFor(2_000);
+            assertThat(successor).isDone();
+            assertThat(writers.marks(successor.join(), 0)).isEqualTo(Writers.range(0, 100));
+        }
+    }
+
+    @Test
+    void theWriterLeavesADeadSpareButNotItsPartnerAndTakesTheSpareBack() {
+        try (Writers writers = new Writers(3, Topologies.of(3, 3))) {
+            Writers.Writer writer = writers.takeOver("a-2");
+            String partner = writer.log().partner();
+            writers.world.machines(0).stream().filter(other -> other != writer.machine()).forEach(Machine::losePower);
+            assertThat(writers.write(writer, 0, 100)).as("virtual milliseconds").isLessThan(3_000);
+            assertThat(writer.log().partner()).isEqualTo(partner);
+
+            writers.boot(writers.world.machine("a-3"));
+            writers.world.runFor(2_000);
+            assertThat(writers.world.await(writer.append(100)).place().nodes()).containsExactly("a-2", "a-3", partner);
+        }
+    }
+
+    /** The writer moves several times a second here, so the faults meet every step of a move. */
+    @Test
+    void lostDisksAreToldFromARestartAtEveryMomentOfAMove() {
+        for (int moment = 0; moment < 40; moment++) {
+            try (Writers writers = new Writers(3, Topologies.of(3, 1))) {
+                writers.rolling = new ReplicatedLog.Rolling(100, 1 << 20);
+                Writers.Writer old = writers.takeOver("a-1");
+                writers.write(old, 0, 10);
+                writers.world.runFor(15L * (moment / 2));
+                List<Machine> holders = List.of(old.machine(), writers.world.machine(old.log().partner()));
+                boolean areLost = moment % 2 == 0;
+                holders.forEach(areLost ? Machine::wipe : Machine::losePower);
+                holders.forEach(writers::boot);
+                writers.world.runFor(3_000);
+
+                writers.takeOver("a-1");
+                assertThat(writers.lastEnd.hasVanished()).as("at moment %d", moment).isEqualTo(areLost);
+            }
         }
     }
 
@@ -245,7 +302,7 @@ class ReplicatedLogTest {
     void thePresentLedgerGoesOnWhileTheRegistryIsAway() {
         try (Writers writers = new Writers(6, Topologies.of(3, 2))) {
             Writers.Writer writer = writers.takeOver("a-2");
-            writers.world.machine("a-1").kill();
+            writers.world.machine("b-1").kill();
             writers.world.machine("c-1").kill();
             assertThat(writers.write(writer, 0, 1_400))
                     .as("virtual milliseconds")

@@ -38,6 +38,7 @@ final class Writers implements AutoCloseable {
     final World world;
     ReplicatedLog.Rolling rolling = new ReplicatedLog.Rolling(30_000, 64 << 20);
     UnaryOperator<Ledgers> interceptLedgers = UnaryOperator.identity();
+    ReplicatedLog.End lastEnd;
     private final Map<String, Membership> memberships = new TreeMap<>();
     private final ClusterRecord record;
     private int boots;
@@ -78,7 +79,10 @@ final class Writers implements AutoCloseable {
                 machine,
                 platform,
                 ReplicatedLog.takeOver(
-                        platform, membership, platform.scope(), KEY, rolling, _ -> {}, _ -> ReplicatedLog.NO_MARK)));
+                        platform, membership, platform.scope(), KEY, rolling, _ -> {}, end -> {
+                            lastEnd = end;
+                            return ReplicatedLog.NO_MARK;
+                        })));
     }
 
     Writer takeOver(String node) {

@@ -58,7 +58,7 @@ final class ScratchLedgers implements Ledgers {
     }
 
     @Override
-    public CompletableFuture<Writer> create(Author author, String firstNode, String secondNode) {
+    public CompletableFuture<Writer> create(Author author, String... nodes) {
         return CompletableFuture.completedFuture(ledgers.computeIfAbsent(ids.incrementAndGet(), Ledger::new));
     }
 

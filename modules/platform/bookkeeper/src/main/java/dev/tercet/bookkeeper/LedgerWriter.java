@@ -1,5 +1,6 @@
 package dev.tercet.bookkeeper;
 
+import java.util.ArrayList;
 import dev.tercet.model.ErrorCode;
 import dev.tercet.model.TercetException;
 import dev.tercet.platform.Ledgers;
@@ -9,25 +10,21 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Writes a ledger to both of its bookies, and never to another. Thread-safe. */
-final class PairWriter implements Ledgers.Writer {
+/** Writes a ledger to all of its bookies, and never to another. Thread-safe. */
+final class LedgerWriter implements Ledgers.Writer {
     private final long id;
-    private final BookieLink first;
-    private final BookieLink second;
+    private final List<BookieLink> bookies;
     private final Deque<Append> unconfirmed = new ArrayDeque<>();
     private long nextEntry;
     private long ledgerBytes;
     private @Nullable TercetException failure;
+    private List<String> refusers = List.of();
 
-    private static final class Append {
-        final CompletableFuture<Void> confirmed = new CompletableFuture<>();
-        int copies;
-    }
+    private record Append(CompletableFuture<Void> confirmed, List<BookieLink> awaited) {}
 
-    PairWriter(long id, BookieLink first, BookieLink second) {
+    LedgerWriter(long id, List<BookieLink> bookies) {
         this.id = id;
-        this.first = first;
-        this.second = second;
+        this.bookies = bookies;
     }
 
     @Override
@@ -46,30 +43,38 @@ final class PairWriter implements Ledgers.Writer {
         long entry = nextEntry++;
         ledgerBytes += payload.length;
         byte[] encoded = new StoredEntry(id, entry, entry - unconfirmed.size() - 1, ledgerBytes, payload).encode();
-        Append append = new Append();
+        Append append = new Append(new CompletableFuture<>(), new ArrayList<>(bookies));
         unconfirmed.add(append);
-        for (BookieLink bookie : List.of(first, second)) {
+        for (BookieLink bookie : bookies) {
             bookie.add(id, entry, encoded).whenComplete((done, refusal) -> {
                 if (refusal == null) {
-                    stored(append);
+                    stored(append, bookie);
                 } else {
-                    fail((TercetException) refusal);
+                    fail((TercetException) refusal, List.of(bookie.node()));
                 }
             });
         }
         return append.confirmed;
     }
 
-    private synchronized void stored(Append append) {
-        append.copies++;
-        while (failure == null && !unconfirmed.isEmpty() && unconfirmed.peek().copies == 2) {
+    @Override
+    public synchronized List<String> laggards() {
+        return unconfirmed.isEmpty()
+                ? refusers
+                : unconfirmed.peek().awaited.stream().map(BookieLink::node).toList();
+    }
+
+    private synchronized void stored(Append append, BookieLink bookie) {
+        append.awaited.remove(bookie);
+        while (failure == null && !unconfirmed.isEmpty() && unconfirmed.peek().awaited.isEmpty()) {
             unconfirmed.remove().confirmed.complete(null);
         }
     }
 
-    private synchronized void fail(TercetException cause) {
+    private synchronized void fail(TercetException cause, List<String> nodes) {
         if (failure == null) {
             failure = cause;
+            refusers = nodes;
         }
         while (!unconfirmed.isEmpty()) {
             unconfirmed.remove().confirmed.completeExceptionally(failure);
@@ -78,6 +83,6 @@ final class PairWriter implements Ledgers.Writer {
 
     @Override
     public void abandon() {
-        fail(new TercetException(ErrorCode.NO_REPLY, "ledger " + id + " was abandoned"));
+        fail(new TercetException(ErrorCode.NO_REPLY, "ledger " + id + " was abandoned"), List.of());
     }
 }
